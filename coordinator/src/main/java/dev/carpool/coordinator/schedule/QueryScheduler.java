@@ -1,0 +1,53 @@
+package dev.carpool.coordinator.schedule;
+
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.query.CompiledQuery;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Runs acknowledged queries for one leader term. Closing it abandons them; the next leader runs them again. */
+public interface QueryScheduler extends AutoCloseable {
+    /**
+     * Runs a query until it has a durable result or a final error, retrying through node failures. Cancelling the
+     * future releases the query's share of its transfers.
+     */
+    CompletableFuture<QueryOutcome> execute(ScheduledQuery query);
+
+    /** Returns the estimated time for which the work already accepted will occupy the cluster, for admission. */
+    Duration getBacklog();
+
+    /** Returns the recent windows, as the JSON of {@code GET /v1/windows}. */
+    List<?> getWindows();
+
+    /** Returns the state of the hubs and sites, as JSON fields of {@code GET /v1/status}. */
+    Map<String, ?> getStatus();
+
+    @Override
+    void close();
+
+    /** Whether the answer is the query's rows, or its plan in one text column. */
+    enum ExplainMode {
+        NONE,
+        PLAN,
+        ANALYZE
+    }
+
+    /**
+     * A query to run.
+     *
+     * @param pinnedVersion the exact snapshot version to read, or 0 for the newest
+     * @param timeout the time left until the query fails
+     */
+    record ScheduledQuery(
+            long queryId,
+            CompiledQuery compiled,
+            ExplainMode explainMode,
+            long minVersion,
+            long pinnedVersion,
+            Duration timeout) {}
+
+    /** A complete answer. stalenessMs holds at the moment that the future completes. */
+    record QueryOutcome(long snapshotVersion, long stalenessMs, IntRanges laggingSites, ResultHandle result) {}
+}

@@ -1,0 +1,42 @@
+package dev.carpool.core;
+
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
+
+/** An error with an SQLSTATE. The code and the message survive transport between nodes. */
+public class CarpoolException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private final ErrorCode code;
+
+    public CarpoolException(ErrorCode code, String message) {
+        this(code, message, null);
+    }
+
+    public CarpoolException(ErrorCode code, String message, @Nullable Throwable cause) {
+        super(message, cause);
+        this.code = code;
+    }
+
+    /** Unwraps future wrappers. Any other exception type becomes INTERNAL_ERROR. */
+    public static CarpoolException from(Throwable error) {
+        if (error instanceof CarpoolException exception) {
+            return exception;
+        }
+        Throwable cause = error.getCause();
+        if (cause != null && (error instanceof CompletionException || error instanceof ExecutionException)) {
+            return from(cause);
+        }
+        return new CarpoolException(ErrorCode.INTERNAL_ERROR, error.toString(), error);
+    }
+
+    public ErrorCode getCode() {
+        return code;
+    }
+
+    @Override
+    public String getMessage() {
+        return String.valueOf(super.getMessage());
+    }
+}

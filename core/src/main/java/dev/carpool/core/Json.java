@@ -1,0 +1,45 @@
+package dev.carpool.core;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
+import com.fasterxml.jackson.databind.introspect.AnnotatedMethod;
+import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
+import java.util.Arrays;
+
+/** The Jackson configuration of every format: records, with their components in snake case and nothing else. */
+public final class Json {
+    public static final ObjectMapper MAPPER = configure(new ObjectMapper());
+
+    private Json() {}
+
+    /** Applies the shared configuration to a mapper of any Jackson data format. */
+    public static ObjectMapper configure(ObjectMapper mapper) {
+        return mapper.setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+                .setAnnotationIntrospector(new RecordComponentIntrospector())
+                .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
+    }
+
+    /** Hides the derived getters of records, which Jackson would otherwise write as properties. */
+    private static final class RecordComponentIntrospector extends JacksonAnnotationIntrospector {
+        private static final long serialVersionUID = 1;
+
+        @Override
+        public boolean hasIgnoreMarker(AnnotatedMember member) {
+            Class<?> owner = member.getDeclaringClass();
+            if (member instanceof AnnotatedMethod && !member.hasAnnotation(JsonCreator.class)) {
+                if (owner.isInterface() && owner.isSealed()) {
+                    return true;
+                }
+                if (owner.isRecord() && !member.hasAnnotation(JsonValue.class)) {
+                    return Arrays.stream(owner.getRecordComponents())
+                            .noneMatch(component -> component.getName().equals(member.getName()));
+                }
+            }
+            return super.hasIgnoreMarker(member);
+        }
+    }
+}

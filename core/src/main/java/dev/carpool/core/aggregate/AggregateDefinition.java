@@ -1,0 +1,54 @@
+package dev.carpool.core.aggregate;
+
+import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expressions;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * {@code SELECT keys, count(*), measures FROM source WHERE predicate GROUP BY keys}, without a cell for an empty group.
+ * No expression in it can fail, so one query's error never reaches another that shares the scan. The lists are distinct
+ * and in canonical order, so equal definitions are {@code equals}. {@link Cells} names the output columns.
+ *
+ * @param predicate conjuncts
+ * @param determinedKeys the keys that the arguments of each COUNT_DISTINCT measure determine within a site, so that the
+ *     counts add across their values. A site verifies this before it serves the definition.
+ */
+public record AggregateDefinition(
+        Source source,
+        List<Expression> predicate,
+        List<Expression> keys,
+        List<Measure> measures,
+        List<Expression> determinedKeys) {
+    public AggregateDefinition {
+        predicate = Expressions.toCanonicalList(predicate);
+        keys = Expressions.toCanonicalList(keys);
+        measures = measures.stream()
+                .distinct()
+                .sorted(Comparator.comparing(Measure::kind)
+                        .thenComparingInt(measure -> measure.arguments().size())
+                        .thenComparing(measure -> measure.streamExpressions()
+                                .map(Expressions::toSql)
+                                .collect(Collectors.joining(","))))
+                .toList();
+        determinedKeys = Expressions.toCanonicalList(determinedKeys);
+    }
+
+    public AggregateDefinition(
+            Source source, List<Expression> predicate, List<Expression> keys, List<Measure> measures) {
+        this(source, predicate, keys, measures, List.of());
+    }
+
+    /** Returns the predicate, the keys, and the arguments and filters of the measures. */
+    public Stream<Expression> streamExpressions() {
+        return Stream.of(predicate.stream(), keys.stream(), measures.stream().flatMap(Measure::streamExpressions))
+                .flatMap(Function.identity());
+    }
+
+    public boolean isAdditive() {
+        return measures.stream().allMatch(Measure::isAdditive);
+    }
+}

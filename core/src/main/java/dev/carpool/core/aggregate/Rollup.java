@@ -1,0 +1,125 @@
+package dev.carpool.core.aggregate;
+
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.core.expression.Expressions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The computation of a target aggregate from an input: source rows, signed source rows, or the cells of a covering
+ * aggregate. The expressions are over the input's columns, {@link Cells#SITE} and lookups. The caller restricts the
+ * input to the target's sites and dates.
+ *
+ * @param weight the number of source rows that an input row stands for; null for 1
+ * @param terms one for each measure of the target
+ */
+public record Rollup(
+        AggregateDefinition target,
+        List<Expression> predicate,
+        List<Expression> keys,
+        @Nullable Column weight,
+        List<Term> terms) {
+
+    /**
+     * The computation of one measure.
+     *
+     * @param partial the input's column that holds a partial value of the measure; null to aggregate the arguments
+     * @param arguments the measure's arguments; with a partial SUM, the factors by which to multiply it
+     */
+    public record Term(
+            Measure.Kind kind, @Nullable Column partial, List<Expression> arguments, List<Expression> filter) {}
+
+    /** Aggregates source rows, each counted {@code weight} times. */
+    public static Rollup fromRows(AggregateDefinition target, @Nullable Column weight) {
+        List<Term> terms = target.measures().stream()
+                .map(measure -> new Term(measure.kind(), null, measure.arguments(), measure.filter()))
+                .toList();
+        return new Rollup(target, target.predicate(), target.keys(), weight, terms);
+    }
+
+    /** Returns the computation of target from the cells of cover, if cover holds enough information. */
+    public static Optional<Rollup> fromCells(AggregateDefinition cover, AggregateDefinition target, Catalog catalog) {
+        return new CoverMatcher(cover, target, catalog).match();
+    }
+
+    /**
+     * Returns a SELECT with the columns of {@link Cells}. The result is right for signed input only if the target is
+     * additive. It can contain cells with a row count of 0, which a delta keeps and an answer drops.
+     *
+     * @param inputSql a relation that is valid after FROM
+     * @param tableSql maps a looked-up table to its relation at the snapshot
+     */
+    public String toSql(String inputSql, Catalog catalog, UnaryOperator<String> tableSql) {
+        LookupJoins joins = new LookupJoins(catalog, tableSql);
+        List<String> outputs = new ArrayList<>();
+        for (int index = 0; index < keys.size(); index++) {
+            outputs.add(joins.toSql(keys.get(index)) + " AS k" + index);
+        }
+        Term rowCount = new Term(Measure.Kind.COUNT, null, List.of(), List.of());
+        outputs.add(toTermSql(rowCount, Cells.ROW_COUNT, joins));
+        for (int index = 0; index < terms.size(); index++) {
+            outputs.add(toTermSql(terms.get(index), Cells.getMeasureColumn(target, index), joins));
+        }
+        String where = " WHERE " + joins.toConjunctionSql(predicate);
+        String groupBy = keys.isEmpty()
+                ? ""
+                : IntStream.rangeClosed(1, keys.size())
+                        .mapToObj(Integer::toString)
+                        .collect(Collectors.joining(", ", " GROUP BY ", ""));
+        return "SELECT " + String.join(", ", outputs) + joins.getFromSql(inputSql) + where + groupBy;
+    }
+
+    private String toTermSql(Term term, Column output, LookupJoins joins) {
+        List<Expression> filter = new ArrayList<>(term.filter());
+        Column partial = term.partial();
+        List<Expression> arguments = term.arguments();
+        String call = switch (term.kind()) {
+            case SUM -> {
+                Column factor = partial != null ? partial : weight;
+                yield "sum(" + toProductSql(Stream.concat(arguments.stream(), Stream.ofNullable(factor)), joins) + ")";
+            }
+            case COUNT -> {
+                Column count = partial != null ? partial : weight;
+                yield count == null ? "count(*)" : "sum(" + joins.toSql(count) + ")";
+            }
+            case MIN, MAX -> term.kind() + "(" + joins.toSql(partial != null ? partial : arguments.getFirst()) + ")";
+            case COUNT_DISTINCT -> {
+                if (partial != null) {
+                    yield "sum(" + joins.toSql(partial) + ")";
+                }
+                arguments.forEach(argument -> filter.add(Expressions.isNotNull(argument)));
+                // Source rows belong to one site; cells may belong to several.
+                yield Stream.concat(Stream.ofNullable(weight == null ? null : Cells.SITE), arguments.stream())
+                        .map(joins::toSql)
+                        .collect(Collectors.joining(", ", "count(DISTINCT (", "))"));
+            }
+        };
+        if (!filter.isEmpty()) {
+            call += " FILTER (WHERE " + joins.toConjunctionSql(filter) + ")";
+        }
+        if (term.kind() != Measure.Kind.MIN && term.kind() != Measure.Kind.MAX) {
+            call = "coalesce(" + call + ", 0)";
+        }
+        return "CAST(" + call + " AS " + output.type().getDuckDbType() + ") AS " + output.name();
+    }
+
+    /** Multiplies at full precision, since a factor times a row count can exceed the factor's type. */
+    private static String toProductSql(Stream<Expression> factorStream, LookupJoins joins) {
+        List<Expression> factors = factorStream.toList();
+        if (factors.size() == 1) {
+            return joins.toSql(factors.getFirst());
+        }
+        return factors.stream()
+                .map(factor -> "CAST(%s AS DECIMAL(38,%d))"
+                        .formatted(joins.toSql(factor), factor.type().scale()))
+                .collect(Collectors.joining(" * "));
+    }
+}

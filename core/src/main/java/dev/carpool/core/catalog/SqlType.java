@@ -1,0 +1,78 @@
+package dev.carpool.core.catalog;
+
+/**
+ * A PostgreSQL type.
+ *
+ * @param precision the total digits of a NUMERIC, or the maximum length of a VARCHAR; otherwise 0
+ * @param scale the fractional digits of a NUMERIC, or {@link #VARIABLE_SCALE} when each value has its own
+ */
+public record SqlType(Kind kind, int precision, int scale) {
+    public static final int VARIABLE_SCALE = -1;
+    public static final int MAX_PRECISION = 38;
+
+    public static final SqlType BOOLEAN = of(Kind.BOOLEAN);
+    public static final SqlType SMALLINT = of(Kind.SMALLINT);
+    public static final SqlType INTEGER = of(Kind.INTEGER);
+    public static final SqlType BIGINT = of(Kind.BIGINT);
+    public static final SqlType DOUBLE = of(Kind.DOUBLE);
+    public static final SqlType TEXT = of(Kind.TEXT);
+    public static final SqlType DATE = of(Kind.DATE);
+    public static final SqlType TIMESTAMP = of(Kind.TIMESTAMP);
+
+    /** The type families. */
+    public enum Kind {
+        BOOLEAN("boolean", "BOOLEAN"),
+        SMALLINT("smallint", "SMALLINT"),
+        INTEGER("integer", "INTEGER"),
+        BIGINT("bigint", "BIGINT"),
+        NUMERIC("numeric", "DECIMAL"),
+        REAL("real", "FLOAT"),
+        DOUBLE("double precision", "DOUBLE"),
+        TEXT("text", "VARCHAR"),
+        VARCHAR("character varying", "VARCHAR"),
+        DATE("date", "DATE"),
+        TIME("time without time zone", "TIME"),
+        TIMESTAMP("timestamp without time zone", "TIMESTAMP"),
+        /** Stored as a UTC timestamp. */
+        TIMESTAMPTZ("timestamp with time zone", "TIMESTAMP"),
+        INTERVAL("interval", "INTERVAL"),
+        UUID("uuid", "UUID");
+
+        private final String postgresName;
+        private final String duckDbName;
+
+        Kind(String postgresName, String duckDbName) {
+            this.postgresName = postgresName;
+            this.duckDbName = duckDbName;
+        }
+    }
+
+    public static SqlType of(Kind kind) {
+        return new SqlType(kind, 0, 0);
+    }
+
+    public static SqlType numeric(int precision, int scale) {
+        return new SqlType(Kind.NUMERIC, precision, scale);
+    }
+
+    /** Returns the name that PostgreSQL's {@code format_type} gives, without modifiers. */
+    public String getPostgresName() {
+        return kind.postgresName;
+    }
+
+    /** Returns the DuckDB type that holds the values. A NUMERIC of variable scale is held as its text. */
+    public String getDuckDbType() {
+        if (kind == Kind.NUMERIC) {
+            return scale == VARIABLE_SCALE ? "VARCHAR" : "DECIMAL(%d,%d)".formatted(precision, scale);
+        }
+        return kind.duckDbName;
+    }
+
+    /** Returns whether DuckDB sums values of this type exactly, in any order. */
+    public boolean isExactNumber() {
+        return kind == Kind.SMALLINT
+                || kind == Kind.INTEGER
+                || kind == Kind.BIGINT
+                || (kind == Kind.NUMERIC && scale != VARIABLE_SCALE);
+    }
+}

@@ -1,0 +1,73 @@
+package dev.carpool.core.expression;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.carpool.core.catalog.SqlType;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A typed scalar expression with PostgreSQL's semantics. Structural equality identifies identical expressions, so
+ * the SQL compiler produces a canonical form.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "@")
+public sealed interface Expression {
+    SqlType type();
+
+    /** Returns the direct subexpressions. */
+    default List<Expression> getChildren() {
+        return switch (this) {
+            case Column _, Literal _ -> List.of();
+            case Call call -> call.arguments();
+            case Lookup lookup -> lookup.key();
+        };
+    }
+
+    /** Returns this node with each direct subexpression replaced. */
+    default Expression mapChildren(UnaryOperator<Expression> mapper) {
+        List<Expression> children = getChildren().stream().map(mapper).toList();
+        return switch (this) {
+            case Column _, Literal _ -> this;
+            case Call call -> new Call(call.name(), call.template(), children, call.type(), call.canFail());
+            case Lookup lookup -> new Lookup(lookup.table(), lookup.column(), children, lookup.type());
+        };
+    }
+
+    /** Returns this node and all of its descendants, parents first. */
+    default Stream<Expression> streamNodes() {
+        return Stream.concat(Stream.of(this), getChildren().stream().flatMap(Expression::streamNodes));
+    }
+
+    /** A column of the input relation. */
+    record Column(String name, SqlType type) implements Expression {}
+
+    /** A constant. DuckDB casts {@code text} to the type's representation; null is SQL NULL. */
+    record Literal(@Nullable String text, SqlType type) implements Expression {}
+
+    /**
+     * An operator, function, cast or CASE.
+     *
+     * @param name the PostgreSQL operation, for analysis; {@link Expressions} lists the names that other modules read
+     * @param template DuckDB SQL of exactly {@code type}, in which {@code {0}}, {@code {1}} stand for the arguments.
+     *     It never contains users' text, and is atomic or parenthesized.
+     * @param canFail whether this node can raise an error for some argument values, or is volatile
+     */
+    record Call(String name, String template, List<Expression> arguments, SqlType type, boolean canFail)
+            implements Expression {
+        public Call {
+            arguments = List.copyOf(arguments);
+        }
+    }
+
+    /**
+     * A many-to-one join: the value of {@code column} in the row of {@code table} whose primary key equals
+     * {@code key}, or NULL if there is no such row. An inner join adds the predicate that the lookup of the first
+     * primary key column is not null. The table is a reference table or, at a site only, one of that site's tables.
+     */
+    record Lookup(String table, String column, List<Expression> key, SqlType type) implements Expression {
+        public Lookup {
+            key = List.copyOf(key);
+        }
+    }
+}

@@ -1,0 +1,34 @@
+package dev.carpool.core.query;
+
+import dev.carpool.core.aggregate.Fragment;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A query as fragments and a residual query over their outputs.
+ *
+ * <p>The residual is DuckDB SQL: a SELECT that may be preceded by a WITH clause of the executor's. It reads reference
+ * tables by their quoted names, and fragment {@code i} as {@link #getFragmentName}, with the columns of {@link Cells}.
+ * A fragment's rows are partial: several rows may have the same keys, and each has a positive row count.
+ *
+ * @param residualSql returns one VARCHAR per column, in PostgreSQL's text format and in the answer's order
+ * @param referenceColumns the reference columns that the residual reads, by table name
+ */
+public record CompiledQuery(
+        List<Fragment> fragments,
+        String residualSql,
+        Map<String, List<String>> referenceColumns,
+        List<ResultColumn> columns) {
+    /** A token in residualSql that the executor replaces with the snapshot version, as an integer literal. */
+    public static final String SNAPSHOT_VERSION_TOKEN = "\0snapshot_version\0";
+
+    public CompiledQuery {
+        fragments = List.copyOf(fragments);
+        columns = List.copyOf(columns);
+    }
+
+    /** Returns the unquoted relation name of a fragment. User tables cannot start with a dollar sign. */
+    public static String getFragmentName(int index) {
+        return "$fragment" + index;
+    }
+}

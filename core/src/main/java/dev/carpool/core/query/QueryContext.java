@@ -1,0 +1,22 @@
+package dev.carpool.core.query;
+
+import dev.carpool.core.catalog.SqlType;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The values that are fixed once per query, at submission.
+ *
+ * @param nowMicros the value of {@code now()}, in microseconds since the Unix epoch
+ * @param timeZone the session's IANA time zone
+ * @param parameters the values of {@code $1..}
+ */
+public record QueryContext(long nowMicros, String timeZone, List<Parameter> parameters) {
+    /**
+     * A parameter value.
+     *
+     * @param text the value in PostgreSQL's text format; null is SQL NULL
+     * @param type null if the client declared none, so that the compiler infers it
+     */
+    public record Parameter(@Nullable String text, @Nullable SqlType type) {}
+}

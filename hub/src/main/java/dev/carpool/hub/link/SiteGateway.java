@@ -1,0 +1,71 @@
+package dev.carpool.hub.link;
+
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.statistics.TableStatistics;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A hub's access to the sites that are connected to it. Requests issued together travel together. A future fails with
+ * CONNECTION_FAILURE when its site stays unreachable, and cancelling it releases the transfer.
+ */
+public interface SiteGateway {
+    IntRanges getConnectedSites();
+
+    /** Returns the statistics that connected sites have reported, by site id and table name. */
+    Map<Integer, Map<String, TableStatistics>> getStatistics();
+
+    /**
+     * Closes toVersion at a site, and returns what changed there after fromVersion.
+     *
+     * @param fromVersion equal to toVersion to close only
+     * @param changeColumns the tables whose changed rows are transferred, each with the columns to transfer
+     */
+    CompletableFuture<SiteAdvance> advance(
+            int siteId, long fromVersion, long toVersion, Map<String, List<String>> changeColumns, List<Long> queryIds);
+
+    /**
+     * Transfers an aggregate of one site. It sends the site the reference columns that the site lacks first. It fails
+     * with CHECK_VIOLATION if the site's rows contradict the definition's determinedKeys at toVersion.
+     *
+     * <p>With a fromVersion of 0, the result has the cells at toVersion. Otherwise it has the cells that differ between
+     * the two versions, in either direction, including the effect of reference changes: signed differences if the
+     * definition is additive, and otherwise replacement cells, in which a row count of 0 removes the cell.
+     */
+    CompletableFuture<Transfer> fetch(
+            int siteId,
+            AggregateDefinition definition,
+            IntRanges dates,
+            long fromVersion,
+            long toVersion,
+            List<Long> queryIds);
+
+    /**
+     * A complete transfer.
+     *
+     * @param incarnation changes when the site's history is replaced, which invalidates its earlier transfers
+     * @param chunks encoded by the chunk codec; an aggregate has the columns of {@link Cells}
+     */
+    record Transfer(long incarnation, List<byte[]> chunks) {}
+
+    /**
+     * A site's confirmation of a version.
+     *
+     * @param completeAtNanos an instant, on this hub's System.nanoTime, before which the site committed nothing that
+     *     the version omits
+     * @param changes only the tables that changed
+     */
+    record SiteAdvance(
+            long incarnation, long latestCommitVersion, long completeAtNanos, Map<String, TableChanges> changes) {}
+
+    /**
+     * The changes of one table.
+     *
+     * @param dates the dates of the changed rows; ALL if the table has no date column
+     * @param chunks if the table was in changeColumns: signed rows of the commit version (bigint), the weight (bigint,
+     *     1 for an inserted image and -1 for a removed one), then the requested columns
+     */
+    record TableChanges(IntRanges dates, List<byte[]> chunks) {}
+}

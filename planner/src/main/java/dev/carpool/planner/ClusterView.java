@@ -1,0 +1,18 @@
+package dev.carpool.planner;
+
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.config.Topology;
+import dev.carpool.core.statistics.TableStatistics;
+import java.util.Map;
+
+/**
+ * What the planner knows about the cluster when a window closes.
+ *
+ * @param connectedSites for each live hub, the sites that are connected to it. It has at least one entry.
+ * @param statistics by site id, then by table name; site 0 has the reference tables. Any entry may be missing. The
+ *     planner caches its estimates while it receives the same map instance.
+ */
+public record ClusterView(
+        Topology topology,
+        Map<String, IntRanges> connectedSites,
+        Map<Integer, Map<String, TableStatistics>> statistics) {}
