@@ -1,0 +1,231 @@
+package dev.carpool.storage;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Properties;
+import java.util.Set;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.duckdb.DuckDBConnection;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One DuckDB instance and a pool of its connections. It is thread-safe. Every method reports an SQLException as a
+ * {@link CarpoolException}. Calls block in native code, so callers bound their concurrency with platform thread pools.
+ */
+public final class Database implements AutoCloseable {
+    private static final int MAX_IDLE_CONNECTIONS = 16;
+
+    private final DuckDBConnection rootConnection;
+    private final BlockingQueue<PooledConnection> idleConnections = new ArrayBlockingQueue<>(MAX_IDLE_CONNECTIONS);
+    private final Set<DuckDBConnection> pooledConnections = ConcurrentHashMap.newKeySet();
+    private final List<ConnectionTask> initializers = new CopyOnWriteArrayList<>();
+
+    /**
+     * The location and resource limits of a database.
+     *
+     * @param file null for an in-memory database
+     * @param tempDirectory where operators spill; null to fail with OUT_OF_MEMORY instead
+     */
+    public record Options(
+            @Nullable Path file,
+            int threadCount,
+            long memoryLimitMib,
+            @Nullable Path tempDirectory) {}
+
+    /** Work on a connection that returns a value. */
+    public interface ConnectionFunction<T extends @Nullable Object> {
+        T apply(DuckDBConnection connection) throws SQLException;
+    }
+
+    /** Work on a connection. */
+    public interface ConnectionTask {
+        void run(DuckDBConnection connection) throws SQLException;
+    }
+
+    /** Converts the current row of a result. */
+    public interface RowMapper<T> {
+        T map(ResultSet row) throws SQLException;
+    }
+
+    private Database(DuckDBConnection rootConnection) {
+        this.rootConnection = rootConnection;
+    }
+
+    /** Opens or creates a database, and creates the directory of its file. */
+    public static Database open(Options options) {
+        Path file = options.file();
+        Properties properties = new Properties();
+        properties.setProperty("threads", Integer.toString(options.threadCount()));
+        properties.setProperty("memory_limit", options.memoryLimitMib() + "MiB");
+        properties.setProperty("temp_directory", Objects.toString(options.tempDirectory(), ""));
+        properties.setProperty("autoinstall_known_extensions", "false");
+        properties.setProperty("autoload_known_extensions", "false");
+        // The default format is that of DuckDB 1.0, which lacks the newer compression methods.
+        properties.setProperty("storage_compatibility_version", "v1.5.0");
+        try {
+            if (file != null) {
+                Files.createDirectories(file.toAbsolutePath().getParent());
+            }
+            if (options.tempDirectory() != null) {
+                Files.createDirectories(options.tempDirectory());
+            }
+            String url = "jdbc:duckdb:" + (file == null ? "" : file.toAbsolutePath());
+            return new Database(DuckDBConnection.newConnection(url, false, properties));
+        } catch (SQLException e) {
+            throw DuckDbErrors.translate(e);
+        } catch (Exception e) {
+            throw new CarpoolException(ErrorCode.IO_ERROR, "Cannot open database %s: %s".formatted(file, e), e);
+        }
+    }
+
+    /** Opens a small in-memory database that does not spill. */
+    public static Database openInMemory() {
+        return open(new Options(null, 2, 1024, null));
+    }
+
+    /** Registers work that runs once on each connection before its next use: session settings, temporary macros. */
+    public void addConnectionInitializer(ConnectionTask initializer) {
+        initializers.add(initializer);
+    }
+
+    /** Opens an initialized connection outside the pool, for session state. The caller closes it. */
+    public DuckDBConnection openConnection() {
+        try {
+            PooledConnection pooled = new PooledConnection(rootConnection.duplicate());
+            try {
+                initialize(pooled);
+            } catch (SQLException | RuntimeException e) {
+                pooled.connection.close();
+                throw e;
+            }
+            return pooled.connection;
+        } catch (SQLException e) {
+            throw DuckDbErrors.translate(e);
+        }
+    }
+
+    /**
+     * Calls a function with a pooled connection in auto-commit mode. If the function throws, the connection is closed,
+     * which rolls back its transaction and drops its temporary tables. Otherwise the function must drop them.
+     */
+    public <T extends @Nullable Object> T call(ConnectionFunction<T> function) {
+        try {
+            PooledConnection pooled = idleConnections.poll();
+            if (pooled == null) {
+                pooled = new PooledConnection(rootConnection.duplicate());
+                pooledConnections.add(pooled.connection);
+            }
+            boolean isReusable = false;
+            try {
+                initialize(pooled);
+                T result = function.apply(pooled.connection);
+                isReusable = true;
+                return result;
+            } finally {
+                if (!isReusable || !idleConnections.offer(pooled)) {
+                    pooledConnections.remove(pooled.connection);
+                    pooled.connection.close();
+                }
+            }
+        } catch (SQLException e) {
+            throw DuckDbErrors.translate(e);
+        }
+    }
+
+    /** Like {@link #call}, without a result. */
+    public void run(ConnectionTask task) {
+        call(connection -> {
+            task.run(connection);
+            return true;
+        });
+    }
+
+    /** Runs a task in one transaction, which commits unless the task throws. */
+    public void runInTransaction(ConnectionTask task) {
+        run(connection -> {
+            execute(connection, "BEGIN");
+            task.run(connection);
+            execute(connection, "COMMIT");
+        });
+    }
+
+    /** Executes one or more statements. */
+    public void execute(String sql) {
+        run(connection -> execute(connection, sql));
+    }
+
+    /** Returns the rows of a small result. {@code parameters} are bound to the question marks in {@code sql}. */
+    public <T> List<T> query(String sql, RowMapper<T> mapper, Object... parameters) {
+        return call(connection -> query(connection, sql, mapper, parameters));
+    }
+
+    /** Returns the first column of the only row of a result, or 0 if it is NULL. */
+    public long queryLong(String sql) {
+        return query(sql, row -> row.getLong(1)).getFirst();
+    }
+
+    /** Executes one or more statements on a given connection. */
+    public static void execute(Connection connection, String sql) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            statement.execute(sql);
+        }
+    }
+
+    /** Returns the rows of a small result on a given connection. */
+    public static <T> List<T> query(Connection connection, String sql, RowMapper<T> mapper, Object... parameters)
+            throws SQLException {
+        try (PreparedStatement statement = connection.prepareStatement(sql)) {
+            for (int index = 0; index < parameters.length; index++) {
+                statement.setObject(index + 1, parameters[index]);
+            }
+            try (ResultSet result = statement.executeQuery()) {
+                List<T> rows = new ArrayList<>();
+                while (result.next()) {
+                    rows.add(mapper.map(result));
+                }
+                return rows;
+            }
+        }
+    }
+
+    /** Closes all pooled connections, which interrupts their running statements. */
+    @Override
+    public void close() {
+        try {
+            rootConnection.close();
+            for (DuckDBConnection connection : pooledConnections) {
+                connection.close();
+            }
+        } catch (SQLException e) {
+            throw DuckDbErrors.translate(e);
+        }
+    }
+
+    private void initialize(PooledConnection pooled) throws SQLException {
+        while (pooled.initializerCount < initializers.size()) {
+            initializers.get(pooled.initializerCount++).run(pooled.connection);
+        }
+    }
+
+    private static final class PooledConnection {
+        private final DuckDBConnection connection;
+        private int initializerCount;
+
+        PooledConnection(DuckDBConnection connection) {
+            this.connection = connection;
+        }
+    }
+}

@@ -1,0 +1,61 @@
+package dev.carpool.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class DatabaseTest {
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            SELECT error('22012: division by zero')            | DIVISION_BY_ZERO
+            SELECT CAST('22012: x' AS INTEGER)                 | INVALID_TEXT_REPRESENTATION
+            SELECT CAST('99999999999' AS INTEGER)              | NUMERIC_VALUE_OUT_OF_RANGE
+            SELECT 2147483647 + CAST(range AS INTEGER) FROM range(2) | NUMERIC_VALUE_OUT_OF_RANGE
+            SELECT CAST(1234.5 AS DECIMAL(3,1))                | NUMERIC_VALUE_OUT_OF_RANGE
+            SELECT CAST('2024-02-30' AS DATE)                  | DATETIME_FIELD_OVERFLOW
+            SELECT CAST('x' AS DATE)                           | INVALID_DATETIME_FORMAT
+            SELECT (SELECT range FROM range(2))                | CARDINALITY_VIOLATION
+            SELECT ln(0)                                       | INVALID_ARGUMENT_FOR_LOGARITHM
+            SELECT * FROM missing                              | UNDEFINED_TABLE
+            """)
+    void translatesErrors(String sql, ErrorCode expectedCode) {
+        try (Database database = Database.openInMemory()) {
+            CarpoolException error = catchThrowableOfType(CarpoolException.class, () -> database.execute(sql));
+            assertThat(error.getCode()).as(error.getMessage()).isEqualTo(expectedCode);
+            assertThat(error.getMessage()).doesNotContain("LINE 1");
+        }
+    }
+
+    @Test
+    void rollsBackFailedTransactionAndReopens(@TempDir Path directory) {
+        Database.Options options = new Database.Options(directory.resolve("a/b.duckdb"), 1, 64, directory.resolve("t"));
+        try (Database database = Database.open(options)) {
+            database.execute("CREATE TABLE t AS SELECT 1 AS a");
+            assertThatThrownBy(() -> database.runInTransaction(connection -> {
+                        Database.execute(connection, "INSERT INTO t VALUES (2)");
+                        Database.execute(connection, "SELECT error('22000: failed')");
+                    }))
+                    .hasMessage("failed");
+        }
+        try (Database database = Database.open(options)) {
+            assertThat(database.queryLong("SELECT sum(a) FROM t")).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void initializesConnectionsThatAreAlreadyPooled() {
+        try (Database database = Database.openInMemory()) {
+            database.execute("SELECT 1");
+            database.addConnectionInitializer(connection -> Database.execute(connection, "CREATE TEMP MACRO f() AS 7"));
+            assertThat(database.queryLong("SELECT f()")).isEqualTo(7);
+        }
+    }
+}
