@@ -1,0 +1,17 @@
+package dev.carpool.sql;
+
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.query.ResultColumn;
+import java.util.List;
+
+/**
+ * What a client learns about a statement without running it.
+ *
+ * @param parameterTypes the declared or inferred types of {@code $1..}
+ */
+public record QueryDescription(List<ResultColumn> columns, List<SqlType> parameterTypes) {
+    public QueryDescription {
+        columns = List.copyOf(columns);
+        parameterTypes = List.copyOf(parameterTypes);
+    }
+}
