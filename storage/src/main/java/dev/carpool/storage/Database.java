@@ -83,7 +83,9 @@ public final class Database implements AutoCloseable {
                 Files.createDirectories(options.tempDirectory());
             }
             String url = "jdbc:duckdb:" + (file == null ? "" : file.toAbsolutePath());
-            return new Database(DuckDBConnection.newConnection(url, false, properties));
+            DuckDBConnection connection = DuckDBConnection.newConnection(url, false, properties);
+            ChunkIo.install(connection);
+            return new Database(connection);
         } catch (SQLException e) {
             throw DuckDbErrors.translate(e);
         } catch (Exception e) {

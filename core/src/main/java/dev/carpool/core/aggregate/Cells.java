@@ -36,4 +36,8 @@ public final class Cells {
         }
         return columns;
     }
+
+    public static List<SqlType> getTypes(AggregateDefinition definition) {
+        return getColumns(definition).stream().map(Column::type).toList();
+    }
 }

@@ -7,6 +7,7 @@ import dev.carpool.core.expression.Expression.Call;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expression.Lookup;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -85,7 +86,15 @@ final class CoverMatcher {
         return cover.keys().stream()
                 .allMatch(key -> key.equals(Cells.SITE)
                         || cover.determinedKeys().contains(key)
-                        || target.keys().contains(key));
+                        || target.keys().contains(key)
+                        || target.predicate().stream().anyMatch(conjunct -> isEqualityWithLiteral(conjunct, key)));
+    }
+
+    private static boolean isEqualityWithLiteral(Expression conjunct, Expression key) {
+        return conjunct instanceof Call call
+                && call.name().equals("=")
+                && call.arguments().contains(key)
+                && call.arguments().stream().anyMatch(Expression.Literal.class::isInstance);
     }
 
     private static boolean areImplied(List<Expression> conclusions, List<Expression> premises) {
@@ -109,7 +118,7 @@ final class CoverMatcher {
         List<Expression> result = new ArrayList<>();
         for (Expression expression : expressions) {
             if (!skipped.contains(expression)) {
-                if (!isComputable(expression)) {
+                if (!isComputable(expression, cover.keys(), catalog)) {
                     return null;
                 }
                 result.add(rewrite(expression));
@@ -118,8 +127,8 @@ final class CoverMatcher {
         return result;
     }
 
-    private boolean isComputable(Expression expression) {
-        if (cover.keys().contains(expression)) {
+    static boolean isComputable(Expression expression, Collection<Expression> keys, Catalog catalog) {
+        if (keys.contains(expression)) {
             return true;
         }
         if (expression instanceof Column) {
@@ -129,7 +138,7 @@ final class CoverMatcher {
                 && !catalog.getTable(lookup.table()).isReference()) {
             return false;
         }
-        return expression.getChildren().stream().allMatch(this::isComputable);
+        return expression.getChildren().stream().allMatch(child -> isComputable(child, keys, catalog));
     }
 
     private Expression rewrite(Expression expression) {

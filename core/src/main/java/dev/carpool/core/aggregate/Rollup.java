@@ -5,6 +5,7 @@ import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expressions;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
@@ -48,6 +49,11 @@ public record Rollup(
     /** Returns the computation of target from the cells of cover, if cover holds enough information. */
     public static Optional<Rollup> fromCells(AggregateDefinition cover, AggregateDefinition target, Catalog catalog) {
         return new CoverMatcher(cover, target, catalog).match();
+    }
+
+    /** Returns whether a hub can evaluate an expression on cells with these keys. */
+    public static boolean isComputable(Expression expression, Collection<Expression> keys, Catalog catalog) {
+        return CoverMatcher.isComputable(expression, keys, catalog);
     }
 
     /**

@@ -1,0 +1,137 @@
+package dev.carpool.storage;
+
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.transport.codec.ChunkCodec;
+import dev.carpool.transport.codec.ColumnBatch;
+import dev.carpool.transport.codec.Compression;
+import java.lang.reflect.Method;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.duckdb.DuckDBChunkedResult;
+import org.duckdb.DuckDBDataChunkReader;
+import org.duckdb.DuckDBFunctions;
+import org.duckdb.DuckDBPreparedStatement;
+import org.duckdb.DuckDBTableFunctionBuilder;
+
+/** Moves rows between DuckDB and chunks. An empty result has no chunks. */
+public final class ChunkIo {
+    private static final int CHUNK_ROWS = 65_536;
+    private static final int CHUNK_TEXT_LENGTH = 4 << 20;
+
+    private ChunkIo() {}
+
+    /** Registers the table function that reads chunks. Call it once for each database. */
+    public static void install(Connection connection) throws SQLException {
+        try (DuckDBTableFunctionBuilder builder = DuckDBFunctions.tableFunction()) {
+            builder.withName(ChunkScanFunction.NAME)
+                    .withParameter(long.class)
+                    .withFunction(new ChunkScanFunction())
+                    .register(connection);
+        }
+    }
+
+    /** Returns the rows of a query in their order, with {@link Compression#FAST}. */
+    public static List<byte[]> export(Connection connection, String selectSql, List<SqlType> types)
+            throws SQLException {
+        List<byte[]> chunks = new ArrayList<>();
+        export(connection, selectSql, types, Compression.FAST, chunks::add);
+        return chunks;
+    }
+
+    /** Passes the rows of a query, in their order and cast to types, to consumer. Returns the row count. */
+    public static long export(
+            Connection connection,
+            String selectSql,
+            List<SqlType> types,
+            Compression compression,
+            Consumer<byte[]> consumer)
+            throws SQLException {
+        return exportBatches(
+                connection, selectSql, types, batch -> consumer.accept(ChunkCodec.encode(batch, compression)));
+    }
+
+    /** Exports a query with the columns of {@link Cells} in the row order that compresses best, for a site link. */
+    public static long exportCells(
+            Connection connection, String selectSql, AggregateDefinition definition, Consumer<byte[]> consumer)
+            throws SQLException {
+        String sortedSql = "SELECT * FROM (%s) ORDER BY ALL".formatted(selectSql);
+        return export(connection, sortedSql, Cells.getTypes(definition), Compression.COMPACT, consumer);
+    }
+
+    /** Passes the rows of a query, in their order and cast to types, to consumer. Returns the row count. */
+    public static long exportBatches(
+            Connection connection, String selectSql, List<SqlType> types, Consumer<ColumnBatch> consumer)
+            throws SQLException {
+        List<VectorLayout> layouts = types.stream().map(VectorLayout::of).toList();
+        String sql = IntStream.range(0, layouts.size())
+                .mapToObj(index -> layouts.get(index).toVectorSql("#" + (index + 1)))
+                .collect(Collectors.joining(", ", "SELECT ", " FROM (" + selectSql + ")"));
+        try (DuckDBPreparedStatement statement =
+                        connection.prepareStatement(sql).unwrap(DuckDBPreparedStatement.class);
+                DuckDBChunkedResult result = statement.query()) {
+            long totalRowCount = 0;
+            for (boolean isFull = true; isFull; ) {
+                List<VectorBuilder> builders =
+                        layouts.stream().map(VectorBuilder::new).toList();
+                int rowCount = 0;
+                isFull = false;
+                while (!isFull && result.nextChunk()) {
+                    rowCount += appendVectors(result.chunk(), builders);
+                    isFull = rowCount >= CHUNK_ROWS
+                            || builders.stream()
+                                            .mapToLong(VectorBuilder::getTextLength)
+                                            .sum()
+                                    >= CHUNK_TEXT_LENGTH;
+                }
+                if (rowCount > 0) {
+                    consumer.accept(new ColumnBatch(
+                            rowCount,
+                            builders.stream().map(VectorBuilder::build).toList()));
+                }
+                totalRowCount += rowCount;
+            }
+            throwIfFailed(result);
+            return totalRowCount;
+        }
+    }
+
+    /** Inserts the rows of chunks into a table with the same columns in the same order. */
+    public static void load(Connection connection, String tableSql, List<SqlType> types, List<byte[]> chunks)
+            throws SQLException {
+        List<Column> columns = IntStream.range(0, types.size())
+                .mapToObj(index -> new Column("c" + index, types.get(index)))
+                .toList();
+        try (ChunkScan scan = ChunkScan.open(columns, chunks);
+                Statement statement = connection.createStatement()) {
+            statement.execute("INSERT INTO %s FROM %s".formatted(tableSql, scan.getRelationSql()));
+        }
+    }
+
+    /** The driver streams a chunked result, and ends one that fails as if it were complete. Its check is not public. */
+    private static void throwIfFailed(DuckDBChunkedResult result) throws SQLException {
+        try {
+            Method checkError = DuckDBChunkedResult.class.getDeclaredMethod("checkError");
+            checkError.setAccessible(true);
+            checkError.invoke(result);
+        } catch (ReflectiveOperationException e) {
+            throw e.getCause() instanceof SQLException failure ? failure : new SQLException(e);
+        }
+    }
+
+    private static int appendVectors(DuckDBDataChunkReader vectors, List<VectorBuilder> builders) {
+        int rowCount = (int) vectors.rowCount();
+        for (int index = 0; index < builders.size(); index++) {
+            builders.get(index).append(vectors.vector(index), rowCount);
+        }
+        return rowCount;
+    }
+}

@@ -1,0 +1,165 @@
+package dev.carpool.storage;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.transport.codec.ChunkCodec;
+import dev.carpool.transport.codec.ColumnBatch;
+import dev.carpool.transport.codec.ColumnVector;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.duckdb.DuckDBDataChunkWriter;
+import org.duckdb.DuckDBLogicalType;
+import org.duckdb.DuckDBTableFunction;
+import org.duckdb.DuckDBTableFunctionBindInfo;
+import org.duckdb.DuckDBTableFunctionCallInfo;
+import org.duckdb.DuckDBTableFunctionInitInfo;
+import org.duckdb.DuckDBWritableVector;
+import org.jspecify.annotations.Nullable;
+
+/** The table function behind {@link ChunkScan}. DuckDB's threads decode chunks in parallel. */
+final class ChunkScanFunction
+        implements DuckDBTableFunction<ChunkScan, Queue<ChunkScan.Part>, ChunkScanFunction.Cursor> {
+    static final String NAME = "carpool_chunks";
+    private static final int ROWS_PER_THREAD = 100_000;
+
+    /** One thread's position. */
+    static final class Cursor {
+        private List<Long> labels = List.of();
+        private ColumnBatch batch = new ColumnBatch(0, List.of());
+        private int row;
+    }
+
+    @Override
+    public ChunkScan bind(DuckDBTableFunctionBindInfo info) throws SQLException {
+        ChunkScan scan = ChunkScan.getOpenScan(info.getParameter(0).getLong());
+        for (int index = 0; index < scan.getColumns().size(); index++) {
+            try (DuckDBLogicalType type = getLayout(scan, index).createLogicalType()) {
+                info.addResultColumn("c" + index, type);
+            }
+        }
+        info.setCardinality(countRows(scan), true);
+        return scan;
+    }
+
+    @Override
+    public Queue<ChunkScan.Part> init(DuckDBTableFunctionInitInfo info) {
+        ChunkScan scan = info.getBindData();
+        Queue<ChunkScan.Part> pendingChunks = new ConcurrentLinkedQueue<>();
+        for (ChunkScan.Part part : scan.getParts()) {
+            part.chunks().forEach(chunk -> pendingChunks.add(new ChunkScan.Part(part.labels(), List.of(chunk))));
+        }
+        info.setMaxThreads(1 + countRows(scan) / ROWS_PER_THREAD);
+        return pendingChunks;
+    }
+
+    @Override
+    public Cursor localInit(DuckDBTableFunctionInitInfo info) {
+        return new Cursor();
+    }
+
+    @Override
+    public long apply(DuckDBTableFunctionCallInfo info, DuckDBDataChunkWriter output) {
+        ChunkScan scan = info.getBindData();
+        Queue<ChunkScan.Part> pendingChunks = info.getInitData();
+        Cursor cursor = info.getLocalInitData();
+        int written = 0;
+        while (written < output.capacity()) {
+            if (cursor.row == cursor.batch.rowCount()) {
+                ChunkScan.Part next = pendingChunks.poll();
+                if (next == null) {
+                    break;
+                }
+                moveCursor(cursor, next, scan.getColumns().size());
+            }
+            int count = (int) Math.min(output.capacity() - written, cursor.batch.rowCount() - cursor.row);
+            for (int index = 0; index < scan.getColumns().size(); index++) {
+                writeColumn(cursor, index, count, getLayout(scan, index), output.vector(index), written);
+            }
+            cursor.row += count;
+            written += count;
+        }
+        return written;
+    }
+
+    private static void moveCursor(Cursor cursor, ChunkScan.Part next, int expectedColumnCount) {
+        cursor.labels = next.labels();
+        cursor.batch = ChunkCodec.decode(next.chunks().getFirst());
+        cursor.row = 0;
+        int columnCount = cursor.labels.size() + cursor.batch.columns().size();
+        if (columnCount != expectedColumnCount) {
+            throw new CarpoolException(
+                    ErrorCode.DATA_CORRUPTED,
+                    "Chunk does not match its schema: columnCount=%d, expectedColumnCount=%d"
+                            .formatted(columnCount, expectedColumnCount));
+        }
+    }
+
+    private static void writeColumn(
+            Cursor cursor, int index, int count, VectorLayout layout, DuckDBWritableVector vector, int offset) {
+        ByteBuffer data = VectorLayout.getData(vector);
+        if (offset == 0) {
+            VectorLayout.markAllValid(vector);
+        }
+        if (index < cursor.labels.size()) {
+            long label = cursor.labels.get(index);
+            for (int row = 0; row < count; row++) {
+                writeValue(data, layout.width(), offset + row, label);
+            }
+            return;
+        }
+        switch (cursor.batch.columns().get(index - cursor.labels.size())) {
+            case ColumnVector.Longs longs -> {
+                for (int row = 0; row < count; row++) {
+                    writeValue(data, layout.width(), offset + row, longs.get(cursor.row + row));
+                }
+                for (int row = longs.findNextNull(cursor.row);
+                        row >= 0 && row < cursor.row + count;
+                        row = longs.findNextNull(row + 1)) {
+                    vector.setNull((long) offset + row - cursor.row);
+                }
+            }
+            case ColumnVector.Texts texts -> {
+                for (int row = 0; row < count; row++) {
+                    writeText(vector, layout, offset + row, texts.get(cursor.row + row));
+                }
+            }
+        }
+    }
+
+    private static void writeText(DuckDBWritableVector vector, VectorLayout layout, int row, @Nullable String text) {
+        if (text == null) {
+            vector.setNull(row);
+        } else if (layout.isText()) {
+            vector.setString(row, text);
+        } else {
+            vector.setBigDecimal(
+                    row, new BigDecimal(new BigInteger(text), layout.type().scale()));
+        }
+    }
+
+    private static void writeValue(ByteBuffer data, int width, int row, long value) {
+        switch (width) {
+            case 1 -> data.put(row, (byte) value);
+            case 2 -> data.putShort(row * width, (short) value);
+            case 4 -> data.putInt(row * width, (int) value);
+            case 8 -> data.putLong(row * width, value);
+            case VectorLayout.WIDE -> data.putLong(row * width, value).putLong(row * width + Long.BYTES, value >> 63);
+            default -> throw new CarpoolException(ErrorCode.DATA_CORRUPTED, "Chunk has numbers in a text column");
+        }
+    }
+
+    private static VectorLayout getLayout(ChunkScan scan, int index) {
+        return VectorLayout.of(scan.getColumns().get(index).type());
+    }
+
+    private static long countRows(ChunkScan scan) {
+        return scan.getParts().stream()
+                .mapToLong(part -> ChunkCodec.getRowCount(part.chunks()))
+                .sum();
+    }
+}

@@ -1,0 +1,90 @@
+package dev.carpool.storage;
+
+import dev.carpool.core.catalog.SqlType;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.sql.SQLException;
+import org.duckdb.DuckDBColumnType;
+import org.duckdb.DuckDBLogicalType;
+import org.duckdb.DuckDBReadableVector;
+import org.duckdb.DuckDBWritableVector;
+
+/**
+ * How values of an SQL type lie in a DuckDB vector. Types that the driver's vectors lack travel as text.
+ *
+ * <p>The driver's public accessors allocate an object for every decimal, date and timestamp, so fixed-width values are
+ * copied through the vector's native buffer. ChunkIoTest holds that against a driver upgrade.
+ *
+ * @param width the bytes of one value; 0 for text
+ */
+record VectorLayout(SqlType type, DuckDBColumnType vectorType, int width) {
+    static final int WIDE = 16;
+    private static final VarHandle READABLE_DATA = findField(DuckDBReadableVector.class, "data");
+    private static final VarHandle WRITABLE_DATA = findField(DuckDBWritableVector.class, "data");
+    private static final VarHandle WRITABLE_VALIDITY = findField(DuckDBWritableVector.class, "validity");
+
+    static VectorLayout of(SqlType type) {
+        return switch (type.kind()) {
+            case BOOLEAN -> new VectorLayout(type, DuckDBColumnType.BOOLEAN, 1);
+            case SMALLINT -> new VectorLayout(type, DuckDBColumnType.SMALLINT, 2);
+            case INTEGER -> new VectorLayout(type, DuckDBColumnType.INTEGER, 4);
+            case BIGINT -> new VectorLayout(type, DuckDBColumnType.BIGINT, 8);
+            case REAL -> new VectorLayout(type, DuckDBColumnType.FLOAT, 4);
+            case DOUBLE -> new VectorLayout(type, DuckDBColumnType.DOUBLE, 8);
+            case DATE -> new VectorLayout(type, DuckDBColumnType.DATE, 4);
+            case TIMESTAMP, TIMESTAMPTZ -> new VectorLayout(type, DuckDBColumnType.TIMESTAMP, 8);
+            default ->
+                type.isExactNumber()
+                        ? new VectorLayout(type, DuckDBColumnType.DECIMAL, getDecimalWidth(type.precision()))
+                        : new VectorLayout(type, DuckDBColumnType.VARCHAR, 0);
+        };
+    }
+
+    static ByteBuffer getData(DuckDBReadableVector vector) {
+        return ((ByteBuffer) READABLE_DATA.get(vector)).order(ByteOrder.nativeOrder());
+    }
+
+    static ByteBuffer getData(DuckDBWritableVector vector) {
+        return ((ByteBuffer) WRITABLE_DATA.get(vector)).order(ByteOrder.nativeOrder());
+    }
+
+    /** The driver starts every row as NULL. */
+    static void markAllValid(DuckDBWritableVector vector) {
+        ByteBuffer validity = (ByteBuffer) WRITABLE_VALIDITY.get(vector);
+        for (int offset = 0; offset < validity.capacity(); offset += Long.BYTES) {
+            validity.putLong(offset, -1L);
+        }
+    }
+
+    boolean isText() {
+        return width == 0;
+    }
+
+    /** Converts an SQL value to the vector's type. */
+    String toVectorSql(String valueSql) {
+        String typedSql = "CAST(%s AS %s)".formatted(valueSql, type.getDuckDbType());
+        return isText() ? "CAST(%s AS VARCHAR)".formatted(typedSql) : typedSql;
+    }
+
+    DuckDBLogicalType createLogicalType() throws SQLException {
+        return vectorType == DuckDBColumnType.DECIMAL
+                ? DuckDBLogicalType.decimal(type.precision(), type.scale())
+                : DuckDBLogicalType.of(vectorType);
+    }
+
+    private static int getDecimalWidth(int precision) {
+        return precision <= 4 ? 2 : precision <= 9 ? 4 : precision <= 18 ? 8 : WIDE;
+    }
+
+    private static VarHandle findField(Class<?> owner, String name) {
+        try {
+            return MethodHandles.privateLookupIn(owner, MethodHandles.lookup())
+                    .findVarHandle(owner, name, ByteBuffer.class);
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException(
+                    "The DuckDB driver's %s has no field %s".formatted(owner.getName(), name), e);
+        }
+    }
+}

@@ -1,0 +1,104 @@
+package dev.carpool.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.catalog.SqlType.Kind;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.transport.codec.Compression;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class ChunkIoTest {
+    private final Database database = Database.openInMemory();
+    private final Connection connection = database.openConnection();
+
+    @AfterEach
+    void closeDatabase() throws SQLException {
+        connection.close();
+        database.close();
+    }
+
+    @ParameterizedTest
+    @EnumSource(Compression.class)
+    void everyTypeSurvivesARoundTrip(Compression compression) throws SQLException {
+        Map<SqlType, String> values = new LinkedHashMap<>();
+        values.put(SqlType.BOOLEAN, "i % 3 = 0");
+        values.put(SqlType.SMALLINT, "i % 65536 - 32768");
+        values.put(SqlType.INTEGER, "-i * 7");
+        values.put(SqlType.BIGINT, "hash(i)::HUGEINT - 9223372036854775808");
+        values.put(SqlType.numeric(4, 2), "(i % 199 - 99) * 0.25");
+        values.put(SqlType.numeric(9, 3), "i * -1.125");
+        values.put(SqlType.numeric(18, 2), "i * 1000.01");
+        values.put(SqlType.numeric(38, 2), "i * -0.01");
+        values.put(SqlType.numeric(38, 4), "CASE i WHEN 3001 THEN -123456789012345678901234567.1234 ELSE i END");
+        values.put(SqlType.numeric(0, SqlType.VARIABLE_SCALE), "i || '.50'");
+        values.put(SqlType.of(Kind.REAL), "i / -3");
+        values.put(SqlType.DOUBLE, "CASE i % 9 WHEN 0 THEN 'nan'::DOUBLE WHEN 1 THEN '-inf' ELSE i / 7 END");
+        values.put(SqlType.TEXT, "repeat('é😀''' || chr(0), i % 5) || CASE WHEN i % 2 = 0 THEN i::TEXT ELSE '' END");
+        values.put(SqlType.DATE, "CASE i WHEN 5 THEN 'infinity'::DATE ELSE DATE '1969-01-01' + i::INTEGER END");
+        values.put(SqlType.of(Kind.TIME), "TIME '00:00:00' + to_microseconds(i * 1000001)");
+        values.put(SqlType.TIMESTAMP, "make_timestamp(i * -1000000007)");
+        values.put(
+                SqlType.of(Kind.INTERVAL),
+                "to_months(i::INTEGER - 9) + to_days(-i::INTEGER) + to_microseconds((i - 999) * 99999999999)");
+        values.put(SqlType.of(Kind.UUID), "md5(i::TEXT)");
+        List<SqlType> types = List.copyOf(values.keySet());
+        database.execute(IntStream.range(0, types.size())
+                .mapToObj(index -> "CASE WHEN i %% %d <> 2 THEN CAST(%s AS %s) END AS c%d"
+                        .formatted(
+                                index + 11,
+                                values.get(types.get(index)),
+                                types.get(index).getDuckDbType(),
+                                index))
+                .collect(Collectors.joining(", ", "CREATE TABLE original AS SELECT ", " FROM range(70000) r(i)")));
+        database.execute("CREATE TABLE copy AS FROM original LIMIT 0");
+
+        List<byte[]> chunks = new ArrayList<>();
+        assertThat(ChunkIo.export(connection, "FROM original", types, compression, chunks::add))
+                .isEqualTo(70_000);
+        ChunkIo.load(connection, "copy", types, chunks);
+
+        assertThat(database.queryLong("SELECT count(*) FROM copy")).isEqualTo(70_000);
+        assertThat(database.queryLong("SELECT count(*) FROM (FROM original EXCEPT ALL FROM copy)"))
+                .isZero();
+    }
+
+    @Test
+    void scanLabelsEachPart() throws SQLException {
+        List<byte[]> chunks = ChunkIo.export(connection, "FROM range(3)", List.of(SqlType.BIGINT));
+        List<ChunkScan.Part> parts = IntStream.range(0, 1000)
+                .mapToObj(label -> new ChunkScan.Part(List.of((long) label), chunks))
+                .toList();
+        List<Column> columns = List.of(new Column("label", SqlType.INTEGER), new Column("value", SqlType.BIGINT));
+        try (ChunkScan scan = ChunkScan.openParts(columns, parts)) {
+            assertThat(database.queryLong("SELECT sum(label * value) FROM " + scan.getRelationSql()))
+                    .isEqualTo(3 * 499_500);
+        }
+    }
+
+    @Test
+    void emptyResultHasNoChunks() throws SQLException {
+        assertThat(ChunkIo.export(connection, "FROM range(0)", List.of(SqlType.BIGINT)))
+                .isEmpty();
+    }
+
+    @Test
+    void failureAfterTheFirstRowsFailsTheExport() {
+        String sql = "SELECT CASE WHEN i = 3000000 THEN error('late failure') ELSE i END FROM range(4000000) r(i)";
+        assertThatThrownBy(() -> ChunkIo.export(connection, sql, List.of(SqlType.BIGINT)))
+                .isInstanceOf(SQLException.class)
+                .hasMessageContaining("late failure");
+    }
+}

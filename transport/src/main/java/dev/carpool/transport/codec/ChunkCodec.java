@@ -1,0 +1,70 @@
+package dev.carpool.transport.codec;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/**
+ * Converts between batches and chunks. A chunk is a format byte, the row and column counts, a body, and a CRC-32C of
+ * all that. It decodes by itself, to the same rows in the same order; the SQL types are the reader's knowledge.
+ */
+public final class ChunkCodec {
+    private static final byte PLANE_FORMAT = 1;
+
+    private ChunkCodec() {}
+
+    public static byte[] encode(ColumnBatch batch, Compression compression) {
+        List<IntegerColumn> columns =
+                batch.columns().stream().map(IntegerColumn::from).toList();
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        output.write(PLANE_FORMAT);
+        Varints.write(output, batch.rowCount());
+        Varints.write(output, columns.size());
+        PlaneFormat.write(output, columns);
+        byte[] chunk = Arrays.copyOf(output.toByteArray(), output.size() + Integer.BYTES);
+        ByteBuffer.wrap(chunk).putInt(output.size(), computeChecksum(chunk, output.size()));
+        return chunk;
+    }
+
+    /** Throws DATA_CORRUPTED if the checksum does not match or the format is unknown. */
+    public static ColumnBatch decode(byte[] chunk) {
+        verifyChecksum(chunk);
+        ByteBuffer input = ByteBuffer.wrap(chunk, 0, chunk.length - Integer.BYTES);
+        byte format = input.get();
+        int rowCount = Varints.readInt(input);
+        int columnCount = Varints.readInt(input);
+        List<IntegerColumn> columns = switch (format) {
+            case PLANE_FORMAT -> PlaneFormat.read(input, rowCount, columnCount);
+            default -> throw new CarpoolException(ErrorCode.DATA_CORRUPTED, "Unknown chunk format: format=" + format);
+        };
+        return new ColumnBatch(
+                rowCount, columns.stream().map(IntegerColumn::toVector).toList());
+    }
+
+    /** Reads the row count from the header, without verifying the chunk. */
+    public static int getRowCount(byte[] chunk) {
+        return Varints.readInt(ByteBuffer.wrap(chunk, 1, chunk.length - 1));
+    }
+
+    public static long getRowCount(List<byte[]> chunks) {
+        return chunks.stream().mapToLong(ChunkCodec::getRowCount).sum();
+    }
+
+    /** Throws DATA_CORRUPTED if the checksum does not match. */
+    public static void verifyChecksum(byte[] chunk) {
+        int length = chunk.length - Integer.BYTES;
+        if (length <= 0 || ByteBuffer.wrap(chunk).getInt(length) != computeChecksum(chunk, length)) {
+            throw new CarpoolException(ErrorCode.DATA_CORRUPTED, "Chunk checksum mismatch: length=" + chunk.length);
+        }
+    }
+
+    private static int computeChecksum(byte[] bytes, int length) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes, 0, length);
+        return (int) checksum.getValue();
+    }
+}

@@ -1,0 +1,113 @@
+package dev.carpool.transport.codec;
+
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A column reduced to small integers, which is what both chunk formats encode: numbers divided by their greatest
+ * common divisor, or indexes into a dictionary of texts.
+ */
+final class IntegerColumn {
+    final long[] values;
+    final BitSet nulls;
+    final long divisor;
+    final @Nullable List<String> dictionary;
+
+    IntegerColumn(long[] values, BitSet nulls, long divisor, @Nullable List<String> dictionary) {
+        this.values = values;
+        this.nulls = nulls;
+        this.divisor = divisor;
+        this.dictionary = dictionary;
+    }
+
+    static IntegerColumn from(ColumnVector vector) {
+        return switch (vector) {
+            case ColumnVector.Longs longs -> divide(longs);
+            case ColumnVector.Texts texts -> buildDictionary(texts);
+        };
+    }
+
+    /** Restores the original values. It reuses the array of this column. */
+    ColumnVector toVector() {
+        if (dictionary != null) {
+            List<@Nullable String> texts = new ArrayList<>(values.length);
+            for (int row = 0; row < values.length; row++) {
+                texts.add(nulls.get(row) ? null : dictionary.get((int) values[row]));
+            }
+            return new ColumnVector.Texts(texts);
+        }
+        for (int row = 0; divisor != 1 && row < values.length; row++) {
+            values[row] *= divisor;
+        }
+        return new ColumnVector.Longs(values, nulls);
+    }
+
+    /** Writes each text as the length of the prefix that it shares with the previous one, and its other bytes. */
+    static void writeDictionary(ByteArrayOutputStream output, List<String> dictionary) {
+        Varints.write(output, dictionary.size());
+        byte[] previous = {};
+        for (String text : dictionary) {
+            byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+            int prefixLength = Math.max(0, Arrays.mismatch(previous, bytes));
+            Varints.write(output, prefixLength);
+            Varints.write(output, bytes.length - prefixLength);
+            output.write(bytes, prefixLength, bytes.length - prefixLength);
+            previous = bytes;
+        }
+    }
+
+    static List<String> readDictionary(ByteBuffer input) {
+        List<String> dictionary = new ArrayList<>();
+        byte[] bytes = {};
+        for (int remaining = Varints.readInt(input); remaining > 0; remaining--) {
+            int prefixLength = Varints.readInt(input);
+            bytes = Arrays.copyOf(bytes, prefixLength + Varints.readInt(input));
+            input.get(bytes, prefixLength, bytes.length - prefixLength);
+            dictionary.add(new String(bytes, StandardCharsets.UTF_8));
+        }
+        return dictionary;
+    }
+
+    private static IntegerColumn divide(ColumnVector.Longs longs) {
+        long divisor = 0;
+        for (int row = 0; row < longs.size() && divisor != 1; row++) {
+            long remainder = longs.values[row] == Long.MIN_VALUE ? 1 : Math.abs(longs.values[row]);
+            while (remainder != 0 && divisor != remainder) {
+                long next = divisor % remainder;
+                divisor = remainder;
+                remainder = next;
+            }
+        }
+        if (divisor <= 1 || longs.size() == 1) {
+            return new IntegerColumn(longs.values, longs.nulls, 1, null);
+        }
+        long[] quotients = new long[longs.size()];
+        for (int row = 0; row < quotients.length; row++) {
+            quotients[row] = longs.values[row] / divisor;
+        }
+        return new IntegerColumn(quotients, longs.nulls, divisor, null);
+    }
+
+    private static IntegerColumn buildDictionary(ColumnVector.Texts texts) {
+        Map<String, Integer> indexes = new LinkedHashMap<>();
+        long[] values = new long[texts.size()];
+        BitSet nulls = new BitSet();
+        for (int row = 0; row < values.length; row++) {
+            String text = texts.get(row);
+            if (text == null) {
+                nulls.set(row);
+            } else {
+                values[row] = indexes.computeIfAbsent(text, _ -> indexes.size());
+            }
+        }
+        return new IntegerColumn(values, nulls, 1, List.copyOf(indexes.keySet()));
+    }
+}
