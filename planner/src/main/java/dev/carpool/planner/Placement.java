@@ -1,0 +1,88 @@
+package dev.carpool.planner;
+
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.Slice;
+import dev.carpool.core.config.SiteLink;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
+
+/** Chooses the hub that reads each site, and the hub that merges each query. */
+final class Placement {
+    /** The fixed work of one residual query, and the rate at which a hub merges encoded cells. */
+    private static final double RESIDUAL_SECONDS = 0.003;
+
+    private static final double MERGE_BYTES_PER_SECOND = 50e6;
+
+    private final Map<String, IntRanges> siteAssignment = new TreeMap<>();
+    private final Map<String, Double> loadSeconds = new HashMap<>();
+    private final Map<IntRanges, Map<String, Double>> siteShares = new HashMap<>();
+    private final double backboneBytesPerSecond;
+
+    /** A site stays with the first hub in its order of preference that it is connected to, so assignments are stable. */
+    Placement(ClusterView view) {
+        backboneBytesPerSecond = view.topology().backboneMbit() * 1e6 / 8;
+        Map<String, List<Integer>> sitesByHub = new TreeMap<>();
+        view.connectedSites().keySet().forEach(hub -> sitesByHub.put(hub, new ArrayList<>()));
+        for (SiteLink site : view.topology().sites()) {
+            if (site.siteId() != SiteLink.REFERENCE_SITE_ID) {
+                String hub = Stream.of(
+                                site.hubs().stream()
+                                        .filter(name -> view.connectedSites()
+                                                .getOrDefault(name, IntRanges.EMPTY)
+                                                .contains(site.siteId())),
+                                site.hubs().stream().filter(sitesByHub::containsKey),
+                                sitesByHub.keySet().stream())
+                        .flatMap(Function.identity())
+                        .findFirst()
+                        .orElseThrow();
+                Objects.requireNonNull(sitesByHub.get(hub)).add(site.siteId());
+            }
+        }
+        sitesByHub.forEach((hub, sites) ->
+                siteAssignment.put(hub, IntRanges.from(sites.stream().mapToInt(Integer::intValue))));
+    }
+
+    Map<String, IntRanges> getSiteAssignment() {
+        return siteAssignment;
+    }
+
+    /** Returns the hub at which the query finishes first, given the backbone transfers and the work placed so far. */
+    String placeMerge(long queryId, List<Slice> fragments, ToDoubleFunction<Slice> getFragmentBytes) {
+        Map<String, Double> localBytes = new HashMap<>();
+        double totalBytes = 0;
+        for (Slice fragment : fragments) {
+            double bytes = getFragmentBytes.applyAsDouble(fragment);
+            totalBytes += bytes;
+            getSiteShares(fragment.sites()).forEach((hub, share) -> localBytes.merge(hub, bytes * share, Double::sum));
+        }
+        List<String> hubs = new ArrayList<>(siteAssignment.keySet());
+        // Ties rotate with the query id, which spreads small windows over the hubs.
+        Collections.rotate(hubs, (int) (queryId % hubs.size()));
+        double allBytes = totalBytes;
+        String best = Collections.min(
+                hubs,
+                Comparator.comparingDouble(hub -> loadSeconds.getOrDefault(hub, 0.0)
+                        + (allBytes - localBytes.getOrDefault(hub, 0.0)) / backboneBytesPerSecond));
+        loadSeconds.merge(best, RESIDUAL_SECONDS + totalBytes / MERGE_BYTES_PER_SECOND, Double::sum);
+        return best;
+    }
+
+    /** Returns each hub's share of the sites, rounded so that nearly equal shares tie. */
+    private Map<String, Double> getSiteShares(IntRanges sites) {
+        return siteShares.computeIfAbsent(sites, _ -> {
+            Map<String, Double> shares = new HashMap<>();
+            siteAssignment.forEach((hub, hubSites) -> shares.put(
+                    hub, Math.rint(4.0 * hubSites.intersect(sites).getSize() / Math.max(1, sites.getSize())) / 4));
+            return shares;
+        });
+    }
+}

@@ -1,0 +1,198 @@
+package dev.carpool.planner.share;
+
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.Measure;
+import dev.carpool.core.aggregate.Rollup;
+import dev.carpool.core.aggregate.Slice;
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.expression.Expression;
+import dev.carpool.planner.cost.CostModel;
+import dev.carpool.planner.cost.TableProfile;
+import dev.carpool.planner.share.CandidateGenerator.Candidate;
+import dev.carpool.planner.share.Need.Family;
+import dev.carpool.planner.share.RentLedger.Account;
+import dev.carpool.planner.share.RetainedIndex.Holding;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * The rent-or-buy rule. A fragment that no retained aggregate serves pays rent; a wide aggregate is fetched for some
+ * dates once the rent that it would have saved on those dates predicts more than its cost.
+ */
+final class Investor {
+    /** The future rent expected for each byte of past rent. journal/rent-or-buy.md has the sweep. */
+    private static final double RENT_MULTIPLIER = Double.parseDouble(System.getProperty("carpool.rent", "6"));
+
+    /** A wide aggregate carries every measure that accounts for this share of its family's demand. */
+    private static final double MIN_MEASURE_SHARE = 0.01;
+
+    private static final int DECAY_CHARGE_COUNT = 10_000;
+    private static final int MAX_ACCOUNT_COUNT = 500;
+    private static final int MAX_FAMILY_COUNT = 1_000;
+
+    private final Catalog catalog;
+    private final CostModel costModel;
+    private final CandidateGenerator generator;
+    private final RetainedIndex retained;
+    private final Map<Family, RentLedger> ledgers = new LinkedHashMap<>();
+    private int chargeCount;
+
+    Investor(Catalog catalog, CostModel costModel, CandidateGenerator generator, RetainedIndex retained) {
+        this.catalog = catalog;
+        this.costModel = costModel;
+        this.generator = generator;
+        this.retained = retained;
+    }
+
+    void charge(Need need, Request request, double bytes) {
+        getLedger(need.family()).charge(need, request, bytes);
+        if (++chargeCount % DECAY_CHARGE_COUNT == 0) {
+            ledgers.values().forEach(ledger -> ledger.decay(MAX_ACCOUNT_COUNT));
+        }
+    }
+
+    /** Prepares the purchase decisions of one family for one window, after its requests have been charged. */
+    Market openMarket(Family family, BooleanSupplier isExpired) {
+        return new Market(family, isExpired);
+    }
+
+    private RentLedger getLedger(Family family) {
+        int spanStart = costModel.getProfile(family.source()).getSpanStart();
+        RentLedger ledger = ledgers.remove(family);
+        if (ledger == null || ledger.getSpanStart() != spanStart) {
+            ledger = new RentLedger(spanStart);
+        }
+        ledgers.put(family, ledger);
+        if (ledgers.size() > MAX_FAMILY_COUNT) {
+            ledgers.remove(ledgers.keySet().iterator().next());
+        }
+        return ledger;
+    }
+
+    /** The wide aggregates that one family could fetch. */
+    final class Market {
+        private final Family family;
+        private final RentLedger ledger;
+        private final Set<Candidate> candidates;
+        private final Set<Measure> commonMeasures = new HashSet<>();
+        private final Map<AggregateDefinition, List<Account>> servedAccounts = new IdentityHashMap<>();
+        private final Map<Need, List<AggregateDefinition>> offers = new HashMap<>();
+
+        private Market(Family family, BooleanSupplier isExpired) {
+            this.family = family;
+            ledger = getLedger(family);
+            Map<Need, Double> weights = new LinkedHashMap<>();
+            Map<Measure, Double> measureBytes = new HashMap<>();
+            double totalBytes = 0;
+            for (Account account : ledger.getAccounts()) {
+                weights.put(account.need, account.demandBytes);
+                account.need
+                        .measures()
+                        .forEach(measure -> measureBytes.merge(measure, account.demandBytes, Double::sum));
+                totalBytes += account.demandBytes;
+            }
+            for (var entry : measureBytes.entrySet()) {
+                boolean isPlain = entry.getKey().streamExpressions().allMatch(Expression.Column.class::isInstance);
+                if (isPlain && entry.getValue() >= MIN_MEASURE_SHARE * totalBytes) {
+                    commonMeasures.add(entry.getKey());
+                }
+            }
+            candidates = generator.generate(family, weights, isExpired);
+        }
+
+        /**
+         * Returns the wide cover to fetch for a request, if one is worth its cost.
+         *
+         * @param holdings the retained aggregates that can compute the request, which may be extended
+         * @param isAffordable tests the bytes that the purchase would transfer now
+         */
+        Optional<Group> findPurchase(
+                Need need, Request request, List<Holding> holdings, java.util.function.DoublePredicate isAffordable) {
+            List<AggregateDefinition> definitions = new ArrayList<>();
+            holdings.stream()
+                    .map(holding -> holding.definition)
+                    .filter(definition -> definition.predicate().equals(family.predicate()) && isDated(definition))
+                    .forEach(definitions::add);
+            definitions.addAll(offers.computeIfAbsent(need, this::createOffers));
+
+            TableProfile profile = costModel.getProfile(family.source());
+            TableProfile.SiteVolume demandVolume = profile.getVolume(ledger.getSites());
+            Group best = null;
+            double bestSurplus = 0;
+            for (AggregateDefinition definition : definitions) {
+                Slice cover = PushDown.withDefinition(request.fragment, definition);
+                Holding holding = retained.find(cover).orElse(null);
+                // Dates that were bought for some sites need no second justification for the others.
+                BitSet newDays = holding == null
+                        ? request.days
+                        : profile.toDayIndexes(cover.dates().subtract(holding.getDates()));
+                double rentBytes = 0;
+                for (Account account : getServedAccounts(definition)) {
+                    rentBytes += account.getRentBytes(holding == null ? newDays : request.days);
+                }
+                double price = newDays.isEmpty()
+                        ? 0
+                        : costModel.getEstimate(definition).getBytes(demandVolume, newDays.cardinality());
+                double surplus = rentBytes * RENT_MULTIPLIER - price;
+                if (surplus > bestSurplus) {
+                    double bytes = holding == null
+                            ? costModel.getBytes(cover)
+                            : holding.getMissingBytes(cover.sites(), cover.dates());
+                    if (isAffordable.test(bytes)
+                            && Rollup.fromCells(definition, request.fragment.definition(), catalog)
+                                    .isPresent()) {
+                        best = new Group(cover, List.of(request), bytes);
+                        bestSurplus = surplus;
+                    }
+                }
+            }
+            if (best != null) {
+                getServedAccounts(best.cover().definition()).forEach(account -> account.settle(request.days));
+            }
+            return Optional.ofNullable(best);
+        }
+
+        private boolean isDated(AggregateDefinition definition) {
+            return costModel.hasDateKey(definition)
+                    || costModel.getProfile(family.source()).getDateColumn() == null;
+        }
+
+        private List<AggregateDefinition> createOffers(Need need) {
+            Set<Measure> measures = new HashSet<>(commonMeasures);
+            measures.addAll(need.measures());
+            return Stream.concat(candidates.stream(), generator.getSeeds(family, need.attributes()).stream())
+                    .distinct()
+                    .filter(candidate -> candidate.covers(need.attributes()))
+                    .map(candidate -> candidate.getDatedDefinition(measures))
+                    .toList();
+        }
+
+        private List<Account> getServedAccounts(AggregateDefinition definition) {
+            return servedAccounts.computeIfAbsent(
+                    definition,
+                    _ -> ledger.getAccounts().stream()
+                            .filter(account -> serves(definition, account.need))
+                            .toList());
+        }
+
+        private boolean serves(AggregateDefinition definition, Need need) {
+            Predicate<Expression> isComputable =
+                    expression -> Rollup.isComputable(expression, definition.keys(), catalog);
+            return need.attributes().stream().allMatch(isComputable)
+                    && need.measures().stream()
+                            .allMatch(measure -> definition.measures().contains(measure)
+                                    || measure.streamExpressions().allMatch(isComputable));
+        }
+    }
+}

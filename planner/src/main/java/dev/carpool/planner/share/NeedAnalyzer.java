@@ -1,0 +1,182 @@
+package dev.carpool.planner.share;
+
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.Measure;
+import dev.carpool.core.aggregate.Source;
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Call;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.core.expression.Expression.Literal;
+import dev.carpool.core.expression.Expression.Lookup;
+import dev.carpool.core.expression.Expressions;
+import dev.carpool.planner.cost.CostModel;
+import dev.carpool.planner.share.Need.Family;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Derives the need of a fragment, and builds cover definitions from keys and measures. */
+final class NeedAnalyzer {
+    private static final int MAX_CACHED_DEFINITIONS = 50_000;
+
+    private final CostModel costModel;
+    private final PushDown pushDown;
+    private final Map<AggregateDefinition, Optional<Need>> needs = new HashMap<>();
+    private final Set<Source> sourcesWithViolation = new HashSet<>();
+
+    NeedAnalyzer(CostModel costModel, PushDown pushDown) {
+        this.costModel = costModel;
+        this.pushDown = pushDown;
+    }
+
+    /** Returns empty for a fragment whose cover cannot be widened. */
+    Optional<Need> findNeed(Request request) {
+        if (needs.size() > MAX_CACHED_DEFINITIONS) {
+            invalidate();
+        }
+        return needs.computeIfAbsent(request.fragment.definition(), this::analyze);
+    }
+
+    void invalidate() {
+        needs.clear();
+    }
+
+    /** Stops assuming that distinct counts over this source add across any key. */
+    void rejectDeterminedKeys(Source source) {
+        sourcesWithViolation.add(source);
+        invalidate();
+    }
+
+    /** Builds the widened cover of a family, with the date column as a key if isDated is set. */
+    AggregateDefinition createDefinition(
+            Family family, Collection<Expression> attributes, Collection<Measure> measures, boolean isDated) {
+        List<Expression> keys = new ArrayList<>(attributes);
+        Column dateColumn = costModel.getProfile(family.source()).getDateColumn();
+        if (isDated && dateColumn != null) {
+            keys.add(dateColumn);
+        }
+        List<Expression> widenedKeys = pushDown.reduceKeys(keys);
+        List<Expression> allKeys =
+                Stream.concat(family.keys().stream(), widenedKeys.stream()).toList();
+        return new AggregateDefinition(
+                family.source(),
+                family.predicate(),
+                allKeys,
+                pushDown.reduceMeasures(measures, allKeys),
+                family.hasDistinctCount() ? widenedKeys : List.of());
+    }
+
+    private Optional<Need> analyze(AggregateDefinition fragment) {
+        if (!(fragment.source() instanceof Source.Table)) {
+            return Optional.empty();
+        }
+        Set<Measure.Kind> nonAdditiveKinds = fragment.measures().stream()
+                .filter(measure -> !measure.isAdditive())
+                .map(measure -> measure.kind() == Measure.Kind.MAX ? Measure.Kind.MIN : measure.kind())
+                .collect(Collectors.toSet());
+        boolean hasDistinctCount = nonAdditiveKinds.contains(Measure.Kind.COUNT_DISTINCT);
+        Predicate<Expression> isWidenable = hasDistinctCount ? getDeterminedTest(fragment) : _ -> true;
+        Column dateColumn = costModel.getProfile(fragment.source()).getDateColumn();
+        if (dateColumn != null && !isWidenable.test(dateColumn)) {
+            return Optional.empty();
+        }
+
+        Set<Expression> attributes = new LinkedHashSet<>();
+        List<Expression> familyKeys = new ArrayList<>();
+        List<Expression> familyPredicate = new ArrayList<>();
+        for (Expression key : pushDown.reduceKeys(fragment.keys())) {
+            (isWidenable.test(key) ? attributes : familyKeys).add(key);
+        }
+        for (Expression conjunct : fragment.predicate()) {
+            if (isWidenable.test(conjunct)) {
+                streamAttributes(conjunct).forEach(attributes::add);
+            } else if (conjunct instanceof Call call
+                    && call.name().equals("=")
+                    && call.arguments().getLast() instanceof Literal) {
+                familyKeys.add(call.arguments().getFirst());
+            } else {
+                familyPredicate.add(conjunct);
+            }
+        }
+        Set<Measure> measures = new LinkedHashSet<>();
+        for (Measure measure : fragment.measures()) {
+            List<Expression> keptFilter =
+                    measure.filter().stream().filter(isWidenable.negate()).toList();
+            measure.filter().stream()
+                    .filter(isWidenable)
+                    .flatMap(NeedAnalyzer::streamAttributes)
+                    .forEach(attributes::add);
+            if (measure.kind() != Measure.Kind.COUNT || !keptFilter.isEmpty()) {
+                List<Expression> arguments =
+                        hasDistinctCount ? measure.arguments() : factorOutLookup(measure, attributes);
+                measures.add(new Measure(measure.kind(), arguments, keptFilter));
+            }
+        }
+        attributes.removeIf(pushDown::isSiteConstant);
+        Family family = new Family(
+                fragment.source(), familyPredicate, Expressions.toCanonicalList(familyKeys), nonAdditiveKinds);
+        return Optional.of(new Need(family, attributes, measures));
+    }
+
+    /** SUM(quantity * price) needs only SUM(quantity), if the looked-up price is an attribute. */
+    private static List<Expression> factorOutLookup(Measure measure, Set<Expression> attributes) {
+        if (measure.kind() == Measure.Kind.SUM
+                && measure.arguments().getFirst() instanceof Call call
+                && call.name().equals("*")) {
+            for (int index = 0; index < 2; index++) {
+                if (call.arguments().get(index) instanceof Lookup factor
+                        && call.arguments().get(1 - index) instanceof Column column) {
+                    attributes.add(factor);
+                    return List.of(column);
+                }
+            }
+        }
+        return measure.arguments();
+    }
+
+    /** Returns a test for expressions that the statistics show to be constant for each distinctly counted value. */
+    private Predicate<Expression> getDeterminedTest(AggregateDefinition fragment) {
+        Set<String> determinedColumns = new HashSet<>();
+        costModel.getProfile(fragment.source()).findStatistics().ifPresent(statistics -> {
+            boolean countsDeterminant = fragment.measures().stream()
+                    .filter(measure -> measure.kind() == Measure.Kind.COUNT_DISTINCT)
+                    .allMatch(measure -> measure.arguments().stream()
+                            .map(argument -> argument instanceof Column column ? column.name() : "")
+                            .toList()
+                            .containsAll(statistics.determinant()));
+            if (countsDeterminant && !sourcesWithViolation.contains(fragment.source())) {
+                determinedColumns.addAll(statistics.determinedColumns());
+            }
+        });
+        return expression -> Expressions.streamColumns(expression)
+                .allMatch(column -> column.equals(Cells.SITE) || determinedColumns.contains(column.name()));
+    }
+
+    /**
+     * Returns what a cover must group by, so that a hub can apply the conjunct with any constants. A null test, or a
+     * comparison of an amount, is its own attribute: it has two values where its operand has thousands.
+     */
+    private static Stream<Expression> streamAttributes(Expression conjunct) {
+        if (conjunct instanceof Call call && call.type().equals(SqlType.BOOLEAN)) {
+            boolean isNullTest = call.name().equals("is_null") || call.name().equals("is_not_null");
+            boolean comparesAmount = call.arguments().stream()
+                    .anyMatch(argument ->
+                            argument instanceof Column && argument.type().kind() == SqlType.Kind.NUMERIC);
+            if (!isNullTest && !comparesAmount) {
+                return call.arguments().stream().flatMap(NeedAnalyzer::streamAttributes);
+            }
+        }
+        return Stream.of(conjunct);
+    }
+}

@@ -1,0 +1,177 @@
+package dev.carpool.planner.share;
+
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.Rollup;
+import dev.carpool.core.aggregate.Slice;
+import dev.carpool.core.aggregate.Source;
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.expression.Expression;
+import dev.carpool.planner.cost.CostModel;
+import dev.carpool.planner.cost.TableProfile;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * What the hubs are believed to hold or to be fetching. It only guides the choice of covers: each hub subtracts what it
+ * really holds.
+ */
+final class RetainedIndex {
+    /** A hub's report may lack the covers of this many latest windows, which can still be in flight. */
+    private static final int IN_FLIGHT_REPORT_COUNT = 12;
+
+    private final Catalog catalog;
+    private final CostModel costModel;
+    private final Map<Identity, Holding> holdings = new HashMap<>();
+    private final Map<Bucket, List<Holding>> buckets = new HashMap<>();
+    private final Deque<List<Slice>> plannedSinceReports = new ArrayDeque<>(List.of(new ArrayList<>()));
+
+    RetainedIndex(Catalog catalog, CostModel costModel) {
+        this.catalog = catalog;
+        this.costModel = costModel;
+    }
+
+    /** Records a cover that has been planned. */
+    void add(Slice cover) {
+        if (getHolding(cover).add(cover)) {
+            plannedSinceReports.getLast().add(cover);
+        }
+    }
+
+    void replace(List<Slice> retained) {
+        holdings.clear();
+        buckets.clear();
+        Stream.concat(retained.stream(), plannedSinceReports.stream().flatMap(List::stream))
+                .forEach(slice -> getHolding(slice).add(slice));
+        plannedSinceReports.addLast(new ArrayList<>());
+        if (plannedSinceReports.size() > IN_FLIGHT_REPORT_COUNT) {
+            plannedSinceReports.removeFirst();
+        }
+    }
+
+    /** Forgets the covers of a source that rely on determined keys. */
+    void removeDetermined(Source source) {
+        Predicate<AggregateDefinition> isRejected =
+                definition -> definition.source().equals(source)
+                        && !definition.determinedKeys().isEmpty();
+        plannedSinceReports.forEach(slices -> slices.removeIf(slice -> isRejected.test(slice.definition())));
+        holdings.values().removeIf(holding -> isRejected.test(holding.definition));
+        buckets.values().forEach(bucket -> bucket.removeIf(holding -> isRejected.test(holding.definition)));
+    }
+
+    /**
+     * Returns the holdings that can compute the fragment, whether or not they have its sites and dates yet. Only
+     * holdings without a predicate, or whose first conjunct the fragment has, are examined.
+     */
+    List<Holding> findCovering(Slice fragment) {
+        AggregateDefinition definition = fragment.definition();
+        List<Holding> result = new ArrayList<>();
+        for (IntRanges dates : List.of(IntRanges.EMPTY, fragment.dates())) {
+            result.addAll(buckets.getOrDefault(new Bucket(definition.source(), List.of(), dates), List.of()));
+            for (Expression conjunct : definition.predicate()) {
+                result.addAll(
+                        buckets.getOrDefault(new Bucket(definition.source(), List.of(conjunct), dates), List.of()));
+            }
+        }
+        result.removeIf(holding ->
+                Rollup.fromCells(holding.definition, definition, catalog).isEmpty());
+        return result;
+    }
+
+    Optional<Holding> find(Slice cover) {
+        return Optional.ofNullable(holdings.get(getIdentity(cover)));
+    }
+
+    private Holding getHolding(Slice cover) {
+        return holdings.computeIfAbsent(getIdentity(cover), identity -> {
+            Holding holding = new Holding(cover.definition());
+            // The conjunct with the fewest holdings is the most selective index key.
+            Bucket bucket = cover.definition().predicate().stream()
+                    .map(conjunct -> new Bucket(cover.definition().source(), List.of(conjunct), identity.exactDates()))
+                    .min(Comparator.comparingInt(
+                            key -> buckets.getOrDefault(key, List.of()).size()))
+                    .orElse(new Bucket(cover.definition().source(), List.of(), identity.exactDates()));
+            buckets.computeIfAbsent(bucket, _ -> new ArrayList<>()).add(holding);
+            return holding;
+        });
+    }
+
+    private Identity getIdentity(Slice cover) {
+        return new Identity(
+                cover.definition(), costModel.hasDateKey(cover.definition()) ? IntRanges.EMPTY : cover.dates());
+    }
+
+    /** A definition without the date key serves only its exact dates; exactDates is empty for one with it. */
+    private record Identity(AggregateDefinition definition, IntRanges exactDates) {}
+
+    private record Bucket(Source source, List<Expression> conjunct, IntRanges exactDates) {}
+
+    /** The sites and dates of one definition that are held. */
+    final class Holding {
+        final AggregateDefinition definition;
+
+        /** Disjoint site sets, by the dates that they hold. */
+        private Map<IntRanges, IntRanges> sitesByDates = new HashMap<>();
+
+        private Holding(AggregateDefinition definition) {
+            this.definition = definition;
+        }
+
+        /** Returns the dates that some site holds. */
+        IntRanges getDates() {
+            return sitesByDates.keySet().stream().reduce(IntRanges.EMPTY, IntRanges::union);
+        }
+
+        double getMissingBytes(IntRanges sites, IntRanges dates) {
+            TableProfile profile = costModel.getProfile(definition.source());
+            Map<IntRanges, IntRanges> sitesByMissingDates = new HashMap<>();
+            IntRanges remainingSites = sites;
+            for (var entry : sitesByDates.entrySet()) {
+                IntRanges commonSites = entry.getValue().intersect(remainingSites);
+                if (!commonSites.isEmpty()) {
+                    sitesByMissingDates.merge(dates.subtract(entry.getKey()), commonSites, IntRanges::union);
+                    remainingSites = remainingSites.subtract(commonSites);
+                }
+            }
+            sitesByMissingDates.merge(dates, remainingSites, IntRanges::union);
+            double bytes = 0;
+            for (var entry : sitesByMissingDates.entrySet()) {
+                if (!entry.getKey().isEmpty() && !entry.getValue().isEmpty()) {
+                    bytes += costModel
+                            .getEstimate(definition)
+                            .getBytes(
+                                    profile.getVolume(entry.getValue()),
+                                    profile.toDayIndexes(entry.getKey()).cardinality());
+                }
+            }
+            return bytes;
+        }
+
+        /** Returns whether the slice added anything. */
+        private boolean add(Slice slice) {
+            Map<IntRanges, IntRanges> updated = new HashMap<>();
+            IntRanges newSites = slice.sites();
+            for (var entry : sitesByDates.entrySet()) {
+                updated.merge(entry.getKey(), entry.getValue().subtract(slice.sites()), IntRanges::union);
+                updated.merge(
+                        entry.getKey().union(slice.dates()),
+                        entry.getValue().intersect(slice.sites()),
+                        IntRanges::union);
+                newSites = newSites.subtract(entry.getValue());
+            }
+            updated.merge(slice.dates(), newSites, IntRanges::union);
+            updated.values().removeIf(IntRanges::isEmpty);
+            boolean isChanged = !updated.equals(sitesByDates);
+            sitesByDates = updated;
+            return isChanged;
+        }
+    }
+}

@@ -1,0 +1,215 @@
+package dev.carpool.planner;
+
+import static dev.carpool.planner.TestingWarehouse.BRAND;
+import static dev.carpool.planner.TestingWarehouse.CATALOG;
+import static dev.carpool.planner.TestingWarehouse.CATEGORY;
+import static dev.carpool.planner.TestingWarehouse.CHANNEL;
+import static dev.carpool.planner.TestingWarehouse.DAY;
+import static dev.carpool.planner.TestingWarehouse.FACTS;
+import static dev.carpool.planner.TestingWarehouse.ITEM;
+import static dev.carpool.planner.TestingWarehouse.OFFER;
+import static dev.carpool.planner.TestingWarehouse.REGION;
+import static dev.carpool.planner.TestingWarehouse.TICKET;
+import static dev.carpool.planner.TestingWarehouse.createRandomFragment;
+import static dev.carpool.planner.TestingWarehouse.createView;
+import static dev.carpool.planner.TestingWarehouse.isEqual;
+import static dev.carpool.planner.TestingWarehouse.sumBy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.SharingMode;
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.Measure;
+import dev.carpool.core.aggregate.Rollup;
+import dev.carpool.core.aggregate.Slice;
+import dev.carpool.core.expression.Expression;
+import dev.carpool.planner.WindowPlan.Cover;
+import dev.carpool.planner.WindowPlan.FragmentPlan;
+import dev.carpool.planner.WindowPlan.QueryPlan;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class PlannerTest {
+    private static final Duration UNLIMITED = Duration.ofMinutes(1);
+    private static final IntRanges SITES = IntRanges.range(1, 17);
+    private static final ClusterView VIEW = createView(16, 2, 25_000, 20, 10_000);
+
+    @ParameterizedTest
+    @EnumSource
+    void everyCoverServesItsFragmentsAtAnyBudget(SharingMode mode) {
+        Planner planner = new Planner(CATALOG, mode);
+        Random random = new Random(1);
+        for (int window = 0; window < 30; window++) {
+            List<Slice> fragments = createFragments(random, 1 + random.nextInt(100));
+            WindowPlan plan = planner.plan(toQueries(fragments), VIEW, window % 5 == 0 ? Duration.ZERO : UNLIMITED);
+            for (QueryPlan query : plan.queries()) {
+                FragmentPlan fragment =
+                        plan.fragments().get(query.fragmentIndexes().getFirst());
+                Cover cover = plan.covers().get(fragment.coverIndex());
+                assertThat(fragment.slice()).isEqualTo(fragments.get((int) query.queryId()));
+                assertThat(cover.queryIds()).contains(query.queryId());
+                assertThat(Rollup.fromCells(
+                                cover.slice().definition(), fragment.slice().definition(), CATALOG))
+                        .isPresent();
+                assertThat(cover.slice().sites().containsAll(fragment.slice().sites()))
+                        .isTrue();
+                assertThat(cover.slice().dates().containsAll(fragment.slice().dates()))
+                        .isTrue();
+                if (!cover.slice().definition().keys().contains(DAY)) {
+                    assertThat(cover.slice().dates()).isEqualTo(fragment.slice().dates());
+                }
+            }
+        }
+    }
+
+    @Test
+    void identicalQueriesShareOnlyWhenSharingIsOn() {
+        Slice fragment = sumBy(SITES, 7, List.of(), CHANNEL);
+        assertThat(plan(new Planner(CATALOG, SharingMode.NONE), VIEW, fragment, fragment)
+                        .covers())
+                .hasSize(2);
+        assertThat(plan(new Planner(CATALOG, SharingMode.WINDOW), VIEW, fragment, fragment)
+                        .covers())
+                .hasSize(1);
+    }
+
+    @Test
+    void differentGroupingsAndFiltersShareOneCover() {
+        WindowPlan plan = plan(
+                new Planner(CATALOG, SharingMode.WINDOW),
+                VIEW,
+                sumBy(SITES, 7, List.of(), ITEM),
+                sumBy(SITES, 7, List.of(), BRAND, REGION),
+                sumBy(SITES, 7, List.of(isEqual(CATEGORY, 3)), BRAND));
+        assertThat(plan.covers())
+                .singleElement()
+                .satisfies(
+                        cover -> assertThat(cover.slice().definition().keys()).containsExactly(ITEM));
+    }
+
+    @Test
+    void siteAttributesNeverWidenATransfer() {
+        WindowPlan plan =
+                plan(new Planner(CATALOG, SharingMode.NONE), VIEW, sumBy(SITES, 7, List.of(), REGION, Cells.SITE));
+        assertThat(plan.covers().getFirst().slice().definition().keys()).isEmpty();
+    }
+
+    @Test
+    void joinPlacementFollowsSelectivity() {
+        Slice selective = sumBy(SITES, 28, List.of(isEqual(TICKET, 1), isEqual(OFFER, 1)), CATEGORY);
+        Slice unfiltered = sumBy(SITES, 28, List.of(), CATEGORY);
+        assertThat(getCoverKeys(plan(new Planner(CATALOG, SharingMode.NONE), VIEW, selective)))
+                .containsExactly(ITEM);
+        assertThat(getCoverKeys(plan(new Planner(CATALOG, SharingMode.NONE), VIEW, unfiltered)))
+                .containsExactly(CATEGORY);
+    }
+
+    @Test
+    void smallQueryLeavesALargeCoverOnAThinLink() {
+        Slice[] fragments = {sumBy(SITES, 364, List.of(), ITEM, DAY), sumBy(SITES, 300, List.of(), DAY)};
+        assertThat(plan(new Planner(CATALOG, SharingMode.WINDOW), createView(16, 2, 25_000, 200, 10_000), fragments)
+                        .covers())
+                .hasSize(1);
+        assertThat(plan(new Planner(CATALOG, SharingMode.WINDOW), createView(16, 2, 25_000, 1, 10_000), fragments)
+                        .covers())
+                .hasSize(2);
+    }
+
+    @Test
+    void mergePlacementFollowsBackboneBandwidth() {
+        Slice[] fragments = IntStream.range(0, 8)
+                .mapToObj(index -> sumBy(IntRanges.of(2, 4), 28 + index, List.of(), ITEM))
+                .toArray(Slice[]::new);
+        Function<Double, Set<String>> getMergeHubs = backboneMbit -> plan(
+                        new Planner(CATALOG, SharingMode.NONE), createView(16, 2, 25_000, 20, backboneMbit), fragments)
+                .queries()
+                .stream()
+                .map(QueryPlan::mergeHub)
+                .collect(Collectors.toSet());
+        assertThat(getMergeHubs.apply(1.0)).containsExactly("hub-0");
+        assertThat(getMergeHubs.apply(10_000.0)).containsExactlyInAnyOrder("hub-0", "hub-1");
+    }
+
+    @Test
+    void sitesMoveToTheStandbyOfADeadHub() {
+        ClusterView degraded = new ClusterView(VIEW.topology(), Map.of("hub-1", SITES), VIEW.statistics());
+        assertThat(plan(new Planner(CATALOG, SharingMode.FULL), degraded, sumBy(SITES, 7, List.of()))
+                        .siteAssignment())
+                .isEqualTo(Map.of("hub-1", SITES));
+    }
+
+    @Test
+    void retainedAggregateServesLaterWindows() {
+        Planner planner = new Planner(CATALOG, SharingMode.FULL);
+        long firstBytes = getBytes(plan(planner, VIEW, sumBy(SITES, 28, List.of(), ITEM, DAY)));
+        assertThat(getBytes(plan(planner, VIEW, sumBy(SITES, 7, List.of(isEqual(CATEGORY, 1)), BRAND))))
+                .isZero();
+        assertThat(getBytes(plan(planner, VIEW, sumBy(SITES, 29, List.of(), ITEM, DAY))))
+                .isBetween(1L, firstBytes / 20);
+    }
+
+    @Test
+    void recurringDemandIsBoughtOnce() {
+        ClusterView smallStores = createView(16, 2, 500, 20, 10_000);
+        long noneBytes = 0;
+        long fullBytes = 0;
+        Planner none = new Planner(CATALOG, SharingMode.NONE);
+        Planner full = new Planner(CATALOG, SharingMode.FULL);
+        for (Slice fragment : createFragments(new Random(2), 3000)) {
+            noneBytes += getBytes(plan(none, smallStores, fragment));
+            fullBytes += getBytes(plan(full, smallStores, fragment));
+            assertThat((double) fullBytes).isLessThan(noneBytes * 1.05);
+        }
+        assertThat(fullBytes).isLessThan(noneBytes / 2);
+    }
+
+    @Test
+    void distinctCountsStopSharingAfterAViolation() {
+        Planner planner = new Planner(CATALOG, SharingMode.WINDOW);
+        AggregateDefinition ticketCount = new AggregateDefinition(
+                FACTS, List.of(), List.of(), List.of(Measure.of(Measure.Kind.COUNT_DISTINCT, TICKET)));
+        Slice[] fragments = IntStream.range(1, 30)
+                .mapToObj(dayCount -> new Slice(ticketCount, SITES, IntRanges.range(0, dayCount)))
+                .toArray(Slice[]::new);
+        AggregateDefinition cover =
+                plan(planner, VIEW, fragments).covers().getFirst().slice().definition();
+        assertThat(cover.determinedKeys()).containsExactly(DAY);
+        planner.rejectDeterminedKeys(cover);
+        assertThat(plan(planner, VIEW, fragments).covers()).hasSize(fragments.length);
+    }
+
+    private static List<Slice> createFragments(Random random, int count) {
+        return Stream.generate(() -> createRandomFragment(random, 16))
+                .limit(count)
+                .toList();
+    }
+
+    private static WindowPlan plan(Planner planner, ClusterView view, Slice... fragments) {
+        return planner.plan(toQueries(List.of(fragments)), view, UNLIMITED);
+    }
+
+    static List<QueryDemand> toQueries(List<Slice> fragments) {
+        return IntStream.range(0, fragments.size())
+                .mapToObj(index -> new QueryDemand(index, List.of(fragments.get(index))))
+                .toList();
+    }
+
+    private static List<Expression> getCoverKeys(WindowPlan plan) {
+        return plan.covers().getFirst().slice().definition().keys();
+    }
+
+    private static long getBytes(WindowPlan plan) {
+        return plan.covers().stream().mapToLong(Cover::estimatedBytes).sum();
+    }
+}
