@@ -1,12 +1,18 @@
 package dev.carpool.core.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A PostgreSQL type.
  *
  * @param precision the total digits of a NUMERIC, or the maximum length of a VARCHAR; otherwise 0
  * @param scale the fractional digits of a NUMERIC, or {@link #VARIABLE_SCALE} when each value has its own
+ * @param elementKind set for a one-dimensional array, which is held as TEXT in PostgreSQL's array syntax
  */
-public record SqlType(Kind kind, int precision, int scale) {
+@JsonInclude(JsonInclude.Include.NON_NULL)
+public record SqlType(
+        Kind kind, int precision, int scale, @Nullable Kind elementKind) {
     public static final int VARIABLE_SCALE = -1;
     public static final int MAX_PRECISION = 38;
 
@@ -47,6 +53,10 @@ public record SqlType(Kind kind, int precision, int scale) {
         }
     }
 
+    public SqlType(Kind kind, int precision, int scale) {
+        this(kind, precision, scale, null);
+    }
+
     public static SqlType of(Kind kind) {
         return new SqlType(kind, 0, 0);
     }
@@ -57,7 +67,7 @@ public record SqlType(Kind kind, int precision, int scale) {
 
     /** Returns the name that PostgreSQL's {@code format_type} gives, without modifiers. */
     public String getPostgresName() {
-        return kind.postgresName;
+        return elementKind == null ? kind.postgresName : elementKind.postgresName + "[]";
     }
 
     /** Returns the DuckDB type that holds the values. A NUMERIC of variable scale is held as its text. */
