@@ -65,8 +65,20 @@ public record SqlType(
         return new SqlType(Kind.NUMERIC, precision, scale);
     }
 
+    /** Returns {@code character(length)}: a VARCHAR of scale 1, whose values are held without trailing spaces. */
+    public static SqlType character(int length) {
+        return new SqlType(Kind.VARCHAR, length, 1);
+    }
+
+    public boolean isBlankPadded() {
+        return kind == Kind.VARCHAR && scale == 1;
+    }
+
     /** Returns the name that PostgreSQL's {@code format_type} gives, without modifiers. */
     public String getPostgresName() {
+        if (isBlankPadded()) {
+            return "character";
+        }
         return elementKind == null ? kind.postgresName : elementKind.postgresName + "[]";
     }
 

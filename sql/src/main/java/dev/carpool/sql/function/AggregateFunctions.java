@@ -1,0 +1,73 @@
+package dev.carpool.sql.function;
+
+import dev.carpool.core.expression.Expression;
+import dev.carpool.sql.plan.Relation.AggregateCall;
+import dev.carpool.sql.plan.Relation.SortKey;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** Renders the primitive aggregates of a bound query. */
+public final class AggregateFunctions {
+    /** DuckDB returns NaN from these for degenerate input, where PostgreSQL returns NULL. */
+    private static final Set<String> NAN_FOR_NULL = Set.of("corr", "regr_slope", "regr_intercept", "regr_r2");
+
+    private AggregateFunctions() {}
+
+    /** Returns DuckDB SQL of the type of the call's output. */
+    public static String toSql(AggregateCall call, Function<Expression, String> expressionSql) {
+        return toSql(call, expressionSql, "");
+    }
+
+    /** The same with an OVER clause, which is empty or starts with a space. */
+    public static String toSql(AggregateCall call, Function<Expression, String> expressionSql, String overSql) {
+        List<String> arguments = call.arguments().stream().map(expressionSql).toList();
+        Expression filter = call.filter();
+        String suffix = (filter == null ? "" : " FILTER (WHERE " + expressionSql.apply(filter) + ")") + overSql;
+        String sql = switch (call.name()) {
+            case "percentile_cont", "percentile_disc" ->
+                toPercentileSql(call, arguments.getFirst(), expressionSql, suffix);
+            default -> {
+                String list = String.join(", ", arguments);
+                if (call.name().equals("count") && arguments.size() != 1) {
+                    list = arguments.isEmpty() || !call.isDistinct() ? "*" : "row(" + list + ")";
+                }
+                String orderBy =
+                        call.orderBy().isEmpty() ? "" : " ORDER BY " + toOrderSql(call.orderBy(), expressionSql);
+                yield call.name() + "(" + (call.isDistinct() ? "DISTINCT " : "") + list + orderBy + ")" + suffix;
+            }
+        };
+        if (NAN_FOR_NULL.contains(call.name())) {
+            sql = "nullif(" + sql + ", CAST('NaN' AS DOUBLE))";
+        }
+        return "CAST(" + sql + " AS " + call.output().type().getDuckDbType() + ")";
+    }
+
+    /** Renders the items of an ORDER BY clause. */
+    public static String toOrderSql(List<SortKey> keys, Function<Expression, String> expressionSql) {
+        return keys.stream()
+                .map(key -> expressionSql.apply(key.value())
+                        + (key.isDescending() ? " DESC" : " ASC")
+                        + (key.isNullsFirst() ? " NULLS FIRST" : " NULLS LAST"))
+                .collect(Collectors.joining(", "));
+    }
+
+    /** Indexes the sorted values, since DuckDB's quantiles round and interpolate differently. */
+    private static String toPercentileSql(
+            AggregateCall call, String fraction, Function<Expression, String> expressionSql, String suffix) {
+        SortKey key = call.orderBy().getFirst();
+        String value = expressionSql.apply(key.value());
+        String sorted = "list_sort(list(%s)%s, '%s', 'NULLS LAST')"
+                .formatted(value, suffix, key.isDescending() ? "DESC" : "ASC");
+        String count = "count(" + value + ")" + suffix;
+        if (call.name().equals("percentile_disc")) {
+            return "%s[greatest(1, CAST(ceil(%s * %s) AS BIGINT))]".formatted(sorted, fraction, count);
+        }
+        String position = "(%s * (%s - 1))".formatted(fraction, count);
+        String lower = "%s[CAST(floor(%s) AS BIGINT) + 1]".formatted(sorted, position);
+        String upper = "%s[CAST(ceil(%s) AS BIGINT) + 1]".formatted(sorted, position);
+        return "(CASE WHEN %1$s = %2$s THEN %1$s ELSE %1$s + (%3$s - floor(%3$s)) * (%2$s - %1$s) END)"
+                .formatted(lower, upper, position);
+    }
+}

@@ -1,0 +1,63 @@
+package dev.carpool.sql.function;
+
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.sql.value.DateTimes;
+import dev.carpool.sql.value.Types;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/**
+ * The state of one statement that expression construction reads and records. It is a scoped value, since any
+ * conversion of a literal can need the time zone or decide the type of a parameter.
+ */
+public final class BindingSession {
+    private static final ScopedValue<BindingSession> CURRENT = ScopedValue.newInstance();
+
+    private final ZoneId zone;
+    private final long nowMicros;
+    private final Map<Integer, SqlType> inferredParameterTypes = new HashMap<>();
+    private boolean dependsOnTime;
+
+    public BindingSession(String timeZone, long nowMicros) {
+        this.zone = DateTimes.parseSessionZone(timeZone);
+        this.nowMicros = nowMicros;
+    }
+
+    /** Runs an action with this session as the current one. */
+    public <T> T run(Supplier<T> action) {
+        return ScopedValue.where(CURRENT, this).call(action::get);
+    }
+
+    /** Returns the time zone of the current session, or UTC outside a session. */
+    static ZoneId getZone() {
+        return CURRENT.isBound() ? CURRENT.get().zone : ZoneOffset.UTC;
+    }
+
+    static boolean isUtc() {
+        return getZone().equals(ZoneOffset.UTC);
+    }
+
+    /** Returns {@code now()} in UTC, and records that the statement depends on it. */
+    static LocalDateTime readNow() {
+        BindingSession session = CURRENT.get();
+        session.dependsOnTime = true;
+        return DateTimes.ofEpochMicros(session.nowMicros);
+    }
+
+    static void inferParameterType(int number, SqlType type) {
+        CURRENT.get().inferredParameterTypes.putIfAbsent(number, Types.removeModifiers(type));
+    }
+
+    public Optional<SqlType> findParameterType(int number) {
+        return Optional.ofNullable(inferredParameterTypes.get(number));
+    }
+
+    public boolean dependsOnTime() {
+        return dependsOnTime;
+    }
+}

@@ -1,0 +1,340 @@
+package dev.carpool.sql.function;
+
+import static dev.carpool.core.ErrorCode.CANNOT_COERCE;
+import static dev.carpool.core.ErrorCode.DATATYPE_MISMATCH;
+import static dev.carpool.sql.function.ExpressionFactory.call;
+import static dev.carpool.sql.function.ExpressionFactory.cast;
+import static dev.carpool.sql.function.ExpressionFactory.literal;
+import static dev.carpool.sql.function.ExpressionFactory.nullOf;
+import static dev.carpool.sql.value.SqlErrors.fail;
+import static dev.carpool.sql.value.SqlErrors.unsupported;
+
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.catalog.SqlType.Kind;
+import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Call;
+import dev.carpool.core.expression.Expression.Literal;
+import dev.carpool.sql.value.DateTimes;
+import dev.carpool.sql.value.Interval;
+import dev.carpool.sql.value.Numerics;
+import dev.carpool.sql.value.Types;
+import dev.carpool.sql.value.Values;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+
+/** Explicit and implicit type conversions. */
+public final class Casts {
+    /** DuckDB converts decimals of at most this many digits to the nearest double. */
+    private static final int MAX_EXACT_DOUBLE_DIGITS = 15;
+
+    private static final Map<String, Integer> RELATIVE_DAYS = Map.of("yesterday", -1, "today", 0, "tomorrow", 1);
+
+    private Casts() {}
+
+    static void register(FunctionRegistry registry) {
+        // The call site supplies the result type.
+        registry.define(
+                "cast(any) text",
+                call -> convertValue(call.get(0), call.types().getFirst(), call.resultType(), call.zone()));
+        registry.define("$output(any) text", call -> call.getOutput(0)).neverFails();
+        registry.define("$sort_key(any) text", call -> Comparisons.computeSortKey(call.get(0)))
+                .neverFails();
+    }
+
+    static boolean isCast(Expression expression) {
+        return ExpressionFactory.isCall(expression, "cast");
+    }
+
+    /** Gives an untyped literal the type text. */
+    public static Expression resolveUnknown(Expression value) {
+        return Types.isUnknown(value.type()) ? convert(value, SqlType.TEXT) : value;
+    }
+
+    /** Converts a value that the named construct requires to have the target type. */
+    public static Expression convertImplicitly(Expression value, SqlType target, String construct) {
+        if (!Types.convertsImplicitly(value.type(), target)) {
+            throw fail(
+                    DATATYPE_MISMATCH,
+                    "argument of %s must be type %s, not type %s",
+                    construct,
+                    target.getPostgresName(),
+                    value.type().getPostgresName());
+        }
+        return convert(value, target);
+    }
+
+    /**
+     * Converts as CAST does. The result can have a more specific type than an unconstrained target: a fixed-scale
+     * number stays fixed, and a varchar serves as text.
+     */
+    public static Expression convert(Expression value, SqlType target) {
+        SqlType source = value.type();
+        if (Types.isUnknown(source)) {
+            return applyModifiers(parseLiteral((Literal) value, Types.removeModifiers(target)), target);
+        }
+        if (Types.isSameType(source, target) || (Types.isString(source) && Types.isString(target))) {
+            return applyModifiers(value, target);
+        }
+        if (!isCastable(source, target)) {
+            throw fail(CANNOT_COERCE, "cannot cast type %s to %s", source.getPostgresName(), target.getPostgresName());
+        }
+        return applyModifiers(convertKind(value, Types.removeModifiers(target)), target);
+    }
+
+    private static Expression parseLiteral(Literal literal, SqlType target) {
+        if (literal.type().scale() > 0) {
+            BindingSession.inferParameterType(literal.type().scale(), target);
+        }
+        String text = literal.text();
+        if (text == null) {
+            return nullOf(target);
+        }
+        ZoneId zone = BindingSession.getZone();
+        if (Types.getCategory(target) == Types.Category.DATETIME) {
+            String word = text.strip().toLowerCase(Locale.ROOT);
+            if (word.equals("now")) {
+                return convert(Literals.of(BindingSession.readNow(), Types.TIMESTAMPTZ), target);
+            }
+            if (RELATIVE_DAYS.containsKey(word)) {
+                LocalDate today =
+                        DateTimes.toLocal(BindingSession.readNow(), zone).toLocalDate();
+                return convert(Literals.of(today.plusDays(RELATIVE_DAYS.get(word)), SqlType.DATE), target);
+            }
+        }
+        return Literals.of(Values.parseInput(text, target, zone), target);
+    }
+
+    private static boolean isCastable(SqlType source, SqlType target) {
+        if (Types.isString(source) || Types.isString(target) || Types.convertsImplicitly(source, target)) {
+            return true;
+        }
+        if (Types.isArray(source) || Types.isArray(target)) {
+            return Types.isArray(source)
+                    && Types.isArray(target)
+                    && isCastable(Types.getElementType(source), Types.getElementType(target));
+        }
+        return switch (source.kind()) {
+            case BOOLEAN -> target.kind() == Kind.INTEGER;
+            case INTERVAL -> target.kind() == Kind.TIME;
+            case DATE, TIME, UUID -> false;
+            default ->
+                Types.getCategory(source) == Types.getCategory(target)
+                        || (source.kind() == Kind.INTEGER && target.kind() == Kind.BOOLEAN);
+        };
+    }
+
+    private static Expression convertKind(Expression input, SqlType target) {
+        Expression value = Types.isString(target) ? input : MixedScale.getValue(input);
+        SqlType source = value.type();
+        if (value instanceof Literal) {
+            return createJavaCast(value, target, true);
+        }
+        if (Types.isString(target)) {
+            Expression text = source.kind() == Kind.BOOLEAN
+                    ? createNativeCast(value, SqlType.TEXT, false)
+                    : TextFormat.toText(value);
+            return cast(text, target);
+        }
+        if (source.isExactNumber() && Types.getCategory(target) == Types.Category.NUMBER) {
+            return convertExactNumber(removeWidening(value), target);
+        }
+        if (Types.getCategory(source) == Types.Category.DATETIME
+                && Types.getCategory(target) == Types.Category.DATETIME) {
+            return convertDateTime(value, target);
+        }
+        if (source.kind() == Kind.BOOLEAN
+                || (source.kind() == Kind.INTEGER && target.kind() == Kind.BOOLEAN)
+                || (source.kind() == Kind.REAL && target.kind() == Kind.DOUBLE)) {
+            return createNativeCast(value, target, false);
+        }
+        return createJavaCast(value, target, true);
+    }
+
+    private static Expression convertExactNumber(Expression value, SqlType target) {
+        SqlType source = value.type();
+        if (source.equals(target) || (source.kind() == Kind.NUMERIC && target.kind() == Kind.NUMERIC)) {
+            return value;
+        }
+        if (target.kind() == Kind.NUMERIC) {
+            return createNativeCast(value, Types.ofDigits(Types.getIntegerDigits(source), 0), false);
+        }
+        if (Types.isInteger(target)) {
+            return createNativeCast(value, target, !Magnitudes.fits(Magnitudes.estimate(value), target));
+        }
+        if (Types.isInteger(source)
+                || (target.kind() == Kind.DOUBLE && source.precision() <= MAX_EXACT_DOUBLE_DIGITS)) {
+            return createNativeCast(value, target, false);
+        }
+        return new Call(
+                "cast", "CAST(CAST({0} AS VARCHAR) AS " + target.getDuckDbType() + ")", List.of(value), target, false);
+    }
+
+    /** Converts through timestamp, so that only the step to or from timestamptz involves the time zone. */
+    private static Expression convertDateTime(Expression value, SqlType target) {
+        Kind source = value.type().kind();
+        if (source != Kind.TIMESTAMP && target.kind() != Kind.TIMESTAMP) {
+            return convert(convert(value, SqlType.TIMESTAMP), target);
+        }
+        boolean isZoned = source == Kind.TIMESTAMPTZ || target.kind() == Kind.TIMESTAMPTZ;
+        if (isZoned && !BindingSession.isUtc()) {
+            return createJavaCast(value, target, false);
+        }
+        if (isCast(value)
+                && value.getChildren().getFirst().type().equals(target)
+                && (isZoned || target.kind() == Kind.DATE)) {
+            return value.getChildren().getFirst();
+        }
+        return createNativeCast(value, target, false);
+    }
+
+    private static Expression applyModifiers(Expression value, SqlType target) {
+        SqlType source = value.type();
+        if (target.precision() == 0 || source.equals(target)) {
+            return value;
+        }
+        if (Literals.isNull(value)) {
+            return nullOf(target);
+        }
+        if (target.isBlankPadded()) {
+            return relabel(call("rtrim", call("left", value, literal(target.precision()))), target);
+        }
+        if (target.kind() == Kind.VARCHAR) {
+            boolean fits = source.precision() > 0 && source.precision() <= target.precision();
+            return fits ? value : call("left", value, literal(target.precision()));
+        }
+        if (target.kind() != Kind.NUMERIC) {
+            return value;
+        }
+        if (value instanceof Literal || !MixedScale.hasExactValue(value)) {
+            Expression fitted = call("$fit", value, literal(target.precision()), literal(target.scale()));
+            return fitted instanceof Literal literal
+                    ? new Literal(literal.text(), target)
+                    : createNativeCast(fitted, target, false);
+        }
+        Expression exact = removeWidening(MixedScale.getValue(value));
+        int carryDigits = target.scale() < exact.type().scale() ? 1 : 0;
+        boolean fits = Types.getIntegerDigits(exact.type()) + carryDigits <= Types.getIntegerDigits(target);
+        return exact.type().equals(target) ? exact : createNativeCast(exact, target, !fits);
+    }
+
+    /** Gives a value another type that has the same representation. */
+    static Expression relabel(Expression value, SqlType target) {
+        return value instanceof Literal literal
+                ? new Literal(literal.text(), target)
+                : new Call("cast", "{0}", List.of(value), target, false);
+    }
+
+    /** Removes the casts between exact numbers that change no value. */
+    static Expression removeWidening(Expression value) {
+        if (value instanceof Call call
+                && isCast(call)
+                && !call.canFail()
+                && call.type().isExactNumber()) {
+            Expression input = call.arguments().getFirst();
+            if (input.type().isExactNumber()
+                    && input.type().scale() <= call.type().scale()) {
+                return removeWidening(input);
+            }
+        }
+        return value;
+    }
+
+    /** Returns the number as a literal of an exact type, if the type can hold it. */
+    static Optional<Literal> findExactLiteral(BigDecimal number, SqlType type) {
+        if (number.stripTrailingZeros().scale() > type.scale()
+                || !Magnitudes.fits(Math.abs(number.doubleValue()), type)) {
+            return Optional.empty();
+        }
+        return Optional.of(new Literal(
+                number.setScale(type.scale(), RoundingMode.UNNECESSARY).toPlainString(), type));
+    }
+
+    private static Expression createNativeCast(Expression value, SqlType target, boolean canFail) {
+        return new Call("cast", "CAST({0} AS " + target.getDuckDbType() + ")", List.of(value), target, canFail);
+    }
+
+    private static Expression createJavaCast(Expression value, SqlType target, boolean canFail) {
+        Expression result = FunctionRegistry.BUILT_IN.getByKey("cast(any)").createCall(List.of(value), target);
+        return result instanceof Call call
+                ? new Call(call.name(), call.template(), call.arguments(), target, canFail)
+                : result;
+    }
+
+    private static Object convertValue(Object value, SqlType source, SqlType target, ZoneId zone) {
+        if (Types.isString(target)) {
+            return value instanceof Boolean ? value.toString() : Values.formatOutput(value, source, zone);
+        }
+        return switch (value) {
+            case String text -> Values.parseInput(text, target, zone);
+            case Boolean flag -> flag ? 1L : 0L;
+            case Long number -> convertNumber(BigDecimal.valueOf(number), target);
+            case BigDecimal number -> convertNumber(number, target);
+            case Double number -> convertFloat(number, source, target);
+            case LocalDate date -> convertLocal(date.atStartOfDay(), target, zone);
+            case LocalDateTime timestamp ->
+                convertLocal(
+                        source.kind() == Kind.TIMESTAMPTZ ? DateTimes.toLocal(timestamp, zone) : timestamp,
+                        target,
+                        zone);
+            case LocalTime time -> new Interval(0, 0, DateTimes.toMicros(time));
+            case Interval interval -> LocalTime.MIDNIGHT.plus(interval.micros(), ChronoUnit.MICROS);
+            default ->
+                ((List<?>) value)
+                        .stream()
+                                .map(element -> element == null
+                                        ? null
+                                        : convertValue(
+                                                element,
+                                                Types.getElementType(source),
+                                                Types.getElementType(target),
+                                                zone))
+                                .toList();
+        };
+    }
+
+    private static Object convertNumber(BigDecimal number, SqlType target) {
+        return switch (target.kind()) {
+            case BOOLEAN -> number.signum() != 0;
+            case NUMERIC -> number;
+            case REAL, DOUBLE -> Values.parseInput(number.toString(), target, ZoneOffset.UTC);
+            default -> Values.toInteger(number, target);
+        };
+    }
+
+    private static Object convertFloat(double number, SqlType source, SqlType target) {
+        if (Types.isFloat(target)) {
+            return FloatFunctions.checkResult(number, target, Double.isFinite(number), number != 0);
+        }
+        if (!Double.isFinite(number)) {
+            throw target.kind() == Kind.NUMERIC
+                    ? unsupported("the numeric value " + number)
+                    : Values.createRangeError(target);
+        }
+        if (target.kind() == Kind.NUMERIC) {
+            MathContext digits = new MathContext(source.kind() == Kind.REAL ? 6 : 15, RoundingMode.HALF_EVEN);
+            return Numerics.trimScale(new BigDecimal(number).round(digits));
+        }
+        return Values.toInteger(new BigDecimal(Math.rint(number)), target);
+    }
+
+    private static Object convertLocal(LocalDateTime local, SqlType target, ZoneId zone) {
+        return switch (target.kind()) {
+            case DATE -> local.toLocalDate();
+            case TIME -> local.toLocalTime();
+            case TIMESTAMPTZ -> DateTimes.toUtc(local, zone);
+            default -> local;
+        };
+    }
+}

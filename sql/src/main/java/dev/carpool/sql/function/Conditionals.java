@@ -1,0 +1,218 @@
+package dev.carpool.sql.function;
+
+import static dev.carpool.core.ErrorCode.DATATYPE_MISMATCH;
+import static dev.carpool.sql.function.ExpressionFactory.cast;
+import static dev.carpool.sql.function.ExpressionFactory.compare;
+import static dev.carpool.sql.function.ExpressionFactory.nullOf;
+import static dev.carpool.sql.value.SqlErrors.fail;
+
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.catalog.SqlType.Kind;
+import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Call;
+import dev.carpool.core.expression.Expression.Literal;
+import dev.carpool.sql.value.Types;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+
+/** CASE, COALESCE, NULLIF, GREATEST and LEAST, whose results keep the scale of the chosen argument. */
+public final class Conditionals {
+    private static final int MAX_COMMON_SCALE = 18;
+
+    private Conditionals() {}
+
+    /** Converts the values to their common type. Numerics keep their own precision and scale. */
+    public static List<Expression> convertToCommonType(String construct, List<Expression> values) {
+        List<SqlType> types = values.stream().map(Expression::type).toList();
+        SqlType common = Types.findCommonType(types)
+                .orElseThrow(() -> fail(
+                        DATATYPE_MISMATCH,
+                        "%s types %s cannot be matched",
+                        construct,
+                        types.stream()
+                                .filter(type -> !Types.isUnknown(type))
+                                .map(Types::describe)
+                                .distinct()
+                                .collect(Collectors.joining(" and "))));
+        return values.stream().map(value -> Casts.convert(value, common)).toList();
+    }
+
+    /** Returns the exact type that holds the {@link MixedScale#getValue} of all numerics, if there is one. */
+    public static Optional<SqlType> findCommonExactType(List<Expression> values) {
+        int integerDigits = 1;
+        int scale = 0;
+        for (Expression value : values) {
+            if (Literals.isNull(value)) {
+                continue;
+            }
+            if (!MixedScale.hasExactValue(value)) {
+                return Optional.empty();
+            }
+            SqlType type = MixedScale.getValue(value).type();
+            integerDigits = Math.max(integerDigits, Types.getIntegerDigits(type));
+            scale = Math.max(scale, type.scale());
+        }
+        boolean fits = integerDigits + scale <= SqlType.MAX_PRECISION || scale <= MAX_COMMON_SCALE;
+        return fits ? Optional.of(Types.ofDigits(integerDigits, scale)) : Optional.empty();
+    }
+
+    /** Returns whether all numerics other than NULL have the same fixed scale. */
+    public static boolean haveOneScale(List<Expression> values) {
+        return values.stream().noneMatch(MixedScale::isPair)
+                && values.stream()
+                                .filter(value -> !Literals.isNull(value))
+                                .map(value -> value.type().scale())
+                                .distinct()
+                                .count()
+                        <= 1;
+    }
+
+    /**
+     * Builds an expression that chooses one of the values, which have a common type.
+     *
+     * @param valueChooser builds the choice among expressions of one exact type
+     * @param scaleChooser builds the same choice among the display scales
+     */
+    private static Expression choose(
+            List<Expression> values,
+            Function<List<Expression>, Expression> valueChooser,
+            Function<List<Expression>, Expression> scaleChooser) {
+        SqlType common = Types.removeModifiers(values.getFirst().type());
+        Optional<SqlType> exactType = common.kind() == Kind.NUMERIC ? findCommonExactType(values) : Optional.empty();
+        if (exactType.isEmpty()) {
+            return valueChooser.apply(
+                    values.stream().map(value -> cast(value, common)).toList());
+        }
+        Expression choice = valueChooser.apply(values.stream()
+                .map(value -> cast(MixedScale.getValue(value), exactType.get()))
+                .toList());
+        return haveOneScale(values)
+                ? choice
+                : MixedScale.of(
+                        choice,
+                        scaleChooser.apply(
+                                values.stream().map(MixedScale::getScale).toList()));
+    }
+
+    static Expression createCase(List<Expression> arguments) {
+        List<Expression> allResults = new ArrayList<>(List.of(arguments.getLast()));
+        for (int index = 1; index < arguments.size(); index += 2) {
+            allResults.add(arguments.get(index));
+        }
+        List<Expression> converted = convertToCommonType("CASE", allResults);
+        List<Expression> conditions = new ArrayList<>();
+        List<Expression> results = new ArrayList<>();
+        Expression otherwise = converted.getFirst();
+        for (int index = 1; index < converted.size(); index++) {
+            Expression condition = arguments.get(2 * index - 2);
+            if (condition.equals(ExpressionFactory.TRUE)) {
+                otherwise = converted.get(index);
+                break;
+            }
+            if (!(condition instanceof Literal)) {
+                conditions.add(condition);
+                results.add(converted.get(index));
+            }
+        }
+        results.add(otherwise);
+        return choose(
+                results, values -> createTypedCase(conditions, values), scales -> createTypedCase(conditions, scales));
+    }
+
+    private static Expression createTypedCase(List<Expression> conditions, List<Expression> results) {
+        if (conditions.isEmpty()
+                || (results.getFirst() instanceof Literal && results.stream().allMatch(results.getFirst()::equals))) {
+            return results.getFirst();
+        }
+        List<Expression> arguments = new ArrayList<>();
+        StringBuilder template = new StringBuilder("(CASE");
+        for (int index = 0; index < conditions.size(); index++) {
+            template.append(" WHEN {")
+                    .append(2 * index)
+                    .append("} THEN {")
+                    .append(2 * index + 1)
+                    .append('}');
+            arguments.add(conditions.get(index));
+            arguments.add(results.get(index));
+        }
+        template.append(" ELSE {").append(arguments.size()).append("} END)");
+        arguments.add(results.getLast());
+        return new Call(
+                "case", template.toString(), arguments, results.getFirst().type(), false);
+    }
+
+    /** Returns the result of the first value that satisfies the condition, or else the last result. */
+    private static Expression chooseFirst(
+            List<Expression> values, UnaryOperator<Expression> condition, List<Expression> results) {
+        List<Expression> arguments = new ArrayList<>();
+        for (int index = 0; index < values.size() - 1; index++) {
+            arguments.add(condition.apply(values.get(index)));
+            arguments.add(results.get(index));
+        }
+        arguments.add(results.getLast());
+        return createCase(arguments);
+    }
+
+    static Expression createCoalesce(List<Expression> arguments) {
+        List<Expression> converted = convertToCommonType("COALESCE", arguments);
+        List<Expression> values = new ArrayList<>();
+        for (Expression value : converted) {
+            if (!Literals.isNull(value) && (values.isEmpty() || !(values.getLast() instanceof Literal))) {
+                values.add(value);
+            }
+        }
+        if (values.size() <= 1) {
+            return values.isEmpty() ? converted.getFirst() : values.getFirst();
+        }
+        return choose(
+                values,
+                typed -> createVariadic("coalesce", typed),
+                scales -> chooseFirst(values, ExpressionFactory::isNotNull, scales));
+    }
+
+    private static Expression createVariadic(String name, List<Expression> values) {
+        String template = name + "(" + ExpressionFactory.joinPlaceholders(0, values.size(), ", ") + ")";
+        return new Call(name, template, values, values.getFirst().type(), false);
+    }
+
+    /** The name is {@code greatest} or {@code least}. */
+    static Expression createExtreme(String name, List<Expression> arguments) {
+        List<Expression> values = convertToCommonType(name.toUpperCase(Locale.ROOT), arguments);
+        if (values.stream().allMatch(Literal.class::isInstance)) {
+            String operator = name.equals("greatest") ? ">" : "<";
+            return values.stream()
+                    .reduce((best, value) -> Literals.isNull(best)
+                                    || compare(operator, value, best).equals(ExpressionFactory.TRUE)
+                            ? value
+                            : best)
+                    .orElseThrow();
+        }
+        Function<List<Expression>, Expression> chooseExtreme = results -> {
+            List<Expression> keys = Comparisons.toCommonKeys(values);
+            Expression extreme = createVariadic(name, keys);
+            return chooseFirst(keys, key -> compare("=", key, extreme), results);
+        };
+        return choose(
+                values,
+                typed -> Comparisons.needsKey(typed.getFirst().type())
+                        ? chooseExtreme.apply(typed)
+                        : createVariadic(name, typed),
+                chooseExtreme);
+    }
+
+    static Expression createNullIf(Expression value, Expression other) {
+        Expression isEqual = compare("=", value, other);
+        boolean keepsType = Types.isInteger(value.type()) && Types.isInteger(other.type());
+        Expression result =
+                keepsType ? value : Casts.convert(value, Comparisons.getOperandType("=", value.type(), other.type()));
+        if (MixedScale.isPair(result)) {
+            return MixedScale.mapValue(result, exact -> createNullIf(exact, other));
+        }
+        return createCase(List.of(isEqual, nullOf(result.type()), result));
+    }
+}

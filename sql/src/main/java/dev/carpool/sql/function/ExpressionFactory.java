@@ -1,0 +1,145 @@
+package dev.carpool.sql.function;
+
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Call;
+import dev.carpool.core.expression.Expression.Literal;
+import dev.carpool.core.expression.Expressions;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Builds expressions with PostgreSQL's typing, in canonical form and with constants folded. */
+public final class ExpressionFactory {
+    public static final Literal TRUE = new Literal("true", SqlType.BOOLEAN);
+    public static final Literal FALSE = new Literal("false", SqlType.BOOLEAN);
+
+    private ExpressionFactory() {}
+
+    /** Returns an integer literal, or a bigint literal if the value needs one. */
+    public static Literal literal(long value) {
+        return new Literal(Long.toString(value), value == (int) value ? SqlType.INTEGER : SqlType.BIGINT);
+    }
+
+    public static Literal literal(String text) {
+        return new Literal(text, SqlType.TEXT);
+    }
+
+    public static Literal literal(boolean value) {
+        return value ? TRUE : FALSE;
+    }
+
+    public static Literal nullOf(SqlType type) {
+        return new Literal(null, type);
+    }
+
+    public static Expression and(List<Expression> operands) {
+        return createJunction("and", operands, TRUE, FALSE);
+    }
+
+    public static Expression or(List<Expression> operands) {
+        return createJunction("or", operands, FALSE, TRUE);
+    }
+
+    /** Keeps the operands in order, since an earlier one may guard a later one that can fail. */
+    private static Expression createJunction(
+            String name, List<Expression> operands, Literal identity, Literal absorbing) {
+        List<Expression> terms = operands.stream()
+                .flatMap(operand -> isCall(operand, name) ? operand.getChildren().stream() : Stream.of(operand))
+                .filter(operand -> !operand.equals(identity))
+                .distinct()
+                .toList();
+        if (terms.contains(absorbing)) {
+            return absorbing;
+        }
+        if (terms.size() <= 1) {
+            return terms.isEmpty() ? identity : terms.getFirst();
+        }
+        String separator = " " + name.toUpperCase(Locale.ROOT) + " ";
+        return new Call(name, "(" + joinPlaceholders(0, terms.size(), separator) + ")", terms, SqlType.BOOLEAN, false);
+    }
+
+    public static Expression not(Expression operand) {
+        if (operand instanceof Literal) {
+            return Literals.isNull(operand) ? operand : literal(operand.equals(FALSE));
+        }
+        if (operand instanceof Call call) {
+            List<Expression> arguments = call.arguments();
+            Optional<Expression> negation = switch (call.name()) {
+                case "not" -> Optional.of(arguments.getFirst());
+                case "is_null" -> Optional.of(isNotNull(arguments.getFirst()));
+                case "is_not_null" -> Optional.of(isNull(arguments.getFirst()));
+                default -> Comparisons.findNegation(call);
+            };
+            if (negation.isPresent()) {
+                return negation.get();
+            }
+        }
+        return new Call("not", "(NOT {0})", List.of(operand), SqlType.BOOLEAN, false);
+    }
+
+    public static Expression isNull(Expression value) {
+        if (value instanceof Literal) {
+            return literal(Literals.isNull(value));
+        }
+        return new Call("is_null", "({0} IS NULL)", List.of(MixedScale.getValue(value)), SqlType.BOOLEAN, false);
+    }
+
+    public static Expression isNotNull(Expression value) {
+        return value instanceof Literal
+                ? literal(!Literals.isNull(value))
+                : Expressions.isNotNull(MixedScale.getValue(value));
+    }
+
+    /** The operator is one of {@code = <> < <= > >=}. */
+    public static Expression compare(String operator, Expression left, Expression right) {
+        return Comparisons.create(operator, left, right);
+    }
+
+    public static Expression in(Expression value, List<Expression> candidates) {
+        return Comparisons.createIn(value, candidates);
+    }
+
+    public static Expression arithmetic(String operator, Expression left, Expression right) {
+        return call(operator, left, right);
+    }
+
+    /** Calls a built-in scalar function or operator. */
+    public static Expression call(String name, Expression... arguments) {
+        return FunctionRegistry.BUILT_IN.createCall(name, List.of(arguments));
+    }
+
+    /** Returns an expression of exactly the target type. */
+    public static Expression cast(Expression value, SqlType target) {
+        Expression converted = Casts.convert(value, target);
+        if (converted.type().equals(target)) {
+            return converted;
+        }
+        if (converted instanceof Literal || !converted.type().isExactNumber()) {
+            return Casts.relabel(converted, target);
+        }
+        return new Call("cast", TextFormat.getNumberTemplate(converted.type()), List.of(converted), target, false);
+    }
+
+    /** The arguments are pairs of a condition and a result, followed by the ELSE result. */
+    public static Expression caseWhen(List<Expression> arguments) {
+        return Conditionals.createCase(arguments);
+    }
+
+    public static Expression coalesce(List<Expression> arguments) {
+        return Conditionals.createCoalesce(arguments);
+    }
+
+    static boolean isCall(Expression expression, String name) {
+        return expression instanceof Call call && call.name().equals(name);
+    }
+
+    static String joinPlaceholders(int startIndex, int endIndex, String separator) {
+        return IntStream.range(startIndex, endIndex)
+                .mapToObj(index -> "{" + index + "}")
+                .collect(Collectors.joining(separator));
+    }
+}

@@ -1,0 +1,64 @@
+package dev.carpool.sql.function;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.expression.Expression;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The functions and operators that SQL can call, and PostgreSQL's choice among their overloads. */
+final class FunctionRegistry {
+    /** Starts the names that only generated expressions can call. */
+    static final String INTERNAL_PREFIX = "$";
+
+    static final FunctionRegistry BUILT_IN = new FunctionRegistry();
+
+    private final Map<String, List<ScalarFunction>> overloadsByName = new HashMap<>();
+    private final Map<String, ScalarFunction> functionsByKey = new HashMap<>();
+
+    private FunctionRegistry() {
+        Casts.register(this);
+        IntegerFunctions.register(this);
+        NumericFunctions.register(this);
+        FloatFunctions.register(this);
+        StringFunctions.register(this);
+        PatternFunctions.register(this);
+        DateTimeOperators.register(this);
+        DateTimeFunctions.register(this);
+        ArrayFunctions.register(this);
+    }
+
+    ScalarFunction define(String declaration, ScalarFunction.Implementation implementation) {
+        ScalarFunction function = new ScalarFunction(declaration, implementation);
+        if (functionsByKey.put(function.getKey(), function) != null) {
+            throw new IllegalArgumentException("Duplicate function declaration: " + declaration);
+        }
+        overloadsByName
+                .computeIfAbsent(function.getName(), _ -> new ArrayList<>())
+                .add(function);
+        return function;
+    }
+
+    /** Gives all overloads of name a second name. Calls by either name are identical expressions. */
+    void defineAlias(String alias, String name) {
+        overloadsByName.put(alias, requireNonNull(overloadsByName.get(name)));
+    }
+
+    ScalarFunction getByKey(String key) {
+        return requireNonNull(functionsByKey.get(key), key);
+    }
+
+    Expression createCall(String name, List<Expression> arguments) {
+        List<SqlType> types = arguments.stream().map(Expression::type).toList();
+        Overload overload = OverloadResolver.resolve(name, types, overloadsByName.getOrDefault(name, List.of()));
+        List<Expression> converted = new ArrayList<>();
+        for (int index = 0; index < arguments.size(); index++) {
+            converted.add(Casts.convert(
+                    arguments.get(index), overload.parameterTypes().get(index)));
+        }
+        return overload.function().createCall(converted, overload.resultType());
+    }
+}

@@ -1,0 +1,65 @@
+package dev.carpool.sql.function;
+
+import dev.carpool.core.SqlText;
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.sql.value.Types;
+import dev.carpool.sql.value.Values;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A function with the types and the time zone of one call site. Its id is the first argument of {@code pg_call}. */
+record JavaCall(ScalarFunction function, List<SqlType> argumentTypes, SqlType resultType, ZoneId zone) {
+    static final String SQL_FUNCTION_NAME = "pg_call";
+
+    /** The id lists the function's key, the time zone, the result type and the argument types. */
+    static JavaCall parseId(String id) {
+        List<String> parts = List.of(id.split(" ", -1));
+        List<SqlType> types = parts.stream()
+                .skip(2)
+                .map(name -> Types.findByName(name).orElseThrow())
+                .toList();
+        return new JavaCall(
+                FunctionRegistry.BUILT_IN.getByKey(parts.get(0)),
+                types.subList(1, types.size()),
+                types.getFirst(),
+                ZoneId.of(parts.get(1)));
+    }
+
+    String toTemplate() {
+        List<String> typeNames = Stream.concat(Stream.of(resultType), argumentTypes.stream())
+                .map(Types::getName)
+                .toList();
+        // Calls that cannot depend on the zone are identical in all sessions, and so share transfers.
+        ZoneId relevantZone =
+                typeNames.stream().anyMatch(name -> name.startsWith("timestamptz")) ? zone : ZoneOffset.UTC;
+        String id = function.getKey() + " " + relevantZone.getId() + " " + String.join(" ", typeNames);
+        StringBuilder sql = new StringBuilder(SQL_FUNCTION_NAME + "(").append(SqlText.quoteLiteral(id));
+        for (int index = 0; index < argumentTypes.size(); index++) {
+            sql.append(
+                    isHeldAsText(argumentTypes.get(index))
+                            ? ", {" + index + "}"
+                            : ", CAST({" + index + "} AS VARCHAR)");
+        }
+        sql.append(')');
+        return isHeldAsText(resultType) ? sql.toString() : "CAST(" + sql + " AS " + resultType.getDuckDbType() + ")";
+    }
+
+    private static boolean isHeldAsText(SqlType type) {
+        return type.getDuckDbType().equals("VARCHAR");
+    }
+
+    /** Evaluates the function over stored texts. */
+    @Nullable
+    Object evaluate(List<@Nullable String> texts) {
+        List<@Nullable Object> values = new ArrayList<>(texts.size());
+        for (int index = 0; index < texts.size(); index++) {
+            String text = texts.get(index);
+            values.add(text == null ? null : Values.parseStored(text, argumentTypes.get(index)));
+        }
+        return function.evaluate(new Arguments(values, argumentTypes, resultType, zone));
+    }
+}

@@ -1,0 +1,160 @@
+package dev.carpool.sql.function;
+
+import static dev.carpool.sql.function.ExpressionFactory.nullOf;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Call;
+import dev.carpool.core.expression.Expression.Literal;
+import dev.carpool.sql.value.Values;
+import java.time.DateTimeException;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One overload of a function or operator. Its Java implementation defines the semantics: it folds constants, and
+ * DuckDB calls it for the rest, unless a template or a specialization gives equivalent native SQL.
+ */
+final class ScalarFunction {
+    /** Computes the result, or null for SQL NULL. */
+    interface Implementation {
+        @Nullable
+        Object evaluate(Arguments arguments);
+    }
+
+    /** Returns a faster equivalent of a call whose arguments are converted and not all constant, or null. */
+    interface Specialization {
+        @Nullable
+        Expression specialize(List<Expression> arguments);
+    }
+
+    static final String ANY = "any";
+    static final String ANY_ELEMENT = "anyelement";
+    static final String ANY_ARRAY = "anyarray";
+
+    private static final Pattern DECLARATION = Pattern.compile("(\\S+)\\((.*?)(\\.\\.\\.)?\\) (\\S+)");
+
+    private final String key;
+    private final String name;
+    private final List<String> parameters;
+    private final boolean isVariadic;
+    private final String result;
+    private final Implementation implementation;
+    private @Nullable String template;
+    private Specialization specialization = _ -> null;
+    private Predicate<List<Expression>> isSafe = _ -> false;
+    private boolean isStrict = true;
+
+    /** The declaration is {@code name(type, type) type}. A trailing {@code ...} repeats the last parameter. */
+    ScalarFunction(String declaration, Implementation implementation) {
+        Matcher parts = DECLARATION.matcher(declaration);
+        if (!parts.matches()) {
+            throw new IllegalArgumentException("Malformed function declaration: " + declaration);
+        }
+        this.name = parts.group(1);
+        this.parameters =
+                parts.group(2).isEmpty() ? List.of() : List.of(parts.group(2).split(", ", -1));
+        this.isVariadic = parts.group(3) != null;
+        this.result = parts.group(4);
+        this.key = name + "(" + String.join(",", parameters) + ")";
+        this.implementation = implementation;
+    }
+
+    /** Sets native DuckDB SQL that cannot fail. */
+    ScalarFunction withSql(String sqlTemplate) {
+        return withFailingSql(sqlTemplate).neverFails();
+    }
+
+    /** Sets native DuckDB SQL that raises the same errors as the implementation. */
+    ScalarFunction withFailingSql(String sqlTemplate) {
+        template = sqlTemplate;
+        return this;
+    }
+
+    ScalarFunction withSpecialization(Specialization value) {
+        specialization = value;
+        return this;
+    }
+
+    ScalarFunction neverFails() {
+        return neverFailsIf(_ -> true);
+    }
+
+    ScalarFunction neverFailsIf(Predicate<List<Expression>> condition) {
+        isSafe = condition;
+        return this;
+    }
+
+    /** Makes the implementation receive NULL arguments. */
+    ScalarFunction acceptsNulls() {
+        isStrict = false;
+        return this;
+    }
+
+    String getKey() {
+        return key;
+    }
+
+    String getName() {
+        return name;
+    }
+
+    String getResult() {
+        return result;
+    }
+
+    boolean acceptsCount(int argumentCount) {
+        return isVariadic ? argumentCount >= parameters.size() : argumentCount == parameters.size();
+    }
+
+    String getParameter(int index) {
+        return parameters.get(Math.min(index, parameters.size() - 1));
+    }
+
+    @Nullable
+    Object evaluate(Arguments arguments) {
+        if (isStrict && arguments.values().stream().anyMatch(Objects::isNull)) {
+            return null;
+        }
+        try {
+            return implementation.evaluate(arguments);
+        } catch (ArithmeticException | DateTimeException _) {
+            throw Values.createRangeError(arguments.resultType());
+        }
+    }
+
+    /** Builds a call from converted arguments. A constant call that fails is left to fail if it is reached. */
+    Expression createCall(List<Expression> arguments, SqlType resultType) {
+        if (isStrict && arguments.stream().anyMatch(Literals::isNull)) {
+            return nullOf(resultType);
+        }
+        JavaCall javaCall = new JavaCall(
+                this, arguments.stream().map(Expression::type).toList(), resultType, BindingSession.getZone());
+        if (arguments.stream().allMatch(Literal.class::isInstance)) {
+            try {
+                return Literals.of(
+                        javaCall.evaluate(arguments.stream()
+                                .map(argument -> ((Literal) argument).text())
+                                .toList()),
+                        resultType);
+            } catch (CarpoolException _) {
+                return new Call(name, javaCall.toTemplate(), arguments, resultType, true);
+            }
+        }
+        Expression specialized = specialization.specialize(arguments);
+        if (specialized != null) {
+            return specialized;
+        }
+        return new Call(
+                name,
+                template != null ? template : javaCall.toTemplate(),
+                arguments,
+                resultType,
+                !isSafe.test(arguments));
+    }
+}

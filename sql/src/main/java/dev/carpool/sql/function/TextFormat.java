@@ -1,0 +1,57 @@
+package dev.carpool.sql.function;
+
+import static dev.carpool.sql.function.ExpressionFactory.call;
+import static dev.carpool.sql.function.ExpressionFactory.literal;
+
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.catalog.SqlType.Kind;
+import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Call;
+import dev.carpool.core.expression.Expression.Literal;
+import java.util.List;
+import java.util.UUID;
+
+/** Renders values in PostgreSQL's text output format. */
+public final class TextFormat {
+    private TextFormat() {}
+
+    /** Returns a text expression. A timestamptz is shown in timeZone. */
+    public static Expression toText(Expression value, String timeZone) {
+        return new BindingSession(timeZone, 0).run(() -> toText(value));
+    }
+
+    /** Returns a text expression. A timestamptz is shown in the time zone of the current session. */
+    static Expression toText(Expression value) {
+        SqlType type = value.type();
+        if (type.isBlankPadded()) {
+            return padCharacter(value);
+        }
+        String template = switch (type.kind()) {
+            case TEXT, VARCHAR -> type.elementKind() == Kind.TIMESTAMPTZ ? null : "{0}";
+            case BOOLEAN -> "left(CAST({0} AS VARCHAR), 1)";
+            case NUMERIC -> getNumberTemplate(type);
+            case SMALLINT, INTEGER, BIGINT, TIME, UUID -> "CAST({0} AS VARCHAR)";
+            case DATE -> "replace(CAST({0} AS VARCHAR), '(BC)', 'BC')";
+            case TIMESTAMP -> "regexp_replace(CAST({0} AS VARCHAR), ' \\(BC\\)(.*)', '\\1 BC')";
+            case REAL, DOUBLE, TIMESTAMPTZ, INTERVAL -> null;
+        };
+        if (template == null || value instanceof Literal) {
+            return call("$output", value);
+        }
+        return type.equals(SqlType.TEXT) ? value : new Call("to_text", template, List.of(value), SqlType.TEXT, false);
+    }
+
+    /** Restores the trailing spaces of a {@code character(n)} value. Other values are returned unchanged. */
+    static Expression padCharacter(Expression value) {
+        return value.type().isBlankPadded()
+                ? call("rpad", value, literal(value.type().precision()))
+                : value;
+    }
+
+    /** DuckDB omits the zero before the point if a decimal type has no integer digits. */
+    static String getNumberTemplate(SqlType type) {
+        return type.scale() > 0 && type.scale() == type.precision()
+                ? "replace(CAST({0} AS VARCHAR), '.', '0.')"
+                : "CAST({0} AS VARCHAR)";
+    }
+}

@@ -1,0 +1,212 @@
+package dev.carpool.sql.value;
+
+import static dev.carpool.core.ErrorCode.DATETIME_FIELD_OVERFLOW;
+import static dev.carpool.core.ErrorCode.INVALID_TEXT_REPRESENTATION;
+import static dev.carpool.core.ErrorCode.NUMERIC_VALUE_OUT_OF_RANGE;
+import static dev.carpool.sql.value.SqlErrors.fail;
+import static dev.carpool.sql.value.SqlErrors.unsupported;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.catalog.SqlType.Kind;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * Converts between text and the Java values of SQL types: Boolean, Long, BigDecimal, Double, String, LocalDate,
+ * LocalTime, LocalDateTime, {@link Interval}, and List for arrays.
+ *
+ * <p>Input and output text are PostgreSQL's. Stored text is what DuckDB casts from and to the type's representation.
+ */
+public final class Values {
+    private static final Pattern INTEGER = Pattern.compile("[-+]?\\d+");
+    private static final Pattern DECIMAL = Pattern.compile("[-+]?(\\d+(\\.\\d*)?|\\.\\d+)([eE][-+]?\\d{1,9})?");
+    private static final Pattern UUID_DIGITS =
+            Pattern.compile("(\\p{XDigit}{8})(\\p{XDigit}{4})(\\p{XDigit}{4})(\\p{XDigit}{4})(\\p{XDigit}{12})");
+    private static final int MAX_NUMBER_LENGTH = 150_000;
+    private static final Map<String, Double> SPECIAL_FLOATS = Map.of(
+            "nan", Double.NaN,
+            "-nan", Double.NaN,
+            "inf", Double.POSITIVE_INFINITY,
+            "infinity", Double.POSITIVE_INFINITY,
+            "+infinity", Double.POSITIVE_INFINITY,
+            "-inf", Double.NEGATIVE_INFINITY,
+            "-infinity", Double.NEGATIVE_INFINITY);
+
+    private Values() {}
+
+    /** Parses and validates a user's text. Type modifiers are not applied. */
+    public static Object parseInput(String text, SqlType type, ZoneId zone) {
+        if (Types.isArray(type)) {
+            return ArrayText.parse(text, element -> parseInput(element, Types.getElementType(type), zone));
+        }
+        return switch (type.kind()) {
+            case TEXT, VARCHAR -> text;
+            case BOOLEAN -> parseBoolean(text);
+            case SMALLINT, INTEGER, BIGINT -> toInteger(new BigDecimal(checkNumber(text, INTEGER, type)), type);
+            case NUMERIC -> {
+                if (SPECIAL_FLOATS.containsKey(text.strip().toLowerCase(Locale.ROOT))) {
+                    throw unsupported("the numeric value " + text);
+                }
+                yield Numerics.normalize(new BigDecimal(checkNumber(text, DECIMAL, type)));
+            }
+            case REAL, DOUBLE -> parseFloat(text, type);
+            case DATE -> DateTimeParser.parse(text, type, zone).toLocalDate();
+            case TIME -> DateTimeParser.parseTime(text);
+            case TIMESTAMP, TIMESTAMPTZ -> DateTimeParser.parse(text, type, zone);
+            case INTERVAL -> IntervalParser.parse(text, TimeUnit.SECOND);
+            case UUID -> {
+                Matcher digits =
+                        UUID_DIGITS.matcher(text.replaceAll("^\\{(.*)}$", "$1").replace("-", ""));
+                if (!digits.matches()) {
+                    throw createSyntaxError(text, type);
+                }
+                yield digits.replaceFirst("$1-$2-$3-$4-$5").toLowerCase(Locale.ROOT);
+            }
+        };
+    }
+
+    public static Object parseStored(String text, SqlType type) {
+        return switch (type.kind()) {
+            case SMALLINT, INTEGER, BIGINT -> Long.parseLong(text);
+            case NUMERIC -> new BigDecimal(text);
+            default -> parseInput(text, type, ZoneOffset.UTC);
+        };
+    }
+
+    public static String formatOutput(Object value, SqlType type, ZoneId zone) {
+        return switch (value) {
+            case Boolean flag -> flag ? "t" : "f";
+            case BigDecimal number -> number.toPlainString();
+            case Double number -> FloatText.format(number, type.kind() == Kind.REAL);
+            case LocalDate date -> DateTimes.formatDate(date);
+            case LocalTime time -> DateTimes.formatTime(DateTimes.toMicros(time));
+            case LocalDateTime utc
+            when type.kind() == Kind.TIMESTAMPTZ ->
+                DateTimes.formatTimestamp(DateTimes.toLocal(utc, zone))
+                        + DateTimes.formatOffset(DateTimes.getOffset(utc, zone));
+            case LocalDateTime timestamp -> DateTimes.formatTimestamp(timestamp);
+            case Interval interval -> interval.toText();
+            case List<?> elements ->
+                ArrayText.format(elements, element -> formatOutput(element, Types.getElementType(type), zone));
+            default -> value.toString();
+        };
+    }
+
+    /** Also checks that the value is in the range of the type. */
+    public static String formatStored(Object value, SqlType type) {
+        return switch (value) {
+            case Boolean flag -> flag.toString();
+            case Long number -> Long.toString(checkRange(number, type));
+            case BigDecimal number -> Numerics.normalize(number).toPlainString();
+            case LocalDateTime timestamp -> DateTimes.formatTimestamp(timestamp);
+            case Interval(int months, int days, long micros) ->
+                months + " months " + days + " days " + micros + " microseconds";
+            default -> formatOutput(value, type, ZoneOffset.UTC);
+        };
+    }
+
+    /** Rounds half away from zero. */
+    public static long toInteger(BigDecimal value, SqlType type) {
+        BigInteger integer = value.setScale(0, RoundingMode.HALF_UP).toBigInteger();
+        if (integer.bitLength() >= Long.SIZE) {
+            throw createRangeError(type);
+        }
+        return checkRange(integer.longValue(), type);
+    }
+
+    private static long checkRange(long value, SqlType type) {
+        if ((type.kind() == Kind.SMALLINT && value != (short) value)
+                || (type.kind() == Kind.INTEGER && value != (int) value)) {
+            throw createRangeError(type);
+        }
+        return value;
+    }
+
+    public static CarpoolException createRangeError(SqlType type) {
+        boolean isNumber = Types.getCategory(type) == Types.Category.NUMBER;
+        return fail(
+                isNumber ? NUMERIC_VALUE_OUT_OF_RANGE : DATETIME_FIELD_OVERFLOW,
+                "%s out of range",
+                type.getPostgresName());
+    }
+
+    /** Compares two values of one type in SQL order. Strings compare by code point, and NULL elements sort last. */
+    public static int compare(Object left, Object right) {
+        return switch (left) {
+            case String text ->
+                Arrays.compare(
+                        text.codePoints().toArray(),
+                        ((String) right).codePoints().toArray());
+            // Adding zero turns negative zero into zero.
+            case Double number -> Double.compare(number + 0.0, (Double) right + 0.0);
+            case Boolean flag -> flag.compareTo((Boolean) right);
+            case Long number -> number.compareTo((Long) right);
+            case BigDecimal number -> number.compareTo((BigDecimal) right);
+            case LocalDate date -> date.compareTo((LocalDate) right);
+            case LocalTime time -> time.compareTo((LocalTime) right);
+            case LocalDateTime timestamp -> timestamp.compareTo((LocalDateTime) right);
+            case Interval interval -> interval.compareTo((Interval) right);
+            default ->
+                Arrays.compare(
+                        ((List<?>) left).toArray(), ((List<?>) right).toArray(), Comparator.nullsLast(Values::compare));
+        };
+    }
+
+    private static boolean parseBoolean(String text) {
+        String word = text.strip().toLowerCase(Locale.ROOT);
+        if (!word.isEmpty() && !word.equals("o")) {
+            if (Stream.of("true", "yes", "on", "1").anyMatch(spelling -> spelling.startsWith(word))) {
+                return true;
+            }
+            if (Stream.of("false", "no", "off", "0").anyMatch(spelling -> spelling.startsWith(word))) {
+                return false;
+            }
+        }
+        throw createSyntaxError(text, SqlType.BOOLEAN);
+    }
+
+    private static double parseFloat(String text, SqlType type) {
+        Double special = SPECIAL_FLOATS.get(text.strip().toLowerCase(Locale.ROOT));
+        if (special != null) {
+            return special;
+        }
+        String number = checkNumber(text, DECIMAL, type);
+        double value = type.kind() == Kind.REAL ? Float.parseFloat(number) : Double.parseDouble(number);
+        if (Double.isInfinite(value) || (value == 0 && new BigDecimal(number).signum() != 0)) {
+            throw createRangeError(type);
+        }
+        return value;
+    }
+
+    private static String checkNumber(String text, Pattern syntax, SqlType type) {
+        String number = text.strip();
+        if (number.length() > MAX_NUMBER_LENGTH) {
+            throw createRangeError(type);
+        }
+        if (!syntax.matcher(number).matches()) {
+            throw createSyntaxError(text, type);
+        }
+        return number;
+    }
+
+    private static CarpoolException createSyntaxError(String text, SqlType type) {
+        return fail(
+                INVALID_TEXT_REPRESENTATION, "invalid input syntax for type %s: \"%s\"", type.getPostgresName(), text);
+    }
+}
