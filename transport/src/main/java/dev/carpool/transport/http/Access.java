@@ -1,0 +1,26 @@
+package dev.carpool.transport.http;
+
+import dev.carpool.core.config.User;
+
+/** Who may use a route. An operator may use every route. */
+public enum Access {
+    /** Needs no token. */
+    PUBLIC,
+    /** Any user. */
+    AUTHENTICATED,
+    /** Analysts. */
+    QUERY,
+    /** The sources of the serving site. */
+    WRITE,
+    OPERATOR;
+
+    boolean isGranted(User user, int siteId) {
+        return user.role() == User.UserRole.OPERATOR
+                || switch (this) {
+                    case PUBLIC, AUTHENTICATED -> true;
+                    case QUERY -> user.role() == User.UserRole.ANALYST;
+                    case WRITE -> user.role() == User.UserRole.SOURCE && user.siteId() == siteId;
+                    case OPERATOR -> false;
+                };
+    }
+}

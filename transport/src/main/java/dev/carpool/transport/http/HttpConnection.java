@@ -1,0 +1,264 @@
+package dev.carpool.transport.http;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.config.User;
+import dev.carpool.transport.EventLoops;
+import dev.carpool.transport.security.Authenticator;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.timeout.IdleStateEvent;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Serves the requests of one connection in order. A request is routed and authorized from its headers, so the body of
+ * a refused request is discarded instead of buffered.
+ */
+final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
+    private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
+    private static final String BEARER_PREFIX = "Bearer ";
+    private static final int MAX_PIPELINED_REQUESTS = 128;
+
+    /** The state that all connections of a server share. */
+    record Shared(
+            Routes routes, Authenticator authenticator, int siteId, int maxBodyBytes, AtomicLong availableBodyBytes) {}
+
+    /** One request, from its headers until its response is written. */
+    private static final class Exchange {
+        Function<byte[], HttpResponse> action = _ -> HttpResponse.json(500, Map.of());
+        ByteArrayOutputStream body = new ByteArrayOutputStream(0);
+        boolean refused;
+        boolean keepAlive;
+    }
+
+    private final Shared shared;
+    private final Deque<Exchange> completeExchanges = new ArrayDeque<>();
+    private @Nullable Exchange receivingExchange;
+
+    HttpConnection(Shared shared) {
+        this.shared = shared;
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
+        Exchange exchange = receivingExchange;
+        if (message instanceof io.netty.handler.codec.http.HttpRequest head) {
+            exchange = new Exchange();
+            receivingExchange = exchange;
+            exchange.keepAlive = HttpUtil.isKeepAlive(head);
+            if (head.decoderResult().isSuccess()) {
+                routeRequest(head, exchange);
+                if (HttpUtil.is100ContinueExpected(head)) {
+                    if (exchange.refused) {
+                        exchange.keepAlive = false;
+                        finishRequest(context, exchange);
+                        return;
+                    }
+                    var _ = context.writeAndFlush(
+                            new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+                }
+            }
+        }
+        if (exchange == null) {
+            return;
+        }
+        if (message.decoderResult().isFailure()) {
+            refuseRequest(
+                    exchange,
+                    400,
+                    ErrorCode.PROTOCOL_VIOLATION,
+                    "Malformed HTTP request: " + message.decoderResult().cause().getMessage());
+            exchange.keepAlive = false;
+            finishRequest(context, exchange);
+        } else if (message instanceof HttpContent content) {
+            appendBody(exchange, content.content());
+            if (content instanceof LastHttpContent) {
+                finishRequest(context, exchange);
+            }
+        }
+    }
+
+    private void routeRequest(io.netty.handler.codec.http.HttpRequest head, Exchange exchange) {
+        QueryStringDecoder uri = new QueryStringDecoder(head.uri());
+        List<Routes.Match> matches;
+        Map<String, List<String>> queryParameters;
+        try {
+            matches = shared.routes().findMatches(uri.rawPath());
+            queryParameters = uri.parameters();
+        } catch (IllegalArgumentException e) {
+            refuseRequest(exchange, 400, ErrorCode.INVALID_PARAMETER_VALUE, "Malformed URI: " + e.getMessage());
+            return;
+        }
+        String method = head.method().name();
+        String target = method + " " + uri.rawPath();
+        Routes.Match match = matches.stream()
+                .filter(candidate -> candidate.route().method().equals(method))
+                .findFirst()
+                .orElse(null);
+        if (match == null) {
+            refuseRequest(
+                    exchange, matches.isEmpty() ? 404 : 405, ErrorCode.UNDEFINED_OBJECT, "No route for " + target);
+            return;
+        }
+        Access access = match.route().access();
+        HttpHeaders headers = head.headers();
+        User user = authenticateUser(headers.get("authorization", "")).orElse(null);
+        if (user == null && access != Access.PUBLIC) {
+            refuseRequest(
+                    exchange,
+                    401,
+                    ErrorCode.INVALID_AUTHORIZATION_SPECIFICATION,
+                    "The Authorization header has no valid bearer token");
+        } else if (user != null && !access.isGranted(user, shared.siteId())) {
+            refuseRequest(
+                    exchange,
+                    403,
+                    ErrorCode.INSUFFICIENT_PRIVILEGE,
+                    "User %s with role %s may not use %s on this node".formatted(user.name(), user.role(), target));
+        } else if (HttpUtil.getContentLength(head, 0L) > shared.maxBodyBytes()) {
+            refuseLargeBody(exchange);
+        } else {
+            exchange.action = body -> runHandler(
+                    target,
+                    match.route().handler(),
+                    new HttpRequest(user, match.pathParameters(), queryParameters, headers, body));
+        }
+    }
+
+    private Optional<User> authenticateUser(String authorization) {
+        return authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())
+                ? shared.authenticator()
+                        .authenticateToken(
+                                authorization.substring(BEARER_PREFIX.length()).strip())
+                : Optional.empty();
+    }
+
+    private void appendBody(Exchange exchange, ByteBuf content) {
+        int length = content.readableBytes();
+        if (exchange.refused || length == 0) {
+            return;
+        }
+        if ((long) exchange.body.size() + length > shared.maxBodyBytes()) {
+            refuseLargeBody(exchange);
+            return;
+        }
+        exchange.body.writeBytes(ByteBufUtil.getBytes(content));
+        if (shared.availableBodyBytes().addAndGet(-length) < 0) {
+            refuseRequest(
+                    exchange,
+                    429,
+                    ErrorCode.INSUFFICIENT_RESOURCES,
+                    "Concurrent request bodies exceed the server's buffer limit");
+        }
+    }
+
+    private void refuseLargeBody(Exchange exchange) {
+        refuseRequest(
+                exchange,
+                413,
+                ErrorCode.PROGRAM_LIMIT_EXCEEDED,
+                "Request body exceeds http.max_body_bytes=" + shared.maxBodyBytes());
+    }
+
+    private void refuseRequest(Exchange exchange, int status, ErrorCode code, String message) {
+        releaseBody(exchange);
+        exchange.refused = true;
+        exchange.action = _ -> HttpResponse.error(status, new CarpoolException(code, message));
+    }
+
+    private void releaseBody(Exchange exchange) {
+        shared.availableBodyBytes().addAndGet(exchange.body.size());
+        exchange.body = new ByteArrayOutputStream(0);
+    }
+
+    private void finishRequest(ChannelHandlerContext context, Exchange exchange) {
+        receivingExchange = null;
+        completeExchanges.add(exchange);
+        if (completeExchanges.size() == 1) {
+            respond(context, exchange);
+        } else if (completeExchanges.size() > MAX_PIPELINED_REQUESTS) {
+            var _ = context.close();
+        }
+    }
+
+    private void respond(ChannelHandlerContext context, Exchange exchange) {
+        EventLoops.VIRTUAL_THREADS.execute(() -> {
+            ChannelFuture written;
+            try {
+                FullHttpResponse response =
+                        exchange.action.apply(exchange.body.toByteArray()).toNettyResponse();
+                response.headers().set("connection", exchange.keepAlive ? "keep-alive" : "close");
+                written = context.writeAndFlush(response);
+            } catch (Throwable e) {
+                LOG.error("Cannot create an HTTP response", e);
+                written = context.newFailedFuture(e);
+            }
+            var _ = written.addListener(result -> {
+                releaseBody(completeExchanges.removeFirst());
+                if (!result.isSuccess() || !exchange.keepAlive) {
+                    completeExchanges.forEach(this::releaseBody);
+                    completeExchanges.clear();
+                    var _ = context.close();
+                } else if (!completeExchanges.isEmpty()) {
+                    respond(context, completeExchanges.getFirst());
+                }
+            });
+        });
+    }
+
+    private static HttpResponse runHandler(String target, Routes.Handler handler, HttpRequest request) {
+        try {
+            return handler.handle(request);
+        } catch (Throwable e) {
+            HttpResponse response = HttpResponse.error(CarpoolException.from(e));
+            if (response.getStatus() == 500) {
+                LOG.error("{} failed", target, e);
+            }
+            return response;
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        if (receivingExchange != null) {
+            releaseBody(receivingExchange);
+        }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof IdleStateEvent
+                && (completeExchanges.isEmpty() || !context.channel().isWritable())) {
+            var _ = context.close();
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        LOG.debug("HTTP connection from {} failed", context.channel().remoteAddress(), cause);
+        var _ = context.close();
+    }
+}

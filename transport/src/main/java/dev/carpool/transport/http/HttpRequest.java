@@ -1,0 +1,110 @@
+package dev.carpool.transport.http;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.Json;
+import dev.carpool.core.config.User;
+import io.netty.handler.codec.http.HttpHeaders;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** A complete, authorized request. */
+public final class HttpRequest {
+    private final @Nullable User user;
+    private final Map<String, String> pathParameters;
+    private final Map<String, List<String>> queryParameters;
+    private final HttpHeaders headers;
+    private final byte[] body;
+
+    HttpRequest(
+            @Nullable User user,
+            Map<String, String> pathParameters,
+            Map<String, List<String>> queryParameters,
+            HttpHeaders headers,
+            byte[] body) {
+        this.user = user;
+        this.pathParameters = pathParameters;
+        this.queryParameters = queryParameters;
+        this.headers = headers;
+        this.body = body;
+    }
+
+    public User getUser() {
+        return Objects.requireNonNull(user, "A PUBLIC route has no user");
+    }
+
+    public String getPathParameter(String name) {
+        return Objects.requireNonNull(pathParameters.get(name), () -> "The route has no path parameter " + name);
+    }
+
+    public Optional<String> getQueryParameter(String name) {
+        return queryParameters.getOrDefault(name, List.of()).stream().findFirst();
+    }
+
+    /** Returns a query parameter, or throws INVALID_PARAMETER_VALUE if it is not an integer. */
+    public long getLongParameter(String name, long defaultValue) {
+        Optional<String> value = getQueryParameter(name);
+        try {
+            return value.map(Long::parseLong).orElse(defaultValue);
+        } catch (NumberFormatException e) {
+            throw new CarpoolException(
+                    ErrorCode.INVALID_PARAMETER_VALUE,
+                    "Parameter %s=%s is not an integer".formatted(name, value.orElseThrow()),
+                    e);
+        }
+    }
+
+    public Optional<String> getHeader(String name) {
+        return Optional.ofNullable(headers.get(name));
+    }
+
+    public byte[] getBody() {
+        return body;
+    }
+
+    /** Parses the body, or throws INVALID_TEXT_REPRESENTATION. */
+    public <T> T readJson(Class<T> type) {
+        T value;
+        try {
+            value = Json.MAPPER
+                    .readerFor(type)
+                    .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+                    .without(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+                    .readValue(body);
+        } catch (IOException e) {
+            if (e.getCause() instanceof CarpoolException validationError) {
+                throw validationError;
+            }
+            throw new CarpoolException(
+                    ErrorCode.INVALID_TEXT_REPRESENTATION, "Invalid JSON body: " + describeError(e), e);
+        }
+        if (value == null) {
+            throw new CarpoolException(
+                    ErrorCode.INVALID_TEXT_REPRESENTATION, "Invalid JSON body: expected an object, not null");
+        }
+        return value;
+    }
+
+    private static String describeError(IOException error) {
+        return switch (error) {
+            case UnrecognizedPropertyException e ->
+                "unknown field %s; expected one of %s".formatted(e.getPropertyName(), e.getKnownPropertyIds());
+            case JsonMappingException e
+            when !e.getPath().isEmpty() ->
+                e.getPath().stream()
+                        .map(step -> "/" + Objects.requireNonNullElse(step.getFieldName(), step.getIndex()))
+                        .collect(Collectors.joining("", "at ", ": " + e.getOriginalMessage()));
+            case JsonProcessingException e -> e.getOriginalMessage();
+            default -> error.toString();
+        };
+    }
+}

@@ -1,0 +1,79 @@
+package dev.carpool.transport.http;
+
+import dev.carpool.core.config.NodeConfig;
+import dev.carpool.transport.EventLoops;
+import dev.carpool.transport.security.Authenticator;
+import dev.carpool.transport.security.TlsContexts;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.timeout.IdleStateHandler;
+import io.netty.util.concurrent.GlobalEventExecutor;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** A node's HTTP/1.1 server. It uses TLS unless it listens on a loopback address. */
+public final class HttpServer implements AutoCloseable {
+    private static final long DEFAULT_MAX_BODY_BYTES = 16 << 20;
+    private static final int MAX_BUFFERED_BODY_COUNT = 8;
+    private static final int IDLE_TIMEOUT_SECONDS = 1800;
+
+    private final Channel listener;
+    private final ChannelGroup connections;
+
+    private HttpServer(Channel listener, ChannelGroup connections) {
+        this.listener = listener;
+        this.connections = connections;
+    }
+
+    /** Returns once the server listens. An httpPort of 0 selects a free port. */
+    public static HttpServer start(NodeConfig config, Routes routes) {
+        SslContext tls = isEncrypted(config.listenHost()) ? TlsContexts.createServerContext(config.tls()) : null;
+        int maxBodyBytes =
+                Math.clamp(config.settings().getLong("http.max_body_bytes", DEFAULT_MAX_BODY_BYTES), 0, 1 << 30);
+        HttpConnection.Shared shared = new HttpConnection.Shared(
+                routes,
+                new Authenticator(config.users()),
+                config.siteId(),
+                maxBodyBytes,
+                new AtomicLong((long) MAX_BUFFERED_BODY_COUNT * maxBodyBytes));
+        ChannelGroup connections = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
+        ServerBootstrap bootstrap = EventLoops.createServerBootstrap(config.role())
+                .childHandler(new ChannelInitializer<Channel>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        if (tls != null) {
+                            channel.pipeline().addLast(tls.newHandler(channel.alloc(), EventLoops.VIRTUAL_THREADS));
+                        }
+                        channel.pipeline()
+                                .addLast(
+                                        new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS),
+                                        new HttpServerCodec(),
+                                        new HttpConnection(shared));
+                        connections.add(channel);
+                    }
+                });
+        return new HttpServer(EventLoops.bindServer(bootstrap, config.listenHost(), config.httpPort()), connections);
+    }
+
+    /** Returns whether a server that listens on listenHost uses HTTPS. */
+    public static boolean isEncrypted(String listenHost) {
+        InetAddress address = new InetSocketAddress(listenHost, 0).getAddress();
+        return address == null || !address.isLoopbackAddress();
+    }
+
+    public int getPort() {
+        return ((InetSocketAddress) listener.localAddress()).getPort();
+    }
+
+    @Override
+    public void close() {
+        var _ = listener.close().awaitUninterruptibly();
+        var _ = connections.close().awaitUninterruptibly();
+    }
+}

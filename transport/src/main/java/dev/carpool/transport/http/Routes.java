@@ -1,0 +1,100 @@
+package dev.carpool.transport.http;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import io.micrometer.core.instrument.Metrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** The route table of an {@link HttpServer}. The first matching route applies. */
+public final class Routes {
+    /** Runs on a virtual thread and may block. A thrown exception becomes an error response. */
+    @FunctionalInterface
+    public interface Handler {
+        HttpResponse handle(HttpRequest request) throws Exception;
+    }
+
+    record Route(String method, List<String> segments, Access access, Handler handler) {}
+
+    record Match(Route route, Map<String, String> pathParameters) {}
+
+    /** Initialized by the first {@link #addMetrics}. */
+    private static final class Prometheus {
+        static final PrometheusMeterRegistry REGISTRY = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+
+        static {
+            Metrics.addRegistry(REGISTRY);
+        }
+
+        private Prometheus() {}
+    }
+
+    private final List<Route> routes = new CopyOnWriteArrayList<>();
+
+    /** Adds a route. A segment of pattern in braces, such as {@code {query_id}}, is a path parameter. */
+    public Routes add(String method, String pattern, Access access, Handler handler) {
+        routes.add(new Route(method, List.of(pattern.split("/", -1)), access, handler));
+        return this;
+    }
+
+    /** Adds {@code GET /health}, which needs no token: 503 with the reason if there is one, otherwise 200. */
+    public Routes addHealth(Supplier<Optional<String>> notReadyReason) {
+        return add(
+                "GET",
+                "/health",
+                Access.PUBLIC,
+                _ -> notReadyReason
+                        .get()
+                        .map(reason -> HttpResponse.error(new CarpoolException(ErrorCode.CANNOT_CONNECT_NOW, reason)))
+                        .orElseGet(() -> HttpResponse.json(200, Map.of("status", "ready"))));
+    }
+
+    /** Adds {@code GET /metrics}: Micrometer's global registry in Prometheus text format. Counting starts now. */
+    public Routes addMetrics() {
+        PrometheusMeterRegistry registry = Prometheus.REGISTRY;
+        return add(
+                "GET",
+                "/metrics",
+                Access.AUTHENTICATED,
+                _ -> HttpResponse.of(
+                        200,
+                        "text/plain; version=0.0.4; charset=utf-8",
+                        registry.scrape().getBytes(StandardCharsets.UTF_8)));
+    }
+
+    /** Returns the routes of any method that match rawPath. */
+    List<Match> findMatches(String rawPath) {
+        List<String> segments = Stream.of(rawPath.split("/", -1))
+                .map(segment -> QueryStringDecoder.decodeComponent(segment.replace("+", "%2B")))
+                .toList();
+        return routes.stream()
+                .flatMap(route -> matchRoute(route, segments).stream())
+                .toList();
+    }
+
+    private static Optional<Match> matchRoute(Route route, List<String> segments) {
+        if (route.segments().size() != segments.size()) {
+            return Optional.empty();
+        }
+        Map<String, String> parameters = new HashMap<>();
+        for (int index = 0; index < segments.size(); index++) {
+            String expected = route.segments().get(index);
+            String actual = segments.get(index);
+            if (expected.startsWith("{") && !actual.isEmpty()) {
+                parameters.put(expected.substring(1, expected.length() - 1), actual);
+            } else if (!expected.equals(actual)) {
+                return Optional.empty();
+            }
+        }
+        return Optional.of(new Match(route, parameters));
+    }
+}

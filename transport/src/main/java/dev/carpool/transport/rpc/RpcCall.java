@@ -1,0 +1,59 @@
+package dev.carpool.transport.rpc;
+
+import dev.carpool.transport.EventLoops;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** A handler's view of the call that it serves. */
+public final class RpcCall {
+    private final RpcConnection connection;
+    private final CompletableFuture<Boolean> cancellation = new CompletableFuture<>();
+    private volatile @Nullable Priority responsePriority;
+    private volatile @Nullable LongConsumer responseMeter;
+
+    RpcCall(RpcConnection connection) {
+        this.connection = connection;
+    }
+
+    public RpcConnection getConnection() {
+        return connection;
+    }
+
+    public String getPeerName() {
+        return connection.getPeerName();
+    }
+
+    /** Returns whether the caller has cancelled, timed out or disconnected. */
+    public boolean isCancelled() {
+        return cancellation.isDone();
+    }
+
+    /** Runs action on a virtual thread when the call is cancelled, even if it already is. */
+    public void onCancel(Runnable action) {
+        var _ = cancellation.thenRunAsync(action, EventLoops.VIRTUAL_THREADS);
+    }
+
+    public void setResponsePriority(Priority priority) {
+        responsePriority = priority;
+    }
+
+    /** Tells meter the socket bytes of the response as they are written, on the event loop; it must not block. */
+    public void setResponseMeter(LongConsumer meter) {
+        responseMeter = meter;
+    }
+
+    Priority getResponsePriority(Priority requestPriority) {
+        return Objects.requireNonNullElse(responsePriority, requestPriority);
+    }
+
+    @Nullable
+    LongConsumer getResponseMeter() {
+        return responseMeter;
+    }
+
+    void cancel() {
+        cancellation.complete(true);
+    }
+}

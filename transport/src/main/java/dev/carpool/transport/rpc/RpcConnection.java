@@ -1,0 +1,275 @@
+package dev.carpool.transport.rpc;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.transport.EventLoops;
+import io.netty.channel.Channel;
+import io.netty.util.concurrent.ScheduledFuture;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** An authenticated connection on which either end calls the other. Its mutable state is confined to the event loop. */
+public final class RpcConnection implements RpcCaller, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(RpcConnection.class);
+
+    record RemoteError(ErrorCode code, String message) {}
+
+    private record PendingCall<R>(
+            Class<R> responseType, CompletableFuture<R> future, boolean longPoll, ScheduledFuture<?> timer) {
+        void completeCall(int kind, InboundMessage message) {
+            try {
+                if (kind == Wire.RESPONSE) {
+                    future.complete(MessageCodec.decode(message, responseType));
+                } else {
+                    RemoteError error = MessageCodec.decode(message, RemoteError.class);
+                    future.completeExceptionally(new CarpoolException(error.code(), error.message()));
+                }
+            } catch (Throwable e) {
+                future.completeExceptionally(CarpoolException.from(e));
+            }
+        }
+    }
+
+    private final Channel channel;
+    private final String peerName;
+    private final RpcHandlers handlers;
+    private final SocketMeter socketMeter;
+    private final BatchWriter writer;
+    private final BatchReader reader;
+    private final FailureDetector failureDetector;
+    private final AtomicLong nextCallId = new AtomicLong();
+    private final Map<Long, PendingCall<?>> pendingCalls = new HashMap<>();
+    private final Map<Long, RpcCall> runningCalls = new HashMap<>();
+    private String closeReason = "connection closed";
+    private volatile boolean open = true;
+
+    RpcConnection(
+            Channel channel,
+            String peerName,
+            boolean isClient,
+            RpcOptions options,
+            RpcHandlers handlers,
+            SocketMeter socketMeter) {
+        this.channel = channel;
+        this.peerName = peerName;
+        this.handlers = handlers;
+        this.socketMeter = socketMeter;
+        boolean siteLink = options.isSiteLink(peerName);
+        writer = new BatchWriter(channel, socketMeter, siteLink);
+        reader = new BatchReader(writer::sendPong, this::handleMessage);
+        failureDetector = new FailureDetector(siteLink ? options.siteLink() : options.backbone(), isClient);
+    }
+
+    /** Returns the common name of the peer's certificate. */
+    @Override
+    public String getPeerName() {
+        return peerName;
+    }
+
+    public boolean isOpen() {
+        return open;
+    }
+
+    @Override
+    public <Q, R> CompletableFuture<R> call(RpcMethod<Q, R> method, Q request, CallOptions options) {
+        long callId = nextCallId.getAndIncrement();
+        Priority priority = Objects.requireNonNullElse(options.priority(), method.priority());
+        OutboundMessage message;
+        try {
+            message = MessageCodec.encode(
+                    Wire.createKey(callId, Wire.REQUEST), method.id(), priority, options.meter(), request);
+        } catch (CarpoolException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+        CompletableFuture<R> future = new CompletableFuture<>();
+        channel.eventLoop().execute(() -> startCall(method, options, message, future));
+        var _ = future.exceptionally(_ -> {
+            channel.eventLoop().execute(() -> cancelCall(callId));
+            return null;
+        });
+        return future;
+    }
+
+    /** Starts closing. Pending calls fail, and unsent messages are dropped. */
+    @Override
+    public void close() {
+        var _ = channel.close();
+    }
+
+    @Override
+    public String toString() {
+        return "RpcConnection[" + peerName + "]";
+    }
+
+    void start() {
+        channel.pipeline().addBefore(ConnectionInitializer.LAST_HANDLER, null, reader);
+        long tickMs = failureDetector.getTickMs();
+        ScheduledFuture<?> timer =
+                channel.eventLoop().scheduleWithFixedDelay(this::checkLiveness, tickMs, tickMs, TimeUnit.MILLISECONDS);
+        CompletableFuture<Void> connected = CompletableFuture.runAsync(
+                () -> handlers.notifyListeners(listener -> listener.onConnected(this)), EventLoops.VIRTUAL_THREADS);
+        var _ = channel.closeFuture().addListener(_ -> {
+            timer.cancel(false);
+            releaseCalls();
+            var _ = connected.thenRunAsync(
+                    () -> handlers.notifyListeners(listener -> listener.onDisconnected(this)),
+                    EventLoops.VIRTUAL_THREADS);
+        });
+    }
+
+    /** Closes without waiting to send close_notify, which an unresponsive peer would delay. */
+    void abort(String reason) {
+        if (open) {
+            LOG.info("Closing the connection to {}: {}", peerName, reason);
+            closeReason = reason;
+            var _ = channel.pipeline().context(socketMeter).close();
+        }
+    }
+
+    private <R> void startCall(
+            RpcMethod<?, R> method, CallOptions options, OutboundMessage message, CompletableFuture<R> future) {
+        if (!open) {
+            failLater(future, createConnectionFailure());
+        } else if (pendingCalls.size() >= Wire.MAX_CALL_COUNT || !writer.hasCapacity(message)) {
+            failLater(future, createOverloadError());
+        } else {
+            ScheduledFuture<?> timer = channel.eventLoop()
+                    .schedule(
+                            () -> failLater(
+                                    future, new RpcTimeoutException(method.name(), peerName, options.timeout())),
+                            TimeUnit.NANOSECONDS.convert(options.timeout()),
+                            TimeUnit.NANOSECONDS);
+            pendingCalls.put(
+                    Wire.getCallId(message.key),
+                    new PendingCall<>(method.responseType(), future, options.longPoll(), timer));
+            writer.enqueueMessage(message);
+        }
+    }
+
+    private void cancelCall(long callId) {
+        PendingCall<?> call = pendingCalls.remove(callId);
+        if (call != null) {
+            call.timer().cancel(false);
+            if (!writer.cancelMessage(Wire.createKey(callId, Wire.REQUEST))) {
+                writer.enqueueMessage(MessageCodec.encode(
+                        Wire.createKey(callId, Wire.CANCEL), 0, Priority.CONTROL, null, Empty.INSTANCE));
+            }
+        }
+    }
+
+    private void handleMessage(InboundMessage message, long key) {
+        if (!open) {
+            return;
+        }
+        long callId = Wire.getCallId(key);
+        int kind = Wire.getKind(key);
+        MessageCodec.Header header = MessageCodec.readHeader(message);
+        switch (kind) {
+            case Wire.REQUEST -> {
+                if (writer.getMessageCount() >= 2 * Wire.MAX_CALL_COUNT) {
+                    abort("the peer does not read its responses");
+                } else if (runningCalls.size() >= Wire.MAX_CALL_COUNT) {
+                    writer.enqueueMessage(encodeError(callId, createOverloadError()));
+                } else {
+                    RpcCall call = new RpcCall(this);
+                    runningCalls.put(callId, call);
+                    EventLoops.VIRTUAL_THREADS.execute(() -> {
+                        OutboundMessage response = runHandler(callId, header, message, call);
+                        channel.eventLoop().execute(() -> sendResponse(callId, call, response));
+                    });
+                }
+            }
+            case Wire.CANCEL -> {
+                RpcCall call = runningCalls.get(callId);
+                if (call != null) {
+                    call.cancel();
+                }
+                writer.cancelMessage(Wire.createKey(callId, Wire.RESPONSE));
+            }
+            default -> {
+                PendingCall<?> call = pendingCalls.remove(callId);
+                if (call != null) {
+                    call.timer().cancel(false);
+                    EventLoops.VIRTUAL_THREADS.execute(() -> call.completeCall(kind, message));
+                }
+            }
+        }
+    }
+
+    private OutboundMessage runHandler(long callId, MessageCodec.Header header, InboundMessage request, RpcCall call) {
+        try {
+            Object response = handlers.invokeHandler(header.methodId(), request, call);
+            return MessageCodec.encode(
+                    Wire.createKey(callId, Wire.RESPONSE),
+                    0,
+                    call.getResponsePriority(header.priority()),
+                    call.getResponseMeter(),
+                    response);
+        } catch (Throwable e) {
+            CarpoolException error = CarpoolException.from(e);
+            if (error.getCode() == ErrorCode.INTERNAL_ERROR && !call.isCancelled()) {
+                LOG.error("Handler of method id {} failed for {}", header.methodId(), peerName, e);
+            }
+            return encodeError(callId, error);
+        }
+    }
+
+    private void sendResponse(long callId, RpcCall call, OutboundMessage response) {
+        runningCalls.remove(callId);
+        if (!call.isCancelled()) {
+            writer.enqueueMessage(writer.hasCapacity(response) ? response : encodeError(callId, createOverloadError()));
+        }
+    }
+
+    private void checkLiveness() {
+        boolean hasPendingCall = pendingCalls.values().stream().anyMatch(call -> !call.longPoll());
+        switch (failureDetector.advanceTick(socketMeter.pollReceived(), hasPendingCall, reader.hasPartialMessage())) {
+            case NONE -> {}
+            case PING -> writer.sendPing();
+            case PONG -> writer.sendPong();
+            case CLOSE -> abort("read timeout after a ping");
+        }
+    }
+
+    private void releaseCalls() {
+        open = false;
+        writer.close();
+        for (PendingCall<?> call : pendingCalls.values()) {
+            call.timer().cancel(false);
+            failLater(call.future(), createConnectionFailure());
+        }
+        pendingCalls.clear();
+        runningCalls.values().forEach(RpcCall::cancel);
+    }
+
+    private CarpoolException createConnectionFailure() {
+        return new CarpoolException(
+                ErrorCode.CONNECTION_FAILURE, "Lost the connection to %s: %s".formatted(peerName, closeReason));
+    }
+
+    private CarpoolException createOverloadError() {
+        return new CarpoolException(
+                ErrorCode.INSUFFICIENT_RESOURCES,
+                "The connection to %s has reached %d calls or %d queued bytes"
+                        .formatted(peerName, Wire.MAX_CALL_COUNT, Wire.MAX_QUEUED_BYTES));
+    }
+
+    private static OutboundMessage encodeError(long callId, CarpoolException error) {
+        return MessageCodec.encode(
+                Wire.createKey(callId, Wire.ERROR),
+                0,
+                Priority.CONTROL,
+                null,
+                new RemoteError(error.getCode(), error.getMessage()));
+    }
+
+    private static void failLater(CompletableFuture<?> future, CarpoolException error) {
+        EventLoops.VIRTUAL_THREADS.execute(() -> future.completeExceptionally(error));
+    }
+}

@@ -1,0 +1,10 @@
+package dev.carpool.transport.rpc;
+
+/**
+ * A typed remote method. Requests and responses are records, sent as compressed CBOR. Their {@code byte[]} values
+ * bypass CBOR and the compressor, and must not change until they are sent.
+ *
+ * @param id unique among the handlers of one receiver
+ * @param priority the default priority of the request and of its response
+ */
+public record RpcMethod<Q, R>(int id, String name, Class<Q> requestType, Class<R> responseType, Priority priority) {}

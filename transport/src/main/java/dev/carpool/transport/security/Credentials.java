@@ -1,0 +1,37 @@
+package dev.carpool.transport.security;
+
+import dev.carpool.core.config.User;
+import java.nio.charset.StandardCharsets;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+
+/** Creates secrets and the verifiers that nodes store instead of them. */
+public final class Credentials {
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    private Credentials() {}
+
+    /** Returns 192 random bits in hexadecimal, which needs no escaping in a URL, a header or a command. */
+    public static String generateSecret() {
+        return HexFormat.of().formatHex(generateBytes(24));
+    }
+
+    public static String digestToken(String token) {
+        return HexFormat.of().formatHex(ScramVerifier.sha256(token.getBytes(StandardCharsets.UTF_8)));
+    }
+
+    public static User createUser(String name, User.UserRole role, int siteId, String token, String password) {
+        return new User(
+                name,
+                role,
+                siteId,
+                digestToken(token),
+                ScramVerifier.create(password, generateBytes(16)).toText());
+    }
+
+    private static byte[] generateBytes(int length) {
+        byte[] bytes = new byte[length];
+        RANDOM.nextBytes(bytes);
+        return bytes;
+    }
+}

@@ -1,0 +1,86 @@
+package dev.carpool.transport.security;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.config.TlsFiles;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.nio.file.Path;
+import java.security.cert.X509Certificate;
+import java.util.function.Supplier;
+import javax.naming.InvalidNameException;
+import javax.naming.ldap.LdapName;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
+
+/** Creates TLS contexts from PEM files. */
+public final class TlsContexts {
+    private static final String NODE_PROTOCOL = "TLSv1.3";
+
+    private TlsContexts() {}
+
+    /** For HTTPS and the PostgreSQL protocol, whose clients present no certificate. */
+    public static SslContext createServerContext(TlsFiles files) {
+        return buildContext(
+                files,
+                () -> SslContextBuilder.forServer(
+                        files.certificateFile().toFile(), files.keyFile().toFile()));
+    }
+
+    public static SslContext createMutualServerContext(TlsFiles files) {
+        return buildContext(
+                files,
+                () -> SslContextBuilder.forServer(
+                                files.certificateFile().toFile(),
+                                files.keyFile().toFile())
+                        .trustManager(files.caFile().toFile())
+                        .clientAuth(ClientAuth.REQUIRE)
+                        .protocols(NODE_PROTOCOL));
+    }
+
+    /** Verifies no host name: the caller must compare {@link #getPeerName} with the expected node name. */
+    public static SslContext createMutualClientContext(TlsFiles files) {
+        return buildContext(
+                files,
+                () -> SslContextBuilder.forClient()
+                        .keyManager(
+                                files.certificateFile().toFile(),
+                                files.keyFile().toFile())
+                        .trustManager(files.caFile().toFile())
+                        .endpointIdentificationAlgorithm(null)
+                        .protocols(NODE_PROTOCOL));
+    }
+
+    /** For {@code java.net.http.HttpClient}; trusts only caFile. */
+    public static SSLContext createJdkClientContext(Path caFile) {
+        return ((JdkSslContext)
+                        buildContext(caFile, () -> SslContextBuilder.forClient().trustManager(caFile.toFile())))
+                .context();
+    }
+
+    /** Returns the common name of the peer's certificate. */
+    public static String getPeerName(SSLSession session) throws SSLPeerUnverifiedException, InvalidNameException {
+        String subject = ((X509Certificate) session.getPeerCertificates()[0])
+                .getSubjectX500Principal()
+                .getName();
+        return new LdapName(subject)
+                .getRdns().stream()
+                        .filter(attribute -> attribute.getType().equalsIgnoreCase("CN"))
+                        .map(attribute -> attribute.getValue().toString())
+                        .findFirst()
+                        .orElseThrow(() -> new SSLPeerUnverifiedException("Certificate subject has no CN: " + subject));
+    }
+
+    private static SslContext buildContext(Object source, Supplier<SslContextBuilder> builder) {
+        try {
+            return builder.get().sslProvider(SslProvider.JDK).build();
+        } catch (SSLException | IllegalArgumentException e) {
+            throw new CarpoolException(ErrorCode.CONFIG_FILE_ERROR, "Cannot load %s: %s".formatted(source, e), e);
+        }
+    }
+}
