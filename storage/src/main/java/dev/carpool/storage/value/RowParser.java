@@ -1,0 +1,68 @@
+package dev.carpool.storage.value;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.catalog.ColumnSchema;
+import dev.carpool.core.catalog.TableSchema;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Validates the rows of one table at one site: types, NOT NULL and the site column. */
+public final class RowParser {
+    private final TableSchema table;
+    private final String siteIdText;
+    private final ValueParser valueParser;
+
+    public RowParser(TableSchema table, int siteId, ValueParser valueParser) {
+        this.table = table;
+        this.siteIdText = Integer.toString(siteId);
+        this.valueParser = valueParser;
+    }
+
+    public TableSchema getTable() {
+        return table;
+    }
+
+    /** Returns the canonical text of a row, given a value or null for each column. */
+    public List<@Nullable String> parseRow(List<@Nullable String> texts) {
+        List<@Nullable String> values = new ArrayList<>(texts.size());
+        for (int index = 0; index < texts.size(); index++) {
+            values.add(parseValue(table.columns().get(index), texts.get(index)));
+        }
+        return values;
+    }
+
+    /** Like {@link #parseRow}, but a column outside the primary key may be missing, and is null in the result. */
+    public List<@Nullable String> parseKey(List<@Nullable String> texts) {
+        List<@Nullable String> values = new ArrayList<>(texts.size());
+        for (int index = 0; index < texts.size(); index++) {
+            ColumnSchema column = table.columns().get(index);
+            boolean isKey = table.primaryKey().contains(column.name());
+            String value = isKey || texts.get(index) != null ? parseValue(column, texts.get(index)) : null;
+            values.add(isKey ? value : null);
+        }
+        return values;
+    }
+
+    private @Nullable String parseValue(ColumnSchema column, @Nullable String text) {
+        boolean isSiteColumn = column.name().equals(table.siteColumn());
+        try {
+            if (text == null) {
+                if (!column.isNullable() || isSiteColumn) {
+                    throw new CarpoolException(ErrorCode.NOT_NULL_VIOLATION, "null value violates not-null constraint");
+                }
+                return null;
+            }
+            String value = valueParser.parse(text, column.type());
+            if (isSiteColumn && !value.equals(siteIdText)) {
+                throw new CarpoolException(
+                        ErrorCode.CHECK_VIOLATION,
+                        "the row belongs to site %s, but this is site %s".formatted(value, siteIdText));
+            }
+            return value;
+        } catch (CarpoolException e) {
+            throw new CarpoolException(e.getCode(), "column \"%s\": %s".formatted(column.name(), e.getMessage()), e);
+        }
+    }
+}

@@ -1,0 +1,184 @@
+package dev.carpool.storage.value;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.catalog.SqlType;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.Locale;
+import java.util.regex.Pattern;
+
+/**
+ * Validates values in PostgreSQL's text format, and converts them to canonical text: a form that DuckDB casts to the
+ * value that PostgreSQL would store.
+ */
+public enum ValueParser {
+    /** Rounds and truncates where PostgreSQL's assignment does. */
+    ASSIGNMENT,
+    /** Refuses a value that its column cannot hold exactly. */
+    LOSSLESS;
+
+    public static final int MAX_TEXT_LENGTH = 16 << 20;
+
+    private static final int MAX_NUMERIC_DIGITS = 1000;
+    private static final int MAX_QUOTED_LENGTH = 80;
+    private static final Pattern NUMBER =
+            Pattern.compile("[+-]?+(?:[0-9]++\\.?+[0-9]*+|\\.[0-9]++)(?:[eE][+-]?[0-9]{1,9})?");
+    private static final Pattern NON_FINITE = Pattern.compile("(?i)nan|[+-]?inf(inity)?");
+    private static final Pattern UUID = Pattern.compile("(?:[0-9a-f]{4}-?){7}[0-9a-f]{4}");
+
+    /** Returns the canonical text of a value, or throws the error that PostgreSQL gives for it. */
+    public String parse(String text, SqlType type) {
+        if (text.length() > MAX_TEXT_LENGTH) {
+            throw new CarpoolException(
+                    ErrorCode.PROGRAM_LIMIT_EXCEEDED,
+                    "value has %d characters, but the limit is %d".formatted(text.length(), MAX_TEXT_LENGTH));
+        }
+        return switch (type.kind()) {
+            case TEXT, VARCHAR -> parseText(type.isBlankPadded() ? stripPadding(text) : text, type);
+            case BOOLEAN -> parseBoolean(text.trim(), type);
+            case SMALLINT -> parseInteger(text.trim(), type, Short.MAX_VALUE);
+            case INTEGER -> parseInteger(text.trim(), type, Integer.MAX_VALUE);
+            case BIGINT -> parseInteger(text.trim(), type, Long.MAX_VALUE);
+            case NUMERIC -> parseNumeric(text.trim(), type);
+            case REAL, DOUBLE -> parseFloat(text.trim(), type);
+            case DATE, TIME, TIMESTAMP, TIMESTAMPTZ ->
+                DateTimeParser.parseDateTime(text.trim(), type, this == LOSSLESS);
+            case INTERVAL -> DateTimeParser.parseInterval(text.trim(), type);
+            case UUID -> parseUuid(text, type);
+        };
+    }
+
+    /** Returns a value in double quotes, shortened for a message. */
+    public static String quote(String text) {
+        return '"' + (text.length() > MAX_QUOTED_LENGTH ? text.substring(0, MAX_QUOTED_LENGTH) + "..." : text) + '"';
+    }
+
+    static CarpoolException createLossError(String text, String typeName) {
+        return new CarpoolException(
+                ErrorCode.DATA_EXCEPTION, "type %s cannot hold the value %s exactly".formatted(typeName, quote(text)));
+    }
+
+    private static String stripPadding(String text) {
+        int end = text.length();
+        while (end > 0 && text.charAt(end - 1) == ' ') {
+            end--;
+        }
+        return text.substring(0, end);
+    }
+
+    private static String parseText(String text, SqlType type) {
+        for (int index = 0; index < text.length(); index++) {
+            int codePoint = text.codePointAt(index);
+            if (codePoint == 0 || Character.getType(codePoint) == Character.SURROGATE) {
+                throw new CarpoolException(
+                        ErrorCode.DATA_EXCEPTION, "text cannot hold the character U+%04X".formatted(codePoint));
+            }
+            index += Character.charCount(codePoint) - 1;
+        }
+        int maxLength = type.precision();
+        if (maxLength == 0 || text.codePointCount(0, text.length()) <= maxLength) {
+            return text;
+        }
+        int end = text.offsetByCodePoints(0, maxLength);
+        if (text.chars().skip(end).anyMatch(character -> character != ' ')) {
+            throw new CarpoolException(
+                    ErrorCode.STRING_DATA_RIGHT_TRUNCATION,
+                    "value %s is too long for type %s(%d)".formatted(quote(text), type.getPostgresName(), maxLength));
+        }
+        return text.substring(0, end);
+    }
+
+    private static String parseBoolean(String text, SqlType type) {
+        return switch (text.toLowerCase(Locale.ROOT)) {
+            case "t", "tr", "tru", "true", "y", "ye", "yes", "on", "1" -> "true";
+            case "f", "fa", "fal", "fals", "false", "n", "no", "of", "off", "0" -> "false";
+            default -> throw createSyntaxError(text, type);
+        };
+    }
+
+    /** Data frame libraries write the integers of a column with missing values as 12.0, so an import accepts that. */
+    private String parseInteger(String text, SqlType type, long maxValue) {
+        int start = text.startsWith("-") || text.startsWith("+") ? 1 : 0;
+        int end = start;
+        while (end < text.length() && text.charAt(end) >= '0' && text.charAt(end) <= '9') {
+            end++;
+        }
+        if (end == start
+                || (end < text.length()
+                        && !(this == LOSSLESS && text.substring(end).matches("\\.0*")))) {
+            throw createSyntaxError(text, type);
+        }
+        try {
+            long value = Long.parseLong(text, 0, end, 10);
+            if (value > maxValue || value < -maxValue - 1) {
+                throw createRangeError(text, type.getPostgresName());
+            }
+            return Long.toString(value);
+        } catch (NumberFormatException e) {
+            throw createRangeError(text, type.getPostgresName());
+        }
+    }
+
+    private String parseNumeric(String text, SqlType type) {
+        if (!NUMBER.matcher(text).matches()) {
+            if (NON_FINITE.matcher(text).matches()) {
+                throw new CarpoolException(
+                        ErrorCode.FEATURE_NOT_SUPPORTED, "numeric value %s is not supported".formatted(quote(text)));
+            }
+            throw createSyntaxError(text, type);
+        }
+        BigDecimal value = text.length() <= MAX_NUMERIC_DIGITS ? new BigDecimal(text) : null;
+        if (value == null || Math.abs(value.scale()) > MAX_NUMERIC_DIGITS) {
+            throw createRangeError(text, "numeric, which is limited to %d digits".formatted(MAX_NUMERIC_DIGITS));
+        }
+        if (type.scale() == SqlType.VARIABLE_SCALE) {
+            return value.setScale(Math.max(0, value.scale()), RoundingMode.UNNECESSARY)
+                    .toPlainString();
+        }
+        BigDecimal rounded = value.setScale(type.scale(), RoundingMode.HALF_UP);
+        if (rounded.precision() > type.precision()) {
+            throw createRangeError(text, "numeric(%d,%d)".formatted(type.precision(), type.scale()));
+        }
+        if (this == LOSSLESS && rounded.compareTo(value) != 0) {
+            throw createLossError(text, "numeric(%d,%d)".formatted(type.precision(), type.scale()));
+        }
+        return rounded.toPlainString();
+    }
+
+    private static String parseFloat(String text, SqlType type) {
+        if (NON_FINITE.matcher(text).matches()) {
+            return text.equalsIgnoreCase("nan") ? "NaN" : text.startsWith("-") ? "-Infinity" : "Infinity";
+        }
+        if (!NUMBER.matcher(text).matches()) {
+            throw createSyntaxError(text, type);
+        }
+        boolean isReal = type.kind() == SqlType.Kind.REAL;
+        double value = isReal ? Float.parseFloat(text) : Double.parseDouble(text);
+        if (Double.isInfinite(value) || (value == 0 && text.matches("[+\\-.0]*+[1-9].*"))) {
+            throw createRangeError(text, type.getPostgresName());
+        }
+        return isReal ? Float.toString((float) value) : Double.toString(value);
+    }
+
+    private static String parseUuid(String text, SqlType type) {
+        String digits = (text.startsWith("{") && text.endsWith("}") ? text.substring(1, text.length() - 1) : text)
+                .toLowerCase(Locale.ROOT);
+        if (!UUID.matcher(digits).matches()) {
+            throw createSyntaxError(text, type);
+        }
+        return digits.replace("-", "").replaceFirst("(.{8})(.{4})(.{4})(.{4})", "$1-$2-$3-$4-");
+    }
+
+    private static CarpoolException createSyntaxError(String text, SqlType type) {
+        return new CarpoolException(
+                ErrorCode.INVALID_TEXT_REPRESENTATION,
+                "invalid input syntax for type %s: %s".formatted(type.getPostgresName(), quote(text)));
+    }
+
+    private static CarpoolException createRangeError(String text, String typeName) {
+        return new CarpoolException(
+                ErrorCode.NUMERIC_VALUE_OUT_OF_RANGE,
+                "value %s is out of range for type %s".formatted(quote(text), typeName));
+    }
+}

@@ -1,0 +1,12 @@
+package dev.carpool.storage.version;
+
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A transaction that has its version. It is the payload of a commit log record.
+ *
+ * @param previousVersion the version of the commit before it, which reveals a gap in the log
+ */
+record Commit(long version, long previousVersion, @Nullable UUID keyDigest, List<Change> changes) {}

@@ -1,0 +1,160 @@
+package dev.carpool.storage.version;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Assigns versions, and holds the commits that are not yet applied to the tables. It is thread-safe. */
+final class CommitQueue {
+    private static final Logger LOGGER = LoggerFactory.getLogger(CommitQueue.class);
+
+    private final HybridClock clock;
+    private final LongSupplier completeAtNanos;
+    private final int idempotencyKeyCount;
+    private final CommitTimeline timeline = new CommitTimeline();
+    private final LinkedHashMap<UUID, Long> versionsByKey = new LinkedHashMap<>();
+
+    private List<Commit> pending = new ArrayList<>();
+    private volatile long pendingBytes;
+    private @Nullable String sourcePosition;
+    private long recoveredVersion;
+    private long lastCommitVersion;
+    private long firstNewVersion = Long.MAX_VALUE;
+
+    /** Pending commits, and the external source's position after the last of them. */
+    record Batch(List<Commit> commits, @Nullable String sourcePosition) {}
+
+    /** {@code completeAtNanos} gives an instant before which every commit of the source has entered the queue. */
+    CommitQueue(StoreOptions options, LongSupplier completeAtNanos) {
+        this.clock = new HybridClock(options.clock(), options.maxClockSkew());
+        this.completeAtNanos = completeAtNanos;
+        this.idempotencyKeyCount = options.idempotencyKeyCount();
+    }
+
+    /** Starts from recovered tables. The times of their commits are unknown. */
+    synchronized void reset(StoreState state, long closedBound, Map<UUID, Long> idempotencyKeys) {
+        recoveredVersion = state.progress().commitVersion();
+        lastCommitVersion = recoveredVersion;
+        firstNewVersion = Long.MAX_VALUE;
+        sourcePosition = state.progress().sourcePosition();
+        pending = new ArrayList<>();
+        pendingBytes = 0;
+        versionsByKey.clear();
+        versionsByKey.putAll(idempotencyKeys);
+        clock.advanceTo(Math.max(recoveredVersion, closedBound));
+        timeline.record(recoveredVersion, System.nanoTime() - CommitTimeline.UNKNOWN_AGE_NANOS);
+    }
+
+    /** Logs and enqueues a transaction, unless its key is known. Returns its version in both cases. */
+    synchronized long addTransaction(Transaction transaction, @Nullable UUID keyDigest, CommitLog log) {
+        Long knownVersion = versionsByKey.get(keyDigest);
+        if (knownVersion != null) {
+            return knownVersion;
+        }
+        clock.checkPlausible("min_version", transaction.minVersion());
+        long version = clock.issueVersion(Math.max(clock.getWallVersion(), transaction.minVersion() + 1));
+        Commit commit = new Commit(version, lastCommitVersion, keyDigest, transaction.changes());
+        log.append(commit);
+        recordVersion(version);
+        enqueue(commit);
+        if (keyDigest != null) {
+            versionsByKey.put(keyDigest, version);
+            while (versionsByKey.size() > idempotencyKeyCount) {
+                versionsByKey.pollFirstEntry();
+            }
+        }
+        return version;
+    }
+
+    /** Enqueues a transaction of the external source. One without changes only advances the position. */
+    synchronized void addReplicated(ReplicatedCommit commit, List<Change> changes) {
+        if (!changes.isEmpty()) {
+            long previousVersion = lastCommitVersion;
+            enqueue(new Commit(issueReplicatedVersion(commit), previousVersion, null, changes));
+        }
+        sourcePosition = commit.sourcePosition();
+    }
+
+    /** The source has already committed, so an implausible time or minVersion cannot be refused. It is ignored. */
+    synchronized long issueReplicatedVersion(ReplicatedCommit commit) {
+        long lowestVersion = clock.isPlausible(commit.commitMicros()) ? commit.commitMicros() : clock.getWallVersion();
+        if (clock.isPlausible(commit.minVersion())) {
+            lowestVersion = Math.max(lowestVersion, commit.minVersion() + 1);
+        } else {
+            LOGGER.error("Ignoring min_version={}, which exceeds site.max_clock_skew_s", commit.minVersion());
+        }
+        long version = clock.issueVersion(lowestVersion);
+        recordVersion(version);
+        return version;
+    }
+
+    /** Returns the first version of a new incarnation. */
+    synchronized long issueStartVersion(long sourceMicros) {
+        return clock.issueVersion(
+                sourceMicros > 0 && clock.isPlausible(sourceMicros) ? sourceMicros : clock.getWallVersion());
+    }
+
+    /** Makes every later commit's version greater than {@code version}. */
+    synchronized void closeVersion(long version) {
+        clock.checkPlausible("version", version);
+        clock.advanceTo(version);
+    }
+
+    synchronized long getCompleteAtNanos(long version) {
+        return timeline.findFirstCommitNanosAfter(version).orElseGet(completeAtNanos);
+    }
+
+    /** Returns whether a commit version that another node has seen cannot be part of this history. */
+    synchronized boolean isLostVersion(long version) {
+        return version > lastCommitVersion || (version > recoveredVersion && version < firstNewVersion);
+    }
+
+    long getWallVersion() {
+        return clock.getWallVersion();
+    }
+
+    long getPendingBytes() {
+        return pendingBytes;
+    }
+
+    /** Returns the newest pending change that matches. */
+    synchronized Optional<Change> findLastChange(Predicate<Change> predicate) {
+        return pending.reversed().stream()
+                .flatMap(commit -> commit.changes().reversed().stream())
+                .filter(predicate)
+                .findFirst();
+    }
+
+    synchronized Batch takeBatch() {
+        Batch batch = new Batch(pending, sourcePosition);
+        pending = new ArrayList<>();
+        pendingBytes = 0;
+        return batch;
+    }
+
+    /** Returns a batch that could not be applied to the head of the queue. */
+    synchronized void restoreBatch(Batch batch) {
+        List<Commit> newerCommits = takeBatch().commits();
+        batch.commits().forEach(this::enqueue);
+        newerCommits.forEach(this::enqueue);
+    }
+
+    private void recordVersion(long version) {
+        lastCommitVersion = version;
+        firstNewVersion = Math.min(firstNewVersion, version);
+        timeline.record(version, completeAtNanos.getAsLong());
+    }
+
+    private void enqueue(Commit commit) {
+        pending.add(commit);
+        pendingBytes = pendingBytes + 128 + Change.estimateBytes(commit.changes());
+    }
+}

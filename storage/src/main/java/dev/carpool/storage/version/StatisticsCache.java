@@ -1,0 +1,194 @@
+package dev.carpool.storage.version;
+
+import static dev.carpool.core.SqlText.quoteIdentifier;
+
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.SqlText;
+import dev.carpool.core.catalog.ColumnSchema;
+import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.core.statistics.TableStatistics;
+import dev.carpool.core.statistics.TableStatistics.ColumnStatistics;
+import dev.carpool.storage.Database;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+
+/** Estimates each table's statistics from a sample, and again once a tenth of its rows may have changed. */
+final class StatisticsCache {
+    private static final long SAMPLE_ROW_COUNT = 100_000;
+    /** A larger table is first reduced to about this many rows by sampling whole vectors. */
+    private static final long MAX_SCANNED_ROW_COUNT = 20_000_000;
+
+    private static final long DEPENDENCY_ROW_COUNT = 20_000;
+    private static final long MIN_REFRESH_NANOS = TimeUnit.MINUTES.toNanos(1);
+    private static final long MAX_REFRESH_NANOS = TimeUnit.HOURS.toNanos(6);
+
+    private final Database database;
+    private final StoreTables tables;
+    private final Map<String, Entry> entries = new HashMap<>();
+    private Map<String, TableStatistics> statistics = Map.of();
+
+    private record Entry(TableStatistics statistics, long incarnation, long changeCount, long sampledAtNanos) {
+        boolean isOutdated(long currentIncarnation, long currentChangeCount) {
+            long changes = currentChangeCount - changeCount;
+            long ageNanos = System.nanoTime() - sampledAtNanos;
+            return currentIncarnation != incarnation
+                    || (changes > 0 && (statistics.rowCount() == 0 || ageNanos > MAX_REFRESH_NANOS))
+                    || (changes * 10 > statistics.rowCount() && ageNanos > MIN_REFRESH_NANOS);
+        }
+    }
+
+    StatisticsCache(Database database, StoreTables tables) {
+        this.database = database;
+        this.tables = tables;
+    }
+
+    synchronized Map<String, TableStatistics> getStatistics(long incarnation) {
+        Map<String, TableStatistics> current = new TreeMap<>();
+        for (VersionedTable table : tables.getTables()) {
+            String name = table.getSchema().name();
+            long changeCount = tables.getChangeCount(name);
+            Entry entry = entries.get(name);
+            if (entry == null || entry.isOutdated(incarnation, changeCount)) {
+                entry = new Entry(
+                        database.call(connection -> sampleTable(connection, table)),
+                        incarnation,
+                        changeCount,
+                        System.nanoTime());
+                entries.put(name, entry);
+            }
+            current.put(name, entry.statistics());
+        }
+        if (!current.equals(statistics)) {
+            statistics = Collections.unmodifiableMap(current);
+        }
+        return statistics;
+    }
+
+    private static TableStatistics sampleTable(Connection connection, VersionedTable table) throws SQLException {
+        TableSchema schema = table.getSchema();
+        Optional<String> daySql = schema.findDateColumn().map(column -> quoteIdentifier(column.name()));
+        long[] summary = Database.query(
+                        connection,
+                        "SELECT count(*), %s, %s FROM %s"
+                                .formatted(
+                                        daySql.map(day -> VersionedTable.getEpochDaySql("min(" + day + ")"))
+                                                .orElse("0"),
+                                        daySql.map(day -> VersionedTable.getEpochDaySql("max(" + day + ")"))
+                                                .orElse("0"),
+                                        table.getLiveSql()),
+                        row -> new long[] {row.getLong(1), row.getLong(2), row.getLong(3)})
+                .getFirst();
+        long rowCount = summary[0];
+        IntRanges dates = daySql.isEmpty()
+                ? IntRanges.ALL
+                : rowCount == 0 ? IntRanges.EMPTY : IntRanges.range((int) summary[1], (int) summary[2] + 1);
+        List<String> key = schema.primaryKey().stream()
+                .filter(name -> !name.equals(schema.siteColumn()))
+                .toList();
+        List<String> determinant = key.isEmpty() ? List.of() : key.subList(0, key.size() - 1);
+        Map<String, ColumnStatistics> columns = new TreeMap<>();
+        if (rowCount == 0) {
+            schema.columns().forEach(column -> columns.put(column.name(), new ColumnStatistics(0, 0, 0)));
+            return new TableStatistics(0, dates, columns, determinant, List.of());
+        }
+        Database.execute(connection, "CREATE TEMP TABLE sampled_rows AS " + getSampleSql(table, rowCount));
+        for (ColumnSchema column : schema.columns()) {
+            columns.put(column.name(), estimateColumn(connection, column, rowCount));
+        }
+        Database.execute(connection, "DROP TABLE temp.sampled_rows");
+        return new TableStatistics(
+                rowCount, dates, columns, determinant, findDeterminedColumns(connection, table, determinant));
+    }
+
+    private static String getSampleSql(VersionedTable table, long rowCount) {
+        String sql = "FROM " + table.getLiveSql();
+        long remainingCount = Math.min(rowCount, MAX_SCANNED_ROW_COUNT);
+        if (rowCount > remainingCount) {
+            sql += " USING SAMPLE " + toPercent(remainingCount, rowCount) + " (system, 1)";
+        }
+        return remainingCount <= SAMPLE_ROW_COUNT
+                ? sql
+                : "FROM (" + sql + ") USING SAMPLE " + toPercent(SAMPLE_ROW_COUNT, remainingCount) + " (bernoulli, 1)";
+    }
+
+    private static String toPercent(long part, long whole) {
+        return String.format(Locale.ROOT, "%.6f PERCENT", 100.0 * part / whole);
+    }
+
+    /**
+     * Estimates the distinct count with Haas and Stokes's Duj1, as PostgreSQL does. For the entropy, the probability of
+     * the values seen once is spread evenly over them and the unseen values.
+     */
+    private static ColumnStatistics estimateColumn(Connection connection, ColumnSchema column, long rowCount)
+            throws SQLException {
+        String sql = """
+                SELECT sum(n), count(*), count(*) FILTER (n = 1), sum(n * log2(n)), sum(n) FILTER (v IS NULL)
+                FROM (SELECT %s AS v, count(*) AS n FROM temp.sampled_rows GROUP BY 1)""".formatted(quoteIdentifier(column.name()));
+        return Database.query(connection, sql, row -> {
+                    double sampleCount = Math.max(1, row.getDouble(1));
+                    double seenCount = row.getDouble(2);
+                    double singletonCount = row.getDouble(3);
+                    double sampledFraction = Math.min(1, sampleCount / (double) rowCount);
+                    double distinctCount =
+                            sampleCount * seenCount / (sampleCount - singletonCount + singletonCount * sampledFraction);
+                    double entropyBits = log2(sampleCount) - row.getDouble(4) / sampleCount;
+                    if (singletonCount > 0) {
+                        entropyBits += singletonCount
+                                / sampleCount
+                                * log2((distinctCount - seenCount + singletonCount) / singletonCount);
+                    }
+                    return new ColumnStatistics(
+                            Math.round(distinctCount), Math.max(0, entropyBits), row.getDouble(5) / sampleCount);
+                })
+                .getFirst();
+    }
+
+    /** Checks adjacent rows, since a sample rarely holds two rows with the same determinant. */
+    private static List<String> findDeterminedColumns(
+            Connection connection, VersionedTable table, List<String> determinant) throws SQLException {
+        List<ColumnSchema> candidates = table.getSchema().columns().stream()
+                .filter(column -> !determinant.contains(column.name())
+                        && !column.name().equals(table.getSchema().siteColumn()))
+                .toList();
+        if (determinant.isEmpty() || candidates.isEmpty()) {
+            return List.of();
+        }
+        String checks = VersionedTable.joinSql(
+                candidates,
+                column -> "count(%1$s) = 0 OR (count(%1$s) = count(*) AND min(%1$s) = max(%1$s))"
+                        .formatted(quoteIdentifier(column.name())));
+        String sql =
+                "SELECT bool_and(COLUMNS(*)) FROM (SELECT %s FROM (FROM %s LIMIT %d) GROUP BY %s HAVING count(*) > 1)"
+                        .formatted(
+                                checks,
+                                table.getLiveSql(),
+                                DEPENDENCY_ROW_COUNT,
+                                determinant.stream()
+                                        .map(SqlText::quoteIdentifier)
+                                        .collect(Collectors.joining(", ")));
+        return Database.query(connection, sql, row -> {
+                    List<String> determined = new ArrayList<>();
+                    for (int index = 0; index < candidates.size(); index++) {
+                        if (row.getBoolean(index + 1)) {
+                            determined.add(candidates.get(index).name());
+                        }
+                    }
+                    return determined;
+                })
+                .getFirst();
+    }
+
+    private static double log2(double value) {
+        return Math.log(value) / Math.log(2);
+    }
+}

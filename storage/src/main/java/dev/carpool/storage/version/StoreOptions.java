@@ -1,0 +1,71 @@
+package dev.carpool.storage.version;
+
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.core.config.NodeConfig;
+import dev.carpool.core.config.Settings;
+import dev.carpool.core.config.SiteLink;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.List;
+
+/**
+ * The configuration of a site's store.
+ *
+ * @param logDirectory the directory of the commit log
+ * @param markerFile a file on another disk that records how far the store has advanced
+ * @param historyRetention how long a replaced or deleted row stays readable
+ * @param maxClockSkew how far ahead of the clock a version from outside may be
+ * @param idempotencyKeyCount how many of the latest idempotency keys are retained
+ */
+public record StoreOptions(
+        Path logDirectory,
+        Path markerFile,
+        int siteId,
+        Catalog catalog,
+        Duration historyRetention,
+        Duration maxClockSkew,
+        int idempotencyKeyCount,
+        InstantSource clock) {
+    public static StoreOptions of(NodeConfig config) {
+        return of(
+                config.dataDirectory(), config.bootstrapMarker(), config.siteId(), config.catalog(), config.settings());
+    }
+
+    /** Returns the default options, with all files inside one directory. */
+    public static StoreOptions of(Path directory, int siteId, Catalog catalog) {
+        return of(directory, directory.resolve("marker"), siteId, catalog, Settings.EMPTY);
+    }
+
+    public static StoreOptions of(Path dataDirectory, Path markerFile, int siteId, Catalog catalog, Settings settings) {
+        return new StoreOptions(
+                dataDirectory.resolve("commit-log"),
+                markerFile,
+                siteId,
+                catalog,
+                Duration.ofSeconds(settings.getLong("site.history_retention_s", 43_200)),
+                Duration.ofSeconds(settings.getLong("site.max_clock_skew_s", 3_600)),
+                Math.toIntExact(settings.getLong("site.idempotency_key_count", 100_000)),
+                InstantSource.system());
+    }
+
+    public StoreOptions withClock(InstantSource newClock) {
+        return new StoreOptions(
+                logDirectory,
+                markerFile,
+                siteId,
+                catalog,
+                historyRetention,
+                maxClockSkew,
+                idempotencyKeyCount,
+                newClock);
+    }
+
+    /** Returns the tables that the site holds: the reference tables at site 0, and the site tables elsewhere. */
+    public List<TableSchema> getTables() {
+        return catalog.tables().stream()
+                .filter(table -> table.isReference() == (siteId == SiteLink.REFERENCE_SITE_ID))
+                .toList();
+    }
+}

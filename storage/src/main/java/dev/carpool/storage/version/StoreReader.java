@@ -1,0 +1,152 @@
+package dev.carpool.storage.version;
+
+import static dev.carpool.core.SqlText.quoteIdentifier;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.SqlText;
+import dev.carpool.core.catalog.ColumnSchema;
+import dev.carpool.storage.Database;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Reads the closed versions of one incarnation, from a pinned version on. The relations that it returns are valid after
+ * FROM and before an alias. They keep their meaning under concurrent commits, until the reader is closed.
+ */
+public final class StoreReader implements AutoCloseable {
+    /** The commit version of a changed row, a bigint. */
+    public static final String VERSION_COLUMN = "$version";
+    /** A bigint: 1 for an added row and -1 for a removed one. */
+    public static final String WEIGHT_COLUMN = "$weight";
+
+    private final Database database;
+    private final StoreTables tables;
+    private final ReaderRegistry registry;
+    private final long pinnedVersion;
+    private final long incarnation;
+
+    StoreReader(Database database, StoreTables tables, ReaderRegistry registry, long pinnedVersion) {
+        this.database = database;
+        this.tables = tables;
+        this.registry = registry;
+        this.pinnedVersion = pinnedVersion;
+        this.incarnation = tables.getState().incarnation().number();
+    }
+
+    public long getIncarnation() {
+        return incarnation;
+    }
+
+    /** Returns the table's rows at a version. */
+    public String getSnapshotSql(String table, long version) {
+        checkReadable(version);
+        return tables.getTable(table).getSnapshotSql(version);
+    }
+
+    /**
+     * Returns every row that a commit after fromVersion, up to toVersion, added or removed: the table's columns, then
+     * {@link #VERSION_COLUMN} and {@link #WEIGHT_COLUMN}.
+     */
+    public String getChangesSql(String table, long fromVersion, long toVersion) {
+        checkReadable(fromVersion, toVersion);
+        return tables.getTable(table).getChangesSql(fromVersion, toVersion);
+    }
+
+    /**
+     * Returns the signed rows that turn the snapshot at fromVersion into that at toVersion, which may be older: the
+     * table's columns, then {@link #WEIGHT_COLUMN}. Rows that existed only between the two are left out.
+     */
+    public String getDifferenceSql(String table, long fromVersion, long toVersion) {
+        checkReadable(fromVersion, toVersion);
+        return tables.getTable(table).getDifferenceSql(fromVersion, toVersion);
+    }
+
+    /** Returns the version of the last applied commit that named the table. It may exceed the closed version. */
+    public long getLastChangeVersion(String table) {
+        return tables.getState().getLastChangeVersion(table);
+    }
+
+    /**
+     * Returns the tables that a commit between two versions changed, each with the dates of the changed rows, or ALL if
+     * it has no date column. It runs no SQL for a table without a commit after the older version.
+     */
+    public Map<String, IntRanges> findChangedDates(long fromVersion, long toVersion) {
+        checkReadable(fromVersion, toVersion);
+        long low = Math.min(fromVersion, toVersion);
+        long high = Math.max(fromVersion, toVersion);
+        Map<String, IntRanges> changedDates = new TreeMap<>();
+        for (VersionedTable table : tables.getTables()) {
+            String name = table.getSchema().name();
+            if (low == high || getLastChangeVersion(name) <= low) {
+                continue;
+            }
+            Optional<String> daySql = table.getSchema()
+                    .findDateColumn()
+                    .map(column -> VersionedTable.getEpochDaySql(quoteIdentifier(column.name())));
+            List<Integer> days = database.query(
+                    "SELECT DISTINCT %s FROM %s".formatted(daySql.orElse("0"), table.getChangesSql(low, high)),
+                    row -> row.getInt(1));
+            if (!days.isEmpty()) {
+                changedDates.put(
+                        name,
+                        daySql.isEmpty()
+                                ? IntRanges.ALL
+                                : IntRanges.from(days.stream().mapToInt(day -> day)));
+            }
+        }
+        return changedDates;
+    }
+
+    /** Returns the columns whose values differ between two versions; all of them if the set of keys differs. */
+    public Set<String> findChangedColumns(String tableName, long fromVersion, long toVersion) {
+        String differenceSql = getDifferenceSql(tableName, fromVersion, toVersion);
+        if (fromVersion == toVersion || getLastChangeVersion(tableName) <= Math.min(fromVersion, toVersion)) {
+            return Set.of();
+        }
+        VersionedTable table = tables.getTable(tableName);
+        List<ColumnSchema> columns = table.getSchema().columns();
+        // A key has at most one row of each sign. Values compare as text, which tells -0 from 0 and 1 day from 24
+        // hours.
+        String comparisons = VersionedTable.joinSql(
+                columns,
+                column -> table.getKeyColumns().isEmpty()
+                        ? "count(*) > 0"
+                        : "count(*) = 1 OR count(DISTINCT [CAST(t.%s AS VARCHAR)]) > 1"
+                                .formatted(quoteIdentifier(column.name())));
+        String groupBy = table.getKeyColumns().isEmpty()
+                ? ""
+                : " GROUP BY "
+                        + VersionedTable.joinSql(table.getKeyColumns(), key -> VersionedTable.getKeySql("t", key));
+        return Set.copyOf(database.query(
+                "SELECT DISTINCT unnest(list_where([%s], flags)) FROM (SELECT [%s] AS flags FROM %s t%s)"
+                        .formatted(
+                                VersionedTable.joinSql(columns, column -> SqlText.quoteLiteral(column.name())),
+                                comparisons,
+                                differenceSql,
+                                groupBy),
+                row -> row.getString(1)));
+    }
+
+    @Override
+    public void close() {
+        registry.unregister(this);
+    }
+
+    private void checkReadable(long... versions) {
+        long closedVersion = Math.max(
+                registry.getClosedVersion(), tables.getState().progress().commitVersion());
+        for (long version : versions) {
+            if (version < pinnedVersion || version > closedVersion) {
+                throw new CarpoolException(
+                        ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "Version is not pinned or not closed: version=%d, pinnedVersion=%d, closedVersion=%d"
+                                .formatted(version, pinnedVersion, closedVersion));
+            }
+        }
+    }
+}

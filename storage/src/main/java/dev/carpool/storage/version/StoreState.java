@@ -1,0 +1,76 @@
+package dev.carpool.storage.version;
+
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The store's metadata. It is written in the same DuckDB transaction as the rows that it describes.
+ *
+ * @param closedBound no later commit gets a version at or below it
+ * @param oldestVersion the oldest version whose history is complete
+ * @param fenceReason why the store must not serve; null if it may
+ */
+record StoreState(
+        int formatVersion,
+        Identity identity,
+        Incarnation incarnation,
+        Progress progress,
+        long closedBound,
+        long oldestVersion,
+        @Nullable String fenceReason) {
+    static final int FORMAT_VERSION = 1;
+
+    /** The configuration that must not change while the store exists. */
+    record Identity(int siteId, boolean isReplica, String schemaDigest) {}
+
+    /**
+     * One history of the site.
+     *
+     * @param number grows with each new history; 0 until the tables are loaded
+     * @param isAuthoritative whether an operator or the external source confirmed that it replaces earlier histories
+     */
+    record Incarnation(long number, boolean isAuthoritative) {}
+
+    /**
+     * What has been applied to the tables.
+     *
+     * @param sourcePosition the external source's position after the last applied transaction
+     */
+    record Progress(
+            long commitVersion,
+            Map<String, Long> lastChangeVersions,
+            @Nullable String sourcePosition) {}
+
+    static StoreState createUnloaded(Identity identity) {
+        Progress progress = new Progress(VersionedStore.IMPORT_VERSION, Map.of(), null);
+        return new StoreState(
+                FORMAT_VERSION, identity, new Incarnation(0, false), progress, 0, VersionedStore.IMPORT_VERSION, null);
+    }
+
+    boolean isLoaded() {
+        return incarnation.number() != 0;
+    }
+
+    long getLastChangeVersion(String table) {
+        return progress.lastChangeVersions().getOrDefault(table, VersionedStore.IMPORT_VERSION);
+    }
+
+    /** Returns the state of a history that starts at {@code version}, which is also its high-water mark. */
+    StoreState withIncarnation(Incarnation newIncarnation, long version, @Nullable String sourcePosition) {
+        Progress newProgress = new Progress(version, Map.of(), sourcePosition);
+        return new StoreState(formatVersion, identity, newIncarnation, newProgress, closedBound, version, null);
+    }
+
+    StoreState withProgress(Progress newProgress, long newClosedBound) {
+        return new StoreState(
+                formatVersion, identity, incarnation, newProgress, newClosedBound, oldestVersion, fenceReason);
+    }
+
+    StoreState withOldestVersion(long version) {
+        return new StoreState(formatVersion, identity, incarnation, progress, closedBound, version, fenceReason);
+    }
+
+    StoreState withFenceReason(String reason) {
+        return new StoreState(formatVersion, identity, incarnation, progress, closedBound, oldestVersion, reason);
+    }
+}

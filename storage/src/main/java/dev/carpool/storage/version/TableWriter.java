@@ -1,0 +1,176 @@
+package dev.carpool.storage.version;
+
+import static dev.carpool.core.SqlText.quoteIdentifier;
+import static dev.carpool.storage.version.VersionedTable.ADDED;
+import static dev.carpool.storage.version.VersionedTable.REMOVED;
+
+import dev.carpool.core.SqlText;
+import dev.carpool.core.catalog.ColumnSchema;
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.storage.Database;
+import java.sql.SQLException;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.duckdb.DuckDBConnection;
+import org.jspecify.annotations.Nullable;
+
+/** Applies batches of changes to one table, with a fixed number of statements for each batch. It is not thread-safe. */
+final class TableWriter {
+    private static final String SEQUENCE = quoteIdentifier("$sequence");
+    private static final String IS_DELETE = quoteIdentifier("$is_delete");
+    private static final String IS_FIRST = quoteIdentifier("$is_first");
+
+    /** Beyond this many values, checking each against every zone map costs more than it saves. */
+    private static final int MAX_PRUNING_VALUES = 1024;
+
+    private final VersionedTable table;
+    private final List<ColumnSchema> stagedColumns;
+    private final @Nullable ColumnSchema leadingKey;
+
+    /** An upper bound of the leading key in the live table. Rows above it are new, and need no lookup. */
+    private @Nullable Long maxLeadingKey;
+
+    /** A change and the version of its commit. */
+    record VersionedChange(long version, Change change) {}
+
+    TableWriter(VersionedTable table) {
+        this.table = table;
+        this.leadingKey = table.findLeadingKey().orElse(null);
+        this.stagedColumns = Stream.concat(
+                        table.getSchema().columns().stream(),
+                        Stream.of(StoreReader.VERSION_COLUMN, "$sequence", "$is_delete")
+                                .map(name -> new ColumnSchema(name, SqlType.BIGINT, false)))
+                .toList();
+    }
+
+    /** Forgets what it knows about the table's rows, after they were replaced or a transaction failed. */
+    void reset() {
+        maxLeadingKey = null;
+    }
+
+    void apply(DuckDBConnection connection, List<VersionedChange> changes) throws SQLException {
+        int start = 0;
+        for (int index = 0; index < changes.size(); index++) {
+            if (changes.get(index).change().operation() == Change.Operation.TRUNCATE) {
+                applyRowChanges(connection, changes.subList(start, index));
+                truncate(connection, changes.get(index).version());
+                start = index + 1;
+            }
+        }
+        applyRowChanges(connection, changes.subList(start, changes.size()));
+    }
+
+    private void truncate(DuckDBConnection connection, long version) throws SQLException {
+        Database.execute(
+                connection,
+                "INSERT INTO %s SELECT *, %d FROM %s WHERE %s < %2$d; DELETE FROM %3$s"
+                        .formatted(table.getHistorySql(), version, table.getLiveSql(), ADDED));
+    }
+
+    private void applyRowChanges(DuckDBConnection connection, List<VersionedChange> changes) throws SQLException {
+        if (changes.isEmpty()) {
+            return;
+        }
+        StagingTable staging = new StagingTable(connection, stagedColumns);
+        long sequence = 0;
+        for (VersionedChange entry : changes) {
+            boolean isDelete = entry.change().operation() == Change.Operation.DELETE;
+            staging.append(entry.change().values(), entry.version(), sequence++, isDelete ? 1 : 0);
+        }
+        String stagedSql = staging.finish();
+        if (table.getKeyColumns().isEmpty()) {
+            Database.execute(
+                    connection,
+                    "INSERT INTO %s SELECT %s, %s FROM %s"
+                            .formatted(table.getLiveSql(), table.getColumnsSql(), ADDED, stagedSql));
+        } else {
+            mergeByKey(connection, stagedSql, findLookupFilter(connection, changes));
+        }
+        staging.drop();
+    }
+
+    /** Each change ends the previous image of its key. An image that ends in its own version was never visible. */
+    private void mergeByKey(DuckDBConnection connection, String stagedSql, Optional<String> lookupFilter)
+            throws SQLException {
+        String partition = VersionedTable.joinSql(table.getKeyColumns(), key -> VersionedTable.getKeySql("s", key));
+        Database.execute(connection, """
+                CREATE TEMP TABLE images AS
+                SELECT *, lead(%s) OVER by_key AS %s, row_number() OVER by_key = 1 AS %s FROM %s s
+                WINDOW by_key AS (PARTITION BY %s ORDER BY %s)""".formatted(ADDED, REMOVED, IS_FIRST, stagedSql, partition, SEQUENCE));
+        if (lookupFilter.isPresent()) {
+            String match = table.getKeyColumns().stream()
+                    .map(key -> VersionedTable.getKeySql("t", key) + " = " + VersionedTable.getKeySql("s", key))
+                    .collect(Collectors.joining(" AND ", "s." + IS_FIRST + " AND " + lookupFilter.get() + " AND ", ""));
+            Database.execute(
+                    connection,
+                    "INSERT INTO %s SELECT t.*, s.%s FROM %s t, temp.images s WHERE %s AND t.%2$s < s.%2$s"
+                            .formatted(table.getHistorySql(), ADDED, table.getLiveSql(), match));
+            Database.execute(
+                    connection, "DELETE FROM %s t USING temp.images s WHERE %s".formatted(table.getLiveSql(), match));
+        }
+        String columns = table.getColumnsSql() + ", " + ADDED;
+        Database.execute(
+                connection,
+                "INSERT INTO %s SELECT %s, %s FROM temp.images WHERE %s = 0 AND %3$s > %s"
+                        .formatted(table.getHistorySql(), columns, REMOVED, IS_DELETE, ADDED));
+        Database.execute(
+                connection,
+                "INSERT INTO %s SELECT %s FROM temp.images WHERE %s = 0 AND %s IS NULL ORDER BY %s"
+                        .formatted(table.getLiveSql(), columns, IS_DELETE, REMOVED, SEQUENCE));
+        Database.execute(connection, "DROP TABLE temp.images");
+    }
+
+    /**
+     * Returns a condition on the live table that holds for every row that the changes can replace, and that zone maps
+     * can prune with. It is empty if every key is new.
+     */
+    private Optional<String> findLookupFilter(DuckDBConnection connection, List<VersionedChange> changes)
+            throws SQLException {
+        if (leadingKey == null) {
+            return Optional.of("true");
+        }
+        boolean isDate = leadingKey.type().equals(SqlType.DATE);
+        String keySql = "t." + quoteIdentifier(leadingKey.name());
+        if (maxLeadingKey == null) {
+            String maxSql = "max(" + keySql + ")";
+            // An empty table gives 0, which is an upper bound too.
+            maxLeadingKey = Database.query(
+                            connection,
+                            "SELECT %s FROM %s t"
+                                    .formatted(
+                                            isDate ? VersionedTable.getEpochDaySql(maxSql) : maxSql,
+                                            table.getLiveSql()),
+                            row -> row.getLong(1))
+                    .getFirst();
+        }
+        int columnIndex = table.getSchema().columns().indexOf(leadingKey);
+        long previousMax = maxLeadingKey;
+        long newMax = previousMax;
+        TreeMap<Long, String> existingKeys = new TreeMap<>();
+        for (VersionedChange entry : changes) {
+            String text = Objects.requireNonNull(entry.change().values().get(columnIndex));
+            long key = isDate ? LocalDate.parse(text).toEpochDay() : Long.parseLong(text);
+            newMax = Math.max(newMax, key);
+            if (key <= previousMax) {
+                existingKeys.putIfAbsent(key, SqlText.quoteLiteral(text));
+            }
+        }
+        maxLeadingKey = newMax;
+        if (existingKeys.isEmpty()) {
+            return Optional.empty();
+        }
+        return Optional.of(
+                existingKeys.size() <= MAX_PRUNING_VALUES
+                        ? keySql + " IN (" + String.join(", ", existingKeys.values()) + ")"
+                        : "%s BETWEEN %s AND %s"
+                                .formatted(
+                                        keySql,
+                                        existingKeys.firstEntry().getValue(),
+                                        existingKeys.lastEntry().getValue()));
+    }
+}

@@ -1,0 +1,213 @@
+package dev.carpool.storage.version;
+
+import static dev.carpool.core.SqlText.quoteIdentifier;
+
+import dev.carpool.core.SqlText;
+import dev.carpool.core.catalog.ColumnSchema;
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.storage.Database;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The layout of one table in DuckDB. {@code live.<table>} holds the current rows, each with the version that added it.
+ * {@code history.<table>} holds replaced and deleted rows, also with the version that removed them. Zone maps on the
+ * version columns make their filters free for the bulk, and one statement sees both tables in one MVCC snapshot.
+ */
+public final class VersionedTable {
+    static final String ADDED = quoteIdentifier(StoreReader.VERSION_COLUMN);
+    static final String REMOVED = quoteIdentifier("$removed_version");
+    static final String WEIGHT = quoteIdentifier(StoreReader.WEIGHT_COLUMN);
+
+    /** Bounds the hash table of the duplicate check. */
+    private static final long ROWS_PER_DUPLICATE_CHECK = 8_000_000;
+
+    private final TableSchema schema;
+    private final String columnsSql;
+    private final String liveSql;
+    private final String historySql;
+
+    VersionedTable(TableSchema schema) {
+        this.schema = schema;
+        this.columnsSql = joinSql(schema.columns(), column -> quoteIdentifier(column.name()));
+        this.liveSql = "live." + quoteIdentifier(schema.name());
+        this.historySql = "history." + quoteIdentifier(schema.name());
+    }
+
+    public TableSchema getSchema() {
+        return schema;
+    }
+
+    /** Inserts the rows of a relation with the table's columns, sorted by date and key so that zone maps prune both. */
+    public void insertInitialRows(Connection connection, String relationSql) throws SQLException {
+        List<ColumnSchema> order = Stream.concat(schema.findDateColumn().stream(), getKeyColumns().stream())
+                .filter(column -> !column.name().equals(schema.siteColumn()))
+                .distinct()
+                .toList();
+        String orderBy = order.isEmpty() ? "" : " ORDER BY " + joinSql(order, column -> quoteIdentifier(column.name()));
+        Database.execute(
+                connection,
+                "INSERT INTO %s SELECT %s, %d FROM %s%s"
+                        .formatted(liveSql, columnsSql, VersionedStore.IMPORT_VERSION, relationSql, orderBy));
+    }
+
+    /** Returns the values of a primary key that occurs more than once, as text. */
+    public Optional<List<String>> findDuplicateKey(Connection connection) throws SQLException {
+        if (schema.primaryKey().isEmpty()) {
+            return Optional.empty();
+        }
+        String keySql = joinSql(getKeyColumns(), column -> getKeySql("t", column));
+        String textSql = joinSql(getKeyColumns(), column -> "CAST(" + getKeySql("t", column) + " AS VARCHAR)");
+        for (String filter : getKeyRangeFilters(connection)) {
+            List<List<String>> keys = Database.query(
+                    connection,
+                    "SELECT %s FROM %s t WHERE %s GROUP BY %s HAVING count(*) > 1 LIMIT 1"
+                            .formatted(textSql, liveSql, filter, keySql),
+                    row -> {
+                        List<String> values = new ArrayList<>();
+                        for (int index = 1; index <= schema.primaryKey().size(); index++) {
+                            values.add(row.getString(index));
+                        }
+                        return values;
+                    });
+            if (!keys.isEmpty()) {
+                return Optional.of(keys.getFirst());
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Returns a condition that selects the rows, under {@code alias}, with a key from {@link #findDuplicateKey}. */
+    public String getKeyConditionSql(String alias, List<String> key) {
+        return IntStream.range(0, key.size())
+                .mapToObj(index -> "CAST(%s AS VARCHAR) = %s"
+                        .formatted(getKeySql(alias, getKeyColumns().get(index)), SqlText.quoteLiteral(key.get(index))))
+                .collect(Collectors.joining(" AND "));
+    }
+
+    /** Returns the value by which a key column compares. Numerics that are held as text lose their trailing zeros. */
+    static String getKeySql(String alias, ColumnSchema column) {
+        String sql = alias + "." + quoteIdentifier(column.name());
+        return column.type().scale() == SqlType.VARIABLE_SCALE
+                ? "CASE WHEN contains(%1$s, '.') THEN rtrim(rtrim(%1$s, '0'), '.') ELSE %1$s END".formatted(sql)
+                : sql;
+    }
+
+    void createEmpty(Connection connection) throws SQLException {
+        String definitions = joinSql(
+                schema.columns(),
+                column -> quoteIdentifier(column.name()) + " " + column.type().getDuckDbType());
+        Database.execute(
+                connection, "CREATE OR REPLACE TABLE %s (%s, %s BIGINT)".formatted(liveSql, definitions, ADDED));
+        Database.execute(
+                connection,
+                "CREATE OR REPLACE TABLE %s (%s, %s BIGINT, %s BIGINT)"
+                        .formatted(historySql, definitions, ADDED, REMOVED));
+    }
+
+    String getSnapshotSql(long version) {
+        return unionSql(
+                selectSql("", liveSql, ADDED + " <= " + version),
+                selectSql("", historySql, "%s <= %d AND %s > %d".formatted(ADDED, version, REMOVED, version)));
+    }
+
+    String getChangesSql(long fromVersion, long toVersion) {
+        String addition = ", %s, CAST(1 AS BIGINT) AS %s".formatted(ADDED, WEIGHT);
+        String removal = ", %s, CAST(-1 AS BIGINT)".formatted(REMOVED);
+        return unionSql(
+                selectSql(addition, liveSql, getRangeSql(ADDED, fromVersion, toVersion)),
+                selectSql(addition, historySql, getRangeSql(ADDED, fromVersion, toVersion)),
+                selectSql(removal, historySql, getRangeSql(REMOVED, fromVersion, toVersion)));
+    }
+
+    String getDifferenceSql(long fromVersion, long toVersion) {
+        long low = Math.min(fromVersion, toVersion);
+        long high = Math.max(fromVersion, toVersion);
+        int sign = fromVersion <= toVersion ? 1 : -1;
+        String addition = ", CAST(%d AS BIGINT) AS %s".formatted(sign, WEIGHT);
+        String removal = ", CAST(%d AS BIGINT)".formatted(-sign);
+        return unionSql(
+                selectSql(addition, liveSql, getRangeSql(ADDED, low, high)),
+                selectSql(addition, historySql, getRangeSql(ADDED, low, high) + " AND " + REMOVED + " > " + high),
+                selectSql(removal, historySql, getRangeSql(REMOVED, low, high) + " AND " + ADDED + " <= " + low));
+    }
+
+    List<ColumnSchema> getKeyColumns() {
+        return schema.primaryKey().stream().map(schema::getColumn).toList();
+    }
+
+    /** Returns the first key column that varies within a site, if it is an integer or a date. */
+    Optional<ColumnSchema> findLeadingKey() {
+        return getKeyColumns().stream()
+                .filter(column -> !column.name().equals(schema.siteColumn()))
+                .findFirst()
+                .filter(column -> List.of(SqlType.SMALLINT, SqlType.INTEGER, SqlType.BIGINT, SqlType.DATE)
+                        .contains(column.type()));
+    }
+
+    String getColumnsSql() {
+        return columnsSql;
+    }
+
+    String getLiveSql() {
+        return liveSql;
+    }
+
+    String getHistorySql() {
+        return historySql;
+    }
+
+    /** Returns the number of days since 1970-01-01 of a date expression. */
+    static String getEpochDaySql(String dateSql) {
+        return "(" + dateSql + " - DATE '1970-01-01')";
+    }
+
+    static String joinSql(List<ColumnSchema> columns, Function<ColumnSchema, String> toSql) {
+        return columns.stream().map(toSql).collect(Collectors.joining(", "));
+    }
+
+    /** Splits a large table into ranges of its leading key, so that each range is checked in memory. */
+    private List<String> getKeyRangeFilters(Connection connection) throws SQLException {
+        long rowCount = Database.query(connection, "SELECT count(*) FROM " + liveSql, row -> row.getLong(1))
+                .getFirst();
+        Optional<ColumnSchema> leadingKey = findLeadingKey();
+        long rangeCount = Math.ceilDiv(rowCount, ROWS_PER_DUPLICATE_CHECK);
+        if (rangeCount <= 1 || leadingKey.isEmpty()) {
+            return List.of("true");
+        }
+        String key = quoteIdentifier(leadingKey.get().name());
+        List<String> bounds = Database.query(
+                connection, """
+                SELECT CAST(min(k) AS VARCHAR)
+                FROM (SELECT k, ntile(%d) OVER (ORDER BY k) AS tile FROM (SELECT %s AS k FROM %s WHERE rowid %% 65536 = 0))
+                GROUP BY tile ORDER BY tile OFFSET 1""".formatted(rangeCount, key, liveSql), row -> SqlText.quoteLiteral(row.getString(1)));
+        List<String> filters = new ArrayList<>();
+        String lowerBound = "true";
+        for (String bound : bounds) {
+            filters.add(lowerBound + " AND " + key + " < " + bound);
+            lowerBound = key + " >= " + bound;
+        }
+        filters.add(lowerBound);
+        return filters;
+    }
+
+    private String selectSql(String extraColumnsSql, String tableSql, String conditionSql) {
+        return "SELECT " + columnsSql + extraColumnsSql + " FROM " + tableSql + " WHERE " + conditionSql;
+    }
+
+    private static String unionSql(String... selects) {
+        return "(" + String.join(" UNION ALL ", selects) + ")";
+    }
+
+    private static String getRangeSql(String columnSql, long exclusiveLow, long inclusiveHigh) {
+        return "%1$s > %2$d AND %1$s <= %3$d".formatted(columnSql, exclusiveLow, inclusiveHigh);
+    }
+}
