@@ -177,6 +177,7 @@ final class BatchWriter implements AutoCloseable {
                 }
                 messagesByKey.remove(message.key);
                 queuedBytes -= message.size;
+                message.dequeueListener.run();
             }
         }
         return frames;

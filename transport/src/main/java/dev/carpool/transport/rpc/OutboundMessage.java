@@ -18,6 +18,8 @@ final class OutboundMessage {
     private final Deque<ByteBuf> attachments = new ArrayDeque<>();
     private long remainingAttachmentBytes;
     boolean cancelled;
+    /** Runs when the message leaves the queue. */
+    Runnable dequeueListener = () -> {};
 
     OutboundMessage(long key, Priority priority, @Nullable LongConsumer meter, ByteBuf head, List<byte[]> attachments) {
         this.key = key;

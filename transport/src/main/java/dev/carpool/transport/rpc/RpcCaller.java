@@ -13,6 +13,12 @@ public interface RpcCaller {
      */
     <Q, R> CompletableFuture<R> call(RpcMethod<Q, R> method, Q request, CallOptions options);
 
+    /**
+     * Sends a request without a response; the handler's result or error is dropped. The future completes when the last
+     * frame leaves the queue for the socket, which does not prove delivery.
+     */
+    <Q> CompletableFuture<Void> send(RpcMethod<Q, ?> method, Q request, CallOptions options);
+
     default <Q, R> CompletableFuture<R> call(RpcMethod<Q, R> method, Q request, Duration timeout) {
         return call(method, request, CallOptions.of(timeout));
     }

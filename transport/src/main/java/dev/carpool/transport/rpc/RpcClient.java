@@ -19,6 +19,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -90,13 +91,20 @@ public final class RpcClient implements RpcCaller, AutoCloseable {
     /** Waits for the first connection attempt. After that, fails at once while disconnected. */
     @Override
     public <Q, R> CompletableFuture<R> call(RpcMethod<Q, R> method, Q request, CallOptions callOptions) {
-        Optional<RpcConnection> current = findConnection();
-        if (current.isPresent()) {
-            return current.get().call(method, request, callOptions);
-        }
+        return runConnected(method, callOptions, open -> open.call(method, request, callOptions));
+    }
+
+    @Override
+    public <Q> CompletableFuture<Void> send(RpcMethod<Q, ?> method, Q request, CallOptions callOptions) {
+        return runConnected(method, callOptions, open -> open.send(method, request, callOptions));
+    }
+
+    private <R> CompletableFuture<R> runConnected(
+            RpcMethod<?, ?> method, CallOptions callOptions, Function<RpcConnection, CompletableFuture<R>> operation) {
+
         if (firstAttempt.isDone()) {
             return findConnection()
-                    .map(open -> open.call(method, request, callOptions))
+                    .map(operation)
                     .orElseGet(() -> CompletableFuture.failedFuture(createConnectionFailure()));
         }
         CompletableFuture<R> result = new CompletableFuture<>();
@@ -107,7 +115,7 @@ public final class RpcClient implements RpcCaller, AutoCloseable {
         var _ = firstAttempt.thenRunAsync(
                 () -> {
                     if (!result.isDone()) {
-                        CompletableFuture<R> call = call(method, request, callOptions);
+                        CompletableFuture<R> call = runConnected(method, callOptions, operation);
                         var _ = result.whenComplete((_, _) -> call.cancel(false));
                         var _ = call.whenComplete((response, error) -> {
                             if (error == null) {

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -78,19 +79,28 @@ public final class RpcConnection implements RpcCaller, AutoCloseable {
 
     @Override
     public <Q, R> CompletableFuture<R> call(RpcMethod<Q, R> method, Q request, CallOptions options) {
-        long callId = nextCallId.getAndIncrement();
+        return submitRequest(Wire.REQUEST, method, method.responseType(), request, options);
+    }
+
+    @Override
+    public <Q> CompletableFuture<Void> send(RpcMethod<Q, ?> method, Q request, CallOptions options) {
+        return submitRequest(Wire.ONE_WAY, method, Void.class, request, options);
+    }
+
+    private <Q, R> CompletableFuture<R> submitRequest(
+            int kind, RpcMethod<Q, ?> method, Class<R> responseType, Q request, CallOptions options) {
+        long key = Wire.createKey(nextCallId.getAndIncrement(), kind);
         Priority priority = Objects.requireNonNullElse(options.priority(), method.priority());
         OutboundMessage message;
         try {
-            message = MessageCodec.encode(
-                    Wire.createKey(callId, Wire.REQUEST), method.id(), priority, options.meter(), request);
+            message = MessageCodec.encode(key, method.id(), priority, options.meter(), request);
         } catch (CarpoolException e) {
             return CompletableFuture.failedFuture(e);
         }
         CompletableFuture<R> future = new CompletableFuture<>();
-        channel.eventLoop().execute(() -> startCall(method, options, message, future));
+        channel.eventLoop().execute(() -> startCall(method.name(), responseType, options, message, future));
         var _ = future.exceptionally(_ -> {
-            channel.eventLoop().execute(() -> cancelCall(callId));
+            channel.eventLoop().execute(() -> cancelCall(key));
             return null;
         });
         return future;
@@ -133,7 +143,11 @@ public final class RpcConnection implements RpcCaller, AutoCloseable {
     }
 
     private <R> void startCall(
-            RpcMethod<?, R> method, CallOptions options, OutboundMessage message, CompletableFuture<R> future) {
+            String methodName,
+            Class<R> responseType,
+            CallOptions options,
+            OutboundMessage message,
+            CompletableFuture<R> future) {
         if (!open) {
             failLater(future, createConnectionFailure());
         } else if (pendingCalls.size() >= Wire.MAX_CALL_COUNT || !writer.hasCapacity(message)) {
@@ -141,25 +155,35 @@ public final class RpcConnection implements RpcCaller, AutoCloseable {
         } else {
             ScheduledFuture<?> timer = channel.eventLoop()
                     .schedule(
-                            () -> failLater(
-                                    future, new RpcTimeoutException(method.name(), peerName, options.timeout())),
+                            () -> failLater(future, new RpcTimeoutException(methodName, peerName, options.timeout())),
                             TimeUnit.NANOSECONDS.convert(options.timeout()),
                             TimeUnit.NANOSECONDS);
             pendingCalls.put(
-                    Wire.getCallId(message.key),
-                    new PendingCall<>(method.responseType(), future, options.longPoll(), timer));
+                    Wire.getCallId(message.key), new PendingCall<>(responseType, future, options.longPoll(), timer));
+            if (Wire.getKind(message.key) == Wire.ONE_WAY) {
+                message.dequeueListener = () -> {
+                    if (removeCall(Wire.getCallId(message.key)) != null) {
+                        EventLoops.VIRTUAL_THREADS.execute(() -> future.complete(null));
+                    }
+                };
+            }
             writer.enqueueMessage(message);
         }
     }
 
-    private void cancelCall(long callId) {
+    private @Nullable PendingCall<?> removeCall(long callId) {
         PendingCall<?> call = pendingCalls.remove(callId);
         if (call != null) {
             call.timer().cancel(false);
-            if (!writer.cancelMessage(Wire.createKey(callId, Wire.REQUEST))) {
-                writer.enqueueMessage(MessageCodec.encode(
-                        Wire.createKey(callId, Wire.CANCEL), 0, Priority.CONTROL, null, Empty.INSTANCE));
-            }
+        }
+        return call;
+    }
+
+    private void cancelCall(long key) {
+        long callId = Wire.getCallId(key);
+        if (removeCall(callId) != null && !writer.cancelMessage(key)) {
+            writer.enqueueMessage(MessageCodec.encode(
+                    Wire.createKey(callId, Wire.CANCEL), 0, Priority.CONTROL, null, Empty.INSTANCE));
         }
     }
 
@@ -171,16 +195,17 @@ public final class RpcConnection implements RpcCaller, AutoCloseable {
         int kind = Wire.getKind(key);
         MessageCodec.Header header = MessageCodec.readHeader(message);
         switch (kind) {
-            case Wire.REQUEST -> {
-                if (writer.getMessageCount() >= 2 * Wire.MAX_CALL_COUNT) {
-                    abort("the peer does not read its responses");
-                } else if (runningCalls.size() >= Wire.MAX_CALL_COUNT) {
+            case Wire.REQUEST, Wire.ONE_WAY -> {
+                boolean overloaded = runningCalls.size() >= Wire.MAX_CALL_COUNT;
+                if (writer.getMessageCount() >= 2 * Wire.MAX_CALL_COUNT || (overloaded && kind == Wire.ONE_WAY)) {
+                    abort("the peer exceeds the limit of %d unfinished calls".formatted(Wire.MAX_CALL_COUNT));
+                } else if (overloaded) {
                     writer.enqueueMessage(encodeError(callId, createOverloadError()));
                 } else {
                     RpcCall call = new RpcCall(this);
                     runningCalls.put(callId, call);
                     EventLoops.VIRTUAL_THREADS.execute(() -> {
-                        OutboundMessage response = runHandler(callId, header, message, call);
+                        OutboundMessage response = runHandler(key, header, message, call);
                         channel.eventLoop().execute(() -> sendResponse(callId, call, response));
                     });
                 }
@@ -193,36 +218,41 @@ public final class RpcConnection implements RpcCaller, AutoCloseable {
                 writer.cancelMessage(Wire.createKey(callId, Wire.RESPONSE));
             }
             default -> {
-                PendingCall<?> call = pendingCalls.remove(callId);
+                PendingCall<?> call = removeCall(callId);
                 if (call != null) {
-                    call.timer().cancel(false);
                     EventLoops.VIRTUAL_THREADS.execute(() -> call.completeCall(kind, message));
                 }
             }
         }
     }
 
-    private OutboundMessage runHandler(long callId, MessageCodec.Header header, InboundMessage request, RpcCall call) {
+    /** Returns null for a one-way request. */
+    private @Nullable OutboundMessage runHandler(
+            long key, MessageCodec.Header header, InboundMessage request, RpcCall call) {
+        long callId = Wire.getCallId(key);
+        boolean oneWay = Wire.getKind(key) == Wire.ONE_WAY;
         try {
             Object response = handlers.invokeHandler(header.methodId(), request, call);
-            return MessageCodec.encode(
-                    Wire.createKey(callId, Wire.RESPONSE),
-                    0,
-                    call.getResponsePriority(header.priority()),
-                    call.getResponseMeter(),
-                    response);
+            return oneWay
+                    ? null
+                    : MessageCodec.encode(
+                            Wire.createKey(callId, Wire.RESPONSE),
+                            0,
+                            call.getResponsePriority(header.priority()),
+                            call.getResponseMeter(),
+                            response);
         } catch (Throwable e) {
             CarpoolException error = CarpoolException.from(e);
-            if (error.getCode() == ErrorCode.INTERNAL_ERROR && !call.isCancelled()) {
+            if ((oneWay || error.getCode() == ErrorCode.INTERNAL_ERROR) && !call.isCancelled()) {
                 LOG.error("Handler of method id {} failed for {}", header.methodId(), peerName, e);
             }
-            return encodeError(callId, error);
+            return oneWay ? null : encodeError(callId, error);
         }
     }
 
-    private void sendResponse(long callId, RpcCall call, OutboundMessage response) {
+    private void sendResponse(long callId, RpcCall call, @Nullable OutboundMessage response) {
         runningCalls.remove(callId);
-        if (!call.isCancelled()) {
+        if (response != null && !call.isCancelled()) {
             writer.enqueueMessage(writer.hasCapacity(response) ? response : encodeError(callId, createOverloadError()));
         }
     }

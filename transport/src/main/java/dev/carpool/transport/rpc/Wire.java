@@ -9,7 +9,7 @@ import io.netty.handler.codec.CorruptedFrameException;
  * <pre>
  * stream = (PING | PONG | batch)*
  * batch  = compressedLength, rawLength, compressed frames, raw attachment bytes of those frames
- * frame  = callId * 4 + kind, flags, headLength, rawLength, head bytes
+ * frame  = callId * 8 + kind, flags, headLength, rawLength, head bytes
  * head   = methodId, priority, attachmentCount, attachmentLength*, CBOR
  * </pre>
  *
@@ -25,6 +25,8 @@ final class Wire {
     static final int RESPONSE = 1;
     static final int ERROR = 2;
     static final int CANCEL = 3;
+    /** A request without a response. */
+    static final int ONE_WAY = 4;
 
     static final int FLAG_MORE = 0;
     static final int FLAG_LAST = 1;
@@ -43,15 +45,15 @@ final class Wire {
     private Wire() {}
 
     static long createKey(long callId, int kind) {
-        return callId << 2 | kind;
+        return callId << 3 | kind;
     }
 
     static long getCallId(long key) {
-        return key >>> 2;
+        return key >>> 3;
     }
 
     static int getKind(long key) {
-        return (int) (key & 3);
+        return (int) (key & 7);
     }
 
     static void writeVarint(ByteBuf output, long value) {

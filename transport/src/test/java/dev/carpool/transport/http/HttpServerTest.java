@@ -1,0 +1,169 @@
+package dev.carpool.transport.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.config.NodeConfig;
+import dev.carpool.core.config.Role;
+import dev.carpool.core.config.Settings;
+import dev.carpool.core.config.TlsFiles;
+import dev.carpool.core.config.User;
+import dev.carpool.transport.security.CertificateAuthority;
+import dev.carpool.transport.security.Credentials;
+import dev.carpool.transport.security.TlsContexts;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+final class HttpServerTest {
+    record Submission(String sql, long timeoutMs) {}
+
+    private static final List<User> USERS = List.of(
+            Credentials.createUser("analyst", User.UserRole.ANALYST, 0, "analyst", "password"),
+            Credentials.createUser("source-7", User.UserRole.SOURCE, 7, "source-7", "password"),
+            Credentials.createUser("source-8", User.UserRole.SOURCE, 8, "source-8", "password"));
+
+    @TempDir
+    Path directory;
+
+    private final Routes routes = new Routes()
+            .add("POST", "/echo", Access.QUERY, request -> HttpResponse.json(202, request.readJson(Submission.class)))
+            .add(
+                    "POST",
+                    "/write",
+                    Access.WRITE,
+                    request -> HttpResponse.json(200, request.getUser().name()))
+            .add(
+                    "GET",
+                    "/items/{id}",
+                    Access.PUBLIC,
+                    request ->
+                            HttpResponse.json(200, request.getPathParameter("id") + request.getLongParameter("n", 0)))
+            .add("GET", "/errors/{code}", Access.PUBLIC, request -> {
+                throw new CarpoolException(ErrorCode.valueOf(request.getPathParameter("code")), "text");
+            })
+            .addHealth(() -> Optional.of("importing"))
+            .addMetrics();
+
+    @Test
+    void routesParametersAndJson() throws IOException {
+        try (HttpServer server = startServer("127.0.0.1")) {
+            assertThat(exchange(server, "GET /items/a%2Fb+c?n=5", "", ""))
+                    .contains(" 200 ")
+                    .endsWith("\"a/b+c5\"");
+            String body = "{\"sql\":\"select 1\",\"timeout_ms\":5}";
+            assertThat(exchange(server, "POST /echo", "analyst", body))
+                    .contains(" 202 ")
+                    .endsWith(body);
+            assertThat(exchange(server, "GET /health", "", "")).contains(" 503 ", "importing");
+            io.micrometer.core.instrument.Metrics.counter("test.events").increment();
+            assertThat(exchange(server, "GET /metrics", "analyst", "")).contains("test_events_total 1");
+        }
+    }
+
+    @Test
+    void refusesInvalidRequests() throws IOException {
+        try (HttpServer server = startServer("127.0.0.1")) {
+            assertThat(exchange(server, "POST /echo", "invalid", "{}")).contains(" 401 ", "28000");
+            assertThat(exchange(server, "POST /write", "analyst", "{}")).contains(" 403 ", "42501");
+            assertThat(exchange(server, "POST /write", "source-8", "{}")).contains(" 403 ", "42501");
+            assertThat(exchange(server, "POST /write", "source-7", "{}")).contains(" 200 ");
+            for (String body : List.of("", "{", "null", "{} {}", "{\"typo\":1}", "{\"timeout_ms\":\"x\"}")) {
+                assertThat(exchange(server, "POST /echo", "analyst", body)).contains(" 400 ", "22P02");
+            }
+            assertThat(exchange(server, "POST /echo", "analyst", " ".repeat(100_000)))
+                    .contains(" 413 ", "54000");
+            assertThat(exchange(server, "GET /items/a?n=x", "", "")).contains(" 400 ", "22023");
+            assertThat(exchange(server, "GET /items/%zz", "", "")).contains(" 400 ", "22023");
+            assertThat(exchange(server, "GET /" + "a".repeat(5000), "", "")).contains(" 400 ", "08P01");
+            assertThat(exchange(server, "GET /missing", "", "")).contains(" 404 ");
+            assertThat(exchange(server, "GET /echo", "", "")).contains(" 405 ");
+            assertThat(exchange(server, "GET /errors/INSUFFICIENT_RESOURCES", "", ""))
+                    .contains(" 429 ", "retry-after: 1")
+                    .endsWith("{\"error\":{\"code\":\"53000\",\"message\":\"text\"}}");
+            assertThat(exchange(server, "GET /errors/CONNECTION_FAILURE", "", ""))
+                    .contains(" 503 ", "08006");
+            assertThat(exchange(server, "GET /errors/DISK_FULL", "", "")).contains(" 500 ", "53100");
+        }
+    }
+
+    @Test
+    void pipelinedResponsesKeepRequestOrder() throws IOException {
+        try (HttpServer server = startServer("127.0.0.1")) {
+            assertThat(exchange(server, "GET /items/a HTTP/1.1\r\nHost: localhost\r\n\r\nGET /items/b", "", ""))
+                    .containsSubsequence("\"a0\"", "\"b0\"");
+        }
+    }
+
+    @Test
+    void servesConcurrentLongPolls() {
+        int pollCount = 1000;
+        CountDownLatch arrivals = new CountDownLatch(pollCount);
+        routes.add("GET", "/poll", Access.PUBLIC, _ -> {
+            arrivals.countDown();
+            arrivals.await();
+            return HttpResponse.json(200, "done");
+        });
+        try (HttpServer server = startServer("127.0.0.1");
+                HttpClient client = HttpClient.newHttpClient()) {
+            var request = java.net.http.HttpRequest.newBuilder(
+                            URI.create("http://127.0.0.1:" + server.getPort() + "/poll"))
+                    .build();
+            var responses = Stream.generate(() -> client.sendAsync(request, BodyHandlers.ofString()))
+                    .limit(pollCount)
+                    .toList();
+            assertThat(responses).allMatch(response -> response.join().statusCode() == 200);
+        }
+    }
+
+    @Test
+    void usesHttpsOnWildcardAddress() throws IOException, InterruptedException {
+        try (HttpServer server = startServer("0.0.0.0");
+                HttpClient client = HttpClient.newBuilder()
+                        .sslContext(TlsContexts.createJdkClientContext(directory.resolve("ca.pem")))
+                        .build()) {
+            var request = java.net.http.HttpRequest.newBuilder(
+                            URI.create("https://127.0.0.1:" + server.getPort() + "/write"))
+                    .header("Authorization", "Bearer source-7")
+                    .expectContinue(true)
+                    .POST(BodyPublishers.ofString("{}"))
+                    .build();
+            assertThat(client.send(request, BodyHandlers.ofString()).body()).isEqualTo("\"source-7\"");
+        }
+    }
+
+    private HttpServer startServer(String host) {
+        TlsFiles tls = CertificateAuthority.loadOrCreate(directory).issue("site-7", List.of("127.0.0.1"), directory);
+        Settings settings = new Settings(Map.of("http.max_body_bytes", "1000"));
+        return HttpServer.start(
+                new NodeConfig(
+                        "site-7", Role.SITE, 7, host, 0, 0, directory, null, directory, tls, USERS, null, null,
+                        settings),
+                routes);
+    }
+
+    private static String exchange(HttpServer server, String target, String token, String body) throws IOException {
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort())) {
+            String request = target + " HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nAuthorization: Bearer "
+                    + token + "\r\nContent-Length: " + body.length() + "\r\n\r\n" + body;
+            socket.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
+            return new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        }
+    }
+}
