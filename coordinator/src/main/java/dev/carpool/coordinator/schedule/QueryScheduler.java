@@ -5,6 +5,7 @@ import dev.carpool.core.query.CompiledQuery;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Runs acknowledged queries for one leader term. Closing it abandons them; the next leader runs them again. */
@@ -20,6 +21,9 @@ public interface QueryScheduler extends AutoCloseable {
 
     /** Returns the recent windows, as the JSON of {@code GET /v1/windows}. */
     List<?> getWindows();
+
+    /** Returns the plan of a recent window, as JSON: its transfers, fragments and queries, and their hubs. */
+    Optional<?> findWindowPlan(long windowId);
 
     /** Returns the state of the hubs and sites, as JSON fields of {@code GET /v1/status}. */
     Map<String, ?> getStatus();

@@ -1,0 +1,55 @@
+package dev.carpool.coordinator.schedule;
+
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.config.SiteLink;
+import dev.carpool.core.config.Topology;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What the leader knows about the hubs and sites at one moment. */
+record ClusterStatus(Topology topology, List<HubSnapshot> hubs) {
+    record HubSnapshot(
+            String name,
+            boolean isLive,
+            IntRanges connectedSites,
+            int retainedSliceCount,
+            Map<Integer, Long> confirmationAgesMs) {}
+
+    record HubStatus(String name, boolean live, long connectedSiteCount, int retainedSliceCount) {}
+
+    /** {@code lagMs} is the time since the site last confirmed a version; it also grows while nothing is queried. */
+    record SiteStatus(
+            int siteId,
+            String region,
+            double bandwidthMbit,
+            boolean connected,
+            List<String> hubs,
+            @Nullable Long lagMs) {}
+
+    List<HubStatus> describeHubs() {
+        return hubs.stream()
+                .map(hub -> new HubStatus(hub.name, hub.isLive, hub.connectedSites.getSize(), hub.retainedSliceCount))
+                .toList();
+    }
+
+    List<SiteStatus> describeSites() {
+        return topology.sites().stream().map(this::describeSite).toList();
+    }
+
+    private SiteStatus describeSite(SiteLink site) {
+        List<String> connectedHubs = hubs.stream()
+                .filter(hub -> hub.connectedSites.contains(site.siteId()))
+                .map(HubSnapshot::name)
+                .toList();
+        Long lagMs = hubs.stream()
+                .filter(HubSnapshot::isLive)
+                .flatMap(hub -> Stream.ofNullable(hub.confirmationAgesMs.get(site.siteId())))
+                .min(Comparator.naturalOrder())
+                .orElse(null);
+        return new SiteStatus(
+                site.siteId(), site.region(), site.bandwidthMbit(), !connectedHubs.isEmpty(), connectedHubs, lagMs);
+    }
+}

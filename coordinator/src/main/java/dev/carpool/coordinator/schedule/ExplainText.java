@@ -1,0 +1,129 @@
+package dev.carpool.coordinator.schedule;
+
+import dev.carpool.core.SqlText;
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expressions;
+import dev.carpool.core.query.CompiledQuery;
+import dev.carpool.core.query.ResultColumn;
+import dev.carpool.planner.WindowPlan;
+import dev.carpool.planner.protocol.RunQuery;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The answer of EXPLAIN. */
+final class ExplainText {
+    private static final int MAX_LISTED_QUERIES = 20;
+
+    private ExplainText() {}
+
+    /** Returns a query whose rows are an attempt's plan, so that it is stored and read like any other result. */
+    static CompiledQuery createQuery(PlacedWindow window, Attempt attempt, RunQuery.@Nullable Completed completed) {
+        String lines = formatLines(window, attempt, completed).stream()
+                .map(SqlText::quoteLiteral)
+                .collect(Collectors.joining(", "));
+        return new CompiledQuery(
+                List.of(),
+                "SELECT unnest([" + lines + "])",
+                Map.of(),
+                List.of(new ResultColumn("QUERY PLAN", SqlType.TEXT)));
+    }
+
+    private static List<String> formatLines(
+            PlacedWindow window, Attempt attempt, RunQuery.@Nullable Completed completed) {
+        WindowPlan.QueryPlan query = window.getQueryPlan(attempt.queryId);
+        PlacedWindow.Summary summary = window.summarize();
+        List<String> lines = new ArrayList<>();
+        lines.add("Residual on " + query.mergeHub()
+                + (completed == null
+                        ? ""
+                        : format(
+                                " (rows=%d, input_wait_ms=%.1f, run_ms=%.1f)",
+                                completed.rowCount(),
+                                completed.profile().inputWaitNanos() / 1e6,
+                                completed.profile().residualNanos() / 1e6)));
+        Set<String> referenceTables =
+                new TreeSet<>(attempt.key.compiled().referenceColumns().keySet());
+        if (!referenceTables.isEmpty()) {
+            lines.add("  Reference tables: " + String.join(", ", referenceTables));
+        }
+        Iterator<Integer> fragmentIndexes = query.fragmentIndexes().iterator();
+        for (int index = 0; index < attempt.slices.size(); index++) {
+            if (Attempt.readsData(attempt.slices.get(index))) {
+                RunQuery.InputProfile profile =
+                        completed == null ? null : completed.profile().inputs().get(index);
+                lines.addAll(formatFragment(window, attempt, index, fragmentIndexes.next(), profile));
+            } else {
+                lines.add(format("  -> Fragment %d selects no site or no date, and reads nothing", index));
+            }
+        }
+        lines.add(format(
+                "Window: snapshot_version=%d, query_count=%d, transfer_count=%d, planning_ms=%.1f",
+                window.version, summary.queryCount(), summary.transferCount(), summary.planningMs()));
+        return lines;
+    }
+
+    private static List<String> formatFragment(
+            PlacedWindow window,
+            Attempt attempt,
+            int index,
+            int fragmentIndex,
+            RunQuery.@Nullable InputProfile profile) {
+        WindowDetail.RollUp fragment = WindowDetail.describeFragment(window, fragmentIndex);
+        WindowDetail.Transfer transfer = WindowDetail.describeTransfer(window, fragment.transferIndex());
+        Set<String> siteJoins = findJoinedTables(
+                window.plan.covers().get(transfer.index()).slice().definition());
+        Set<String> hubJoins = findJoinedTables(attempt.slices.get(index).definition());
+        hubJoins.removeAll(siteJoins);
+        List<String> otherIds = transfer.queryIds().stream()
+                .filter(queryId -> !queryId.equals(Long.toString(attempt.queryId)))
+                .toList();
+        return List.of(
+                format(
+                                "  -> Fragment %d: roll up%s on %s",
+                                index, formatJoins(hubJoins), String.join(", ", fragment.hubs()))
+                        + (profile == null
+                                ? ""
+                                : format(
+                                        " (cells=%d, backbone_bytes=%d)",
+                                        profile.cellCount(), profile.backboneBytes())),
+                "       " + fragment.definition(),
+                format("       Sites: %s; dates: %s", fragment.sites(), fragment.dates()),
+                format(
+                        "       -> Transfer %d: scan, filter, aggregate%s at the sites (estimated_bytes=%d%s)",
+                        transfer.index(),
+                        formatJoins(siteJoins),
+                        transfer.estimatedBytes(),
+                        profile == null ? "" : ", actual_bytes=" + profile.siteLinkBytes()),
+                "            " + transfer.definition(),
+                format("            Sites: %s; dates: %s", transfer.sites(), transfer.dates()),
+                "            Shared with " + otherIds.size() + " other queries of the window"
+                        + (otherIds.isEmpty() ? "" : ": ")
+                        + otherIds.stream().limit(MAX_LISTED_QUERIES).collect(Collectors.joining(", "))
+                        + (otherIds.size() > MAX_LISTED_QUERIES ? ", ..." : ""));
+    }
+
+    private static Set<String> findJoinedTables(AggregateDefinition definition) {
+        return definition
+                .streamExpressions()
+                .flatMap(Expressions::streamLookups)
+                .map(Expression.Lookup::table)
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    private static String formatJoins(Set<String> tables) {
+        return tables.isEmpty() ? "" : " and join " + String.join(", ", tables);
+    }
+
+    private static String format(String template, Object... arguments) {
+        return String.format(Locale.ROOT, template, arguments);
+    }
+}

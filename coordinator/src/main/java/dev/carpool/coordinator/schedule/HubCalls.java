@@ -1,0 +1,81 @@
+package dev.carpool.coordinator.schedule;
+
+import dev.carpool.planner.protocol.Failure;
+import dev.carpool.planner.protocol.HubCaller;
+import dev.carpool.transport.rpc.RpcMethod;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Calls hubs from the event loop, and delivers each call's outcome on it at most once. */
+final class HubCalls {
+    /** The timeout of a call that waits for sites. Heartbeats and query timeouts end such a call much sooner. */
+    static final Duration LONG_TIMEOUT = Duration.ofDays(1);
+
+    private final EventLoop loop;
+    private final HubCaller caller;
+    private final Set<Call> outstanding = new LinkedHashSet<>();
+
+    HubCalls(EventLoop loop, HubCaller caller) {
+        this.loop = loop;
+        this.caller = caller;
+    }
+
+    <Q, R> Call send(
+            String hub,
+            RpcMethod<Q, R> method,
+            Q request,
+            Duration timeout,
+            Consumer<R> onReply,
+            Consumer<Failure> onFailure) {
+        CompletableFuture<R> future = caller.call(hub, method, request, timeout);
+        Call call = new Call(hub, future, onFailure);
+        outstanding.add(call);
+        var _ = future.whenComplete((reply, error) -> loop.execute(() -> {
+            if (outstanding.remove(call)) {
+                if (error == null) {
+                    onReply.accept(reply);
+                } else {
+                    onFailure.accept(Failure.from(error));
+                }
+            }
+        }));
+        return call;
+    }
+
+    /** Fails every outstanding call to a hub. */
+    void failCalls(String hub, Failure failure) {
+        for (Call call : List.copyOf(outstanding)) {
+            if (call.hub.equals(hub) && outstanding.contains(call)) {
+                call.cancel();
+                call.onFailure.accept(failure);
+            }
+        }
+    }
+
+    void cancelAll() {
+        List.copyOf(outstanding).forEach(Call::cancel);
+    }
+
+    /** An outstanding call. */
+    final class Call {
+        private final String hub;
+        private final CompletableFuture<?> future;
+        private final Consumer<Failure> onFailure;
+
+        private Call(String hub, CompletableFuture<?> future, Consumer<Failure> onFailure) {
+            this.hub = hub;
+            this.future = future;
+            this.onFailure = onFailure;
+        }
+
+        /** Cancels the call at the hub. Neither callback runs afterwards. */
+        void cancel() {
+            outstanding.remove(this);
+            future.cancel(false);
+        }
+    }
+}

@@ -1,0 +1,47 @@
+package dev.carpool.coordinator.schedule;
+
+import dev.carpool.core.config.NodeConfig;
+import dev.carpool.planner.Planner;
+import dev.carpool.planner.protocol.HubConnections;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A coordinator's connections to the hubs. Every coordinator reads results; the leader also runs a scheduler. */
+public final class HubCluster implements ResultReader, AutoCloseable {
+    private final NodeConfig config;
+    private final SchedulerOptions options;
+    private final HubConnections connections;
+    private final ResultReader reader;
+
+    public HubCluster(NodeConfig config) {
+        this.config = config;
+        options = SchedulerOptions.from(config.settings());
+        connections = new HubConnections(config);
+        reader = new HubResultReader(connections);
+    }
+
+    /** Starts the scheduler of a Raft term. Hubs then reject the schedulers of older terms. */
+    public QueryScheduler startScheduler(long term) {
+        ThreadEventLoop loop = new ThreadEventLoop("scheduler");
+        ThreadEventLoop plannerLoop = new ThreadEventLoop("planner");
+        WindowScheduler.Environment environment =
+                new WindowScheduler.Environment(loop, plannerLoop, connections, new SecureRandom(), () -> {
+                    plannerLoop.close();
+                    loop.close();
+                });
+        return new WindowScheduler(
+                term, config.topology(), options, new Planner(config.catalog(), options.sharing()), environment);
+    }
+
+    @Override
+    public CompletableFuture<List<List<@Nullable String>>> readPage(ResultHandle result, int pageIndex) {
+        return reader.readPage(result, pageIndex);
+    }
+
+    @Override
+    public void close() {
+        connections.close();
+    }
+}

@@ -1,0 +1,212 @@
+package dev.carpool.coordinator.schedule;
+
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.Slice;
+import dev.carpool.core.config.Topology;
+import dev.carpool.core.statistics.TableStatistics;
+import dev.carpool.planner.ClusterView;
+import dev.carpool.planner.protocol.Failure;
+import dev.carpool.planner.protocol.GetInventory;
+import dev.carpool.planner.protocol.Heartbeat;
+import dev.carpool.planner.protocol.HubMethods;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Polls the hubs for liveness, connected sites, statistics and retained slices. */
+final class HubMonitor {
+    private static final Logger LOG = LoggerFactory.getLogger(HubMonitor.class);
+    private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(200);
+    private static final Duration INVENTORY_INTERVAL = Duration.ofMillis(500);
+    private static final Duration INVENTORY_TIMEOUT = Duration.ofSeconds(30);
+    /** How long a new leader waits for the slowest hub's inventory before it plans with the others. */
+    private static final Duration STARTUP_WAIT = Duration.ofMillis(750);
+
+    private final EventLoop loop;
+    private final HubCalls calls;
+    private final Topology topology;
+    private final Duration hubTimeout;
+    private final Listener listener;
+    private final Map<String, HubState> hubs = new LinkedHashMap<>();
+    private Map<Integer, Map<String, TableStatistics>> statistics = Map.of();
+    private @Nullable List<Slice> retained;
+    private boolean hasStartupWaitEnded;
+    private volatile ClusterStatus status;
+
+    /** The scheduler's side of the polling. */
+    interface Listener {
+        Heartbeat createHeartbeat();
+
+        void onHeartbeatReply(Heartbeat.Reply reply);
+
+        void onHubFailure(String hub, Failure failure);
+    }
+
+    HubMonitor(EventLoop loop, HubCalls calls, Topology topology, Duration hubTimeout, Listener listener) {
+        this.loop = loop;
+        this.calls = calls;
+        this.topology = topology;
+        this.hubTimeout = hubTimeout;
+        this.listener = listener;
+        topology.hubs().forEach(address -> hubs.put(address.name(), new HubState(address.name())));
+        status = createStatus();
+    }
+
+    void start() {
+        loop.schedule(STARTUP_WAIT, () -> hasStartupWaitEnded = true);
+        hubs.values().forEach(hub -> {
+            sendHeartbeat(hub);
+            requestInventory(hub);
+        });
+    }
+
+    /** Returns whether a window can be planned. */
+    boolean isReady() {
+        return !getLiveHubs().isEmpty()
+                && (hasStartupWaitEnded || hubs.values().stream().allMatch(hub -> hub.isLive && hub.retainedTag != 0));
+    }
+
+    List<String> getLiveHubs() {
+        return streamLiveHubs().map(hub -> hub.name).toList();
+    }
+
+    boolean isLive(String hub) {
+        return Objects.requireNonNull(hubs.get(hub)).isLive;
+    }
+
+    /** Returns a live hub, preferably one to which the site is connected. */
+    Optional<String> findHub(int siteId) {
+        return streamLiveHubs()
+                .min(Comparator.comparing(hub -> !hub.connectedSites.contains(siteId)))
+                .map(hub -> hub.name);
+    }
+
+    IntRanges getConnectedSites() {
+        return streamLiveHubs().map(hub -> hub.connectedSites).reduce(IntRanges.EMPTY, IntRanges::union);
+    }
+
+    ClusterView getView() {
+        Map<String, IntRanges> connectedSites = new LinkedHashMap<>();
+        streamLiveHubs().forEach(hub -> connectedSites.put(hub.name, hub.connectedSites));
+        return new ClusterView(topology, connectedSites, statistics);
+    }
+
+    /** Returns the slices that live hubs retain. The instance changes only when the slices do. */
+    List<Slice> getRetained() {
+        if (retained == null) {
+            retained = streamLiveHubs().flatMap(hub -> hub.retained.stream()).toList();
+        }
+        return retained;
+    }
+
+    /** Returns the latest status. Any thread may call it. */
+    ClusterStatus getStatus() {
+        return status;
+    }
+
+    private Stream<HubState> streamLiveHubs() {
+        return hubs.values().stream().filter(hub -> hub.isLive);
+    }
+
+    private void sendHeartbeat(HubState hub) {
+        calls.send(
+                hub.name,
+                HubMethods.HEARTBEAT,
+                listener.createHeartbeat(),
+                hubTimeout,
+                reply -> {
+                    loop.schedule(HEARTBEAT_INTERVAL, () -> sendHeartbeat(hub));
+                    if (!hub.isLive) {
+                        LOG.info("Hub is live: hub={}", hub.name);
+                        retained = null;
+                    }
+                    hub.isLive = true;
+                    hub.connectedSites = reply.connectedSites();
+                    status = createStatus();
+                    listener.onHeartbeatReply(reply);
+                },
+                failure -> {
+                    loop.schedule(HEARTBEAT_INTERVAL, () -> sendHeartbeat(hub));
+                    if (hub.isLive) {
+                        markFailed(hub, failure.message());
+                    }
+                });
+    }
+
+    private void markFailed(HubState hub, String reason) {
+        LOG.warn("Hub failed its heartbeat: hub={}, reason={}", hub.name, reason);
+        hub.isLive = false;
+        hub.connectedSites = IntRanges.EMPTY;
+        retained = null;
+        status = createStatus();
+        Failure failure = Failure.of(
+                ErrorCode.CONNECTION_FAILURE, "Hub is unreachable: hub=%s, reason=%s".formatted(hub.name, reason));
+        listener.onHubFailure(hub.name, failure);
+        calls.failCalls(hub.name, failure);
+    }
+
+    private void requestInventory(HubState hub) {
+        Runnable scheduleNext = () -> loop.schedule(INVENTORY_INTERVAL, () -> requestInventory(hub));
+        calls.send(
+                hub.name,
+                HubMethods.GET_INVENTORY,
+                new GetInventory(hub.statisticsTag, hub.retainedTag),
+                INVENTORY_TIMEOUT,
+                reply -> {
+                    scheduleNext.run();
+                    applyInventory(hub, reply);
+                },
+                _ -> scheduleNext.run());
+    }
+
+    private void applyInventory(HubState hub, GetInventory.Reply reply) {
+        hub.statisticsTag = reply.statisticsTag();
+        hub.retainedTag = reply.retainedTag();
+        hub.confirmationAgesMs = reply.confirmationAgesMs();
+        if (reply.retained() != null) {
+            hub.retained = reply.retained();
+            retained = null;
+        }
+        if (reply.statistics() != null) {
+            // An offline site keeps its last statistics. The planner caches estimates while the instance is the same.
+            Map<Integer, Map<String, TableStatistics>> merged = new HashMap<>(statistics);
+            merged.putAll(reply.statistics());
+            if (!merged.equals(statistics)) {
+                statistics = merged;
+            }
+        }
+    }
+
+    private ClusterStatus createStatus() {
+        return new ClusterStatus(
+                topology,
+                hubs.values().stream()
+                        .map(hub -> new ClusterStatus.HubSnapshot(
+                                hub.name, hub.isLive, hub.connectedSites, hub.retained.size(), hub.confirmationAgesMs))
+                        .toList());
+    }
+
+    private static final class HubState {
+        final String name;
+        boolean isLive;
+        IntRanges connectedSites = IntRanges.EMPTY;
+        long statisticsTag;
+        long retainedTag;
+        List<Slice> retained = List.of();
+        Map<Integer, Long> confirmationAgesMs = Map.of();
+
+        HubState(String name) {
+            this.name = name;
+        }
+    }
+}

@@ -1,0 +1,155 @@
+package dev.carpool.coordinator.schedule;
+
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.Slice;
+import dev.carpool.planner.WindowPlan;
+import dev.carpool.planner.WindowPlan.Cover;
+import dev.carpool.planner.WindowPlan.FragmentPlan;
+import dev.carpool.planner.WindowPlan.QueryPlan;
+import dev.carpool.planner.protocol.OpenWindow;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** A window's plan, indexed for dispatch and for reports. Any thread may read it. */
+final class PlacedWindow {
+    final long windowId;
+    final long version;
+    final WindowPlan plan;
+
+    private final long closedAtMs;
+    private final double planningMs;
+    private final int queryCount;
+    private final Map<String, IntRanges> siteAssignment;
+    private final Map<Long, QueryPlan> queryPlans = new HashMap<>();
+    private final Map<Long, List<Long>> memberIds = new HashMap<>();
+    private final AtomicLongArray actualBytes;
+
+    /** An entry of {@code GET /v1/windows}. Each cover is one shared transfer from each of its sites. */
+    record Summary(
+            long windowId,
+            long snapshotVersion,
+            long closedAtMs,
+            int queryCount,
+            int distinctQueryCount,
+            int fragmentCount,
+            int transferCount,
+            double planningMs,
+            long estimatedBytes,
+            long actualBytes) {}
+
+    PlacedWindow(long windowId, Window window, WindowPlan plan, EventLoop loop) {
+        this.windowId = windowId;
+        this.plan = plan;
+        version = window.version();
+        planningMs = TimeUnit.NANOSECONDS.toMicros(loop.getNanos() - window.closedAtNanos()) / 1000.0;
+        closedAtMs = loop.getEpochMicros() / 1000 - (long) planningMs;
+        siteAssignment = new TreeMap<>(plan.siteAssignment());
+        actualBytes = new AtomicLongArray(plan.covers().size());
+        plan.queries().forEach(query -> queryPlans.put(query.queryId(), query));
+        for (Attempt attempt : window.attempts()) {
+            memberIds.put(
+                    attempt.queryId,
+                    attempt.members.stream()
+                            .map(member -> member.request.queryId())
+                            .toList());
+        }
+        queryCount = window.reusedQueryCount()
+                + memberIds.values().stream().mapToInt(List::size).sum();
+    }
+
+    QueryPlan getQueryPlan(long queryId) {
+        return Objects.requireNonNull(queryPlans.get(queryId), "The plan omits a query");
+    }
+
+    /** Returns the ids of the queries that the given planned queries stand for. */
+    List<Long> expandQueryIds(List<Long> plannedIds) {
+        return plannedIds.stream()
+                .flatMap(queryId -> memberIds.getOrDefault(queryId, List.of(queryId)).stream())
+                .toList();
+    }
+
+    int getCoverIndex(int fragmentIndex) {
+        return plan.fragments().get(fragmentIndex).coverIndex();
+    }
+
+    /** Returns the sites of a slice that each hub reads, omitting the hubs that read none. */
+    Map<String, IntRanges> assignSites(Slice slice) {
+        Map<String, IntRanges> assigned = new LinkedHashMap<>();
+        siteAssignment.forEach((hub, sites) -> {
+            IntRanges common = sites.intersect(slice.sites());
+            if (!common.isEmpty()) {
+                assigned.put(hub, common);
+            }
+        });
+        return assigned;
+    }
+
+    /** Returns the request for each hub that reads a site or merges a query. */
+    Map<String, OpenWindow> createOpenRequests(long term) {
+        Map<String, OpenWindow> requests = new TreeMap<>();
+        Function<String, OpenWindow> getRequest = hub -> requests.computeIfAbsent(
+                hub, _ -> new OpenWindow(term, windowId, version, new LinkedHashMap<>(), new LinkedHashMap<>()));
+        for (QueryPlan query : plan.queries()) {
+            var _ = getRequest.apply(query.mergeHub());
+        }
+        for (int index = 0; index < plan.covers().size(); index++) {
+            Cover cover = plan.covers().get(index);
+            List<Long> queryIds = expandQueryIds(cover.queryIds());
+            for (var part : assignSites(cover.slice()).entrySet()) {
+                long estimatedBytes = cover.estimatedBytes()
+                        * part.getValue().getSize()
+                        / cover.slice().sites().getSize();
+                Cover restricted = new Cover(restrictSites(cover.slice(), part.getValue()), queryIds, estimatedBytes);
+                getRequest.apply(part.getKey()).covers().put(index, restricted);
+            }
+        }
+        for (int index = 0; index < plan.fragments().size(); index++) {
+            FragmentPlan fragment = plan.fragments().get(index);
+            for (var part : assignSites(fragment.slice()).entrySet()) {
+                Slice restricted = restrictSites(fragment.slice(), part.getValue());
+                getRequest
+                        .apply(part.getKey())
+                        .fragments()
+                        .put(index, new FragmentPlan(restricted, fragment.coverIndex()));
+            }
+        }
+        return requests;
+    }
+
+    void addActualBytes(int coverIndex, long byteCount) {
+        actualBytes.addAndGet(coverIndex, byteCount);
+    }
+
+    /** Returns the bytes that crossed site links for a cover. They are known once the cover is released. */
+    long getActualBytes(int coverIndex) {
+        return actualBytes.get(coverIndex);
+    }
+
+    Summary summarize() {
+        return new Summary(
+                windowId,
+                version,
+                closedAtMs,
+                queryCount,
+                plan.queries().size(),
+                plan.fragments().size(),
+                plan.covers().size(),
+                planningMs,
+                plan.covers().stream().mapToLong(Cover::estimatedBytes).sum(),
+                IntStream.range(0, actualBytes.length())
+                        .mapToLong(actualBytes::get)
+                        .sum());
+    }
+
+    private static Slice restrictSites(Slice slice, IntRanges sites) {
+        return new Slice(slice.definition(), sites, slice.dates());
+    }
+}

@@ -1,0 +1,74 @@
+package dev.carpool.coordinator.schedule;
+
+import dev.carpool.core.aggregate.Slice;
+import dev.carpool.planner.WindowPlan;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** A window's global plan for the console: which transfer feeds which queries, and where each operator runs. */
+record WindowDetail(
+        PlacedWindow.Summary window, List<Transfer> transfers, List<RollUp> fragments, List<Query> queries) {
+    /** A cover, which each of its sites scans, aggregates and sends to one of {@code hubs}. */
+    record Transfer(
+            int index,
+            String definition,
+            String sites,
+            String dates,
+            List<String> hubs,
+            List<String> queryIds,
+            long estimatedBytes,
+            long actualBytes) {}
+
+    /** A fragment, which {@code hubs} roll up from a transfer. */
+    record RollUp(int index, int transferIndex, String definition, String sites, String dates, List<String> hubs) {}
+
+    /** Identical queries, whose residual runs once on {@code mergeHub}. */
+    record Query(List<String> queryIds, List<Integer> fragmentIndexes, String mergeHub) {}
+
+    static WindowDetail from(PlacedWindow window) {
+        WindowPlan plan = window.plan;
+        return new WindowDetail(
+                window.summarize(),
+                IntStream.range(0, plan.covers().size())
+                        .mapToObj(index -> describeTransfer(window, index))
+                        .toList(),
+                IntStream.range(0, plan.fragments().size())
+                        .mapToObj(index -> describeFragment(window, index))
+                        .toList(),
+                plan.queries().stream()
+                        .map(query -> new Query(
+                                formatQueryIds(window, List.of(query.queryId())),
+                                query.fragmentIndexes(),
+                                query.mergeHub()))
+                        .toList());
+    }
+
+    static Transfer describeTransfer(PlacedWindow window, int coverIndex) {
+        WindowPlan.Cover cover = window.plan.covers().get(coverIndex);
+        Slice slice = cover.slice();
+        return new Transfer(
+                coverIndex,
+                SliceText.formatDefinition(slice.definition()),
+                SliceText.formatSites(slice.sites()),
+                SliceText.formatDates(slice.dates()),
+                List.copyOf(window.assignSites(slice).keySet()),
+                formatQueryIds(window, cover.queryIds()),
+                cover.estimatedBytes(),
+                window.getActualBytes(coverIndex));
+    }
+
+    static RollUp describeFragment(PlacedWindow window, int fragmentIndex) {
+        Slice slice = window.plan.fragments().get(fragmentIndex).slice();
+        return new RollUp(
+                fragmentIndex,
+                window.getCoverIndex(fragmentIndex),
+                SliceText.formatDefinition(slice.definition()),
+                SliceText.formatSites(slice.sites()),
+                SliceText.formatDates(slice.dates()),
+                List.copyOf(window.assignSites(slice).keySet()));
+    }
+
+    private static List<String> formatQueryIds(PlacedWindow window, List<Long> plannedIds) {
+        return window.expandQueryIds(plannedIds).stream().map(String::valueOf).toList();
+    }
+}

@@ -1,0 +1,85 @@
+package dev.carpool.coordinator.schedule;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+
+/**
+ * The queries that wait for the next window. The window closes at a pause in arrivals, and the required pause grows
+ * with the window, so a lone query leaves within milliseconds and a burst stays together.
+ */
+final class WindowGatherer {
+    private static final Duration GAP_PER_QUERY = Duration.ofMillis(1);
+
+    private final EventLoop loop;
+    private final SchedulerOptions options;
+    private final Runnable onDue;
+    private final SequencedSet<PendingQuery> queries = new LinkedHashSet<>();
+    private long firstArrivalNanos;
+    private long lastArrivalNanos;
+    private boolean isTimerSet;
+
+    /** {@code onDue} runs once when the window becomes due. If it takes nothing, the caller polls {@link #isDue}. */
+    WindowGatherer(EventLoop loop, SchedulerOptions options, Runnable onDue) {
+        this.loop = loop;
+        this.options = options;
+        this.onDue = onDue;
+    }
+
+    void add(PendingQuery query) {
+        lastArrivalNanos = loop.getNanos();
+        if (queries.isEmpty()) {
+            firstArrivalNanos = lastArrivalNanos;
+        }
+        queries.add(query);
+        if (!isTimerSet) {
+            setTimer();
+        }
+    }
+
+    void remove(PendingQuery query) {
+        queries.remove(query);
+    }
+
+    int getQueryCount() {
+        return queries.size();
+    }
+
+    boolean isDue() {
+        return !queries.isEmpty() && getRemainingNanos() <= 0;
+    }
+
+    /** Removes the oldest queries. */
+    List<PendingQuery> takeQueries(int maxCount) {
+        List<PendingQuery> taken = new ArrayList<>();
+        while (taken.size() < maxCount && !queries.isEmpty()) {
+            taken.add(queries.removeFirst());
+        }
+        return taken;
+    }
+
+    private long getRemainingNanos() {
+        long gapNanos = Math.clamp(
+                GAP_PER_QUERY.toNanos() * queries.size(),
+                options.minWindowGap().toNanos(),
+                options.maxWindowGap().toNanos());
+        long now = loop.getNanos();
+        return Math.min(
+                lastArrivalNanos + gapNanos - now,
+                firstArrivalNanos + options.maxWindowDuration().toNanos() - now);
+    }
+
+    private void setTimer() {
+        isTimerSet = true;
+        loop.schedule(Duration.ofNanos(Math.max(0, getRemainingNanos())), () -> {
+            isTimerSet = false;
+            if (isDue()) {
+                onDue.run();
+            } else if (!queries.isEmpty()) {
+                setTimer();
+            }
+        });
+    }
+}

@@ -1,0 +1,289 @@
+package dev.carpool.coordinator.schedule;
+
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.Slice;
+import dev.carpool.core.config.Topology;
+import dev.carpool.planner.Planner;
+import dev.carpool.planner.QueryDemand;
+import dev.carpool.planner.WindowPlan;
+import dev.carpool.planner.protocol.Failure;
+import dev.carpool.planner.protocol.Heartbeat;
+import dev.carpool.planner.protocol.HubCaller;
+import dev.carpool.planner.protocol.RunQuery;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The scheduler of one leader term: gather a window, choose its version, resolve its filters, plan it, dispatch it.
+ * It is a state machine on one event loop, and takes its clock, network and randomness from {@link Environment}.
+ */
+final class WindowScheduler implements QueryScheduler {
+    private static final Logger LOG = LoggerFactory.getLogger(WindowScheduler.class);
+    private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
+
+    private final long term;
+    private final SchedulerOptions options;
+    private final Environment environment;
+    private final EventLoop loop;
+    private final HubCalls calls;
+    private final HubMonitor monitor;
+    private final VersionSequence versions;
+    private final WindowGatherer gatherer;
+    private final QueryTracker tracker;
+    private final SliceResolver resolver;
+    private final PlannerQueue planner;
+    private final BacklogEstimator backlog;
+    private final DispatchedWindow.Context dispatchContext;
+    private final WindowHistory history = new WindowHistory();
+    private final Map<Long, DispatchedWindow> openWindows = new LinkedHashMap<>();
+    private final Set<CompletableFuture<QueryOutcome>> pendingOutcomes = ConcurrentHashMap.newKeySet();
+    private long nextWindowId;
+    private volatile long currentVersion;
+    private volatile boolean isClosed;
+
+    /**
+     * What the scheduler needs from outside.
+     *
+     * @param plannerExecutor runs tasks one at a time, in order
+     * @param onClose stops the loop and the executor
+     */
+    record Environment(
+            EventLoop loop, Executor plannerExecutor, HubCaller hubs, RandomGenerator random, Runnable onClose) {}
+
+    WindowScheduler(long term, Topology topology, SchedulerOptions options, Planner planner, Environment environment) {
+        this.term = term;
+        this.options = options;
+        this.environment = environment;
+        loop = environment.loop;
+        Events events = new Events();
+        calls = new HubCalls(loop, environment.hubs);
+        monitor = new HubMonitor(loop, calls, topology, options.hubTimeout(), events);
+        versions = new VersionSequence(loop, options.versionInterval());
+        gatherer = new WindowGatherer(loop, options, this::closeWindowIfDue);
+        tracker = new QueryTracker(loop, options.sharing(), monitor, versions, gatherer);
+        resolver = new SliceResolver(loop, calls, monitor, versions, topology);
+        this.planner = new PlannerQueue(loop, environment.plannerExecutor, planner, options.planningBudget());
+        backlog = new BacklogEstimator(topology, loop.getNanos());
+        dispatchContext = new DispatchedWindow.Context(
+                term, options, loop, environment.random, calls, monitor, this.planner, events);
+        // Ids that start from the clock do not repeat those of an earlier scheduler.
+        nextWindowId = loop.getEpochMicros();
+        loop.execute(() -> {
+            monitor.start();
+            runTick();
+        });
+    }
+
+    @Override
+    public CompletableFuture<QueryOutcome> execute(ScheduledQuery request) {
+        PendingQuery query = new PendingQuery(request);
+        pendingOutcomes.add(query.outcome);
+        var _ = query.outcome.whenComplete((_, _) -> pendingOutcomes.remove(query.outcome));
+        if (isClosed) {
+            query.outcome.cancel(false);
+        } else {
+            loop.execute(() -> tracker.submit(query));
+        }
+        return query.outcome;
+    }
+
+    @Override
+    public Duration getBacklog() {
+        return backlog.getBacklog();
+    }
+
+    @Override
+    public List<PlacedWindow.Summary> getWindows() {
+        return history.getWindows().stream().map(PlacedWindow::summarize).toList();
+    }
+
+    @Override
+    public Optional<WindowDetail> findWindowPlan(long windowId) {
+        return history.getWindows().stream()
+                .filter(window -> window.windowId == windowId)
+                .findFirst()
+                .map(WindowDetail::from);
+    }
+
+    @Override
+    public Map<String, ?> getStatus() {
+        ClusterStatus cluster = monitor.getStatus();
+        Map<String, Object> status = new LinkedHashMap<>();
+        status.put("sharing", options.sharing().name().toLowerCase(Locale.ROOT));
+        status.put("snapshot_version", currentVersion);
+        status.put("backlog_ms", getBacklog().toMillis());
+        status.put("hubs", cluster.describeHubs());
+        status.put("sites", cluster.describeSites());
+        return status;
+    }
+
+    @Override
+    public void close() {
+        isClosed = true;
+        pendingOutcomes.forEach(outcome -> outcome.cancel(false));
+        loop.execute(() -> {
+            calls.cancelAll();
+            environment.onClose.run();
+        });
+    }
+
+    private void runTick() {
+        loop.schedule(TICK_INTERVAL, this::runTick);
+        closeWindowIfDue();
+        backlog.update(
+                loop.getNanos(),
+                tracker.getRunningAttemptCount(),
+                gatherer.getQueryCount(),
+                openWindows.values().stream().flatMap(DispatchedWindow::streamOpenCovers));
+    }
+
+    /** A due window keeps gathering while the planner is busy, no hub is live or too many attempts are running. */
+    private void closeWindowIfDue() {
+        int capacity = options.maxRunningQueries() - tracker.getRunningAttemptCount();
+        if (gatherer.isDue() && capacity > 0 && !planner.isBusy() && monitor.isReady()) {
+            List<Window> windows = tracker.createWindows(gatherer.takeQueries(capacity));
+            currentVersion = versions.getCurrentVersion();
+            windows.forEach(window -> resolver.resolve(window, this::planWindow, tracker::failAttempt));
+        }
+    }
+
+    private void planWindow(Window resolved) {
+        Window window = resolved.withAttempts(resolved.attempts().stream()
+                .filter(attempt -> !attempt.isFinished)
+                .toList());
+        if (window.attempts().isEmpty()) {
+            if (window.reusedQueryCount() > 0) {
+                WindowPlan plan = new WindowPlan(List.of(), List.of(), List.of(), Map.of());
+                history.add(new PlacedWindow(nextWindowId++, window, plan, loop));
+            }
+            return;
+        }
+        if (monitor.getLiveHubs().isEmpty()) {
+            Failure failure = Failure.of(ErrorCode.CONNECTION_FAILURE, "No hub is reachable");
+            window.attempts().forEach(attempt -> tracker.failAttempt(attempt, failure));
+            return;
+        }
+        List<QueryDemand> demands = new ArrayList<>();
+        for (Attempt attempt : window.attempts()) {
+            QueryDemand demand = attempt.toDemand();
+            demands.add(demand);
+            IntRanges sites = demand.fragments().stream().map(Slice::sites).reduce(IntRanges.EMPTY, IntRanges::union);
+            attempt.members.forEach(query -> query.requiredSites = sites);
+        }
+        planner.plan(
+                demands,
+                monitor.getView(),
+                monitor.getRetained(),
+                plan -> {
+                    dispatchWindow(window, plan);
+                    closeWindowIfDue();
+                },
+                error -> bisectWindow(window, error));
+    }
+
+    /** Isolates a query that the planner cannot handle, so that it fails alone. */
+    private void bisectWindow(Window window, Throwable error) {
+        List<Attempt> attempts = window.attempts();
+        LOG.error("Planning failed: query_count={}", attempts.size(), error);
+        if (attempts.size() == 1) {
+            tracker.failAttempt(attempts.getFirst(), Failure.from(error));
+        } else {
+            planWindow(window.withAttempts(attempts.subList(0, attempts.size() / 2)));
+            planWindow(window.split(attempts.subList(attempts.size() / 2, attempts.size())));
+        }
+    }
+
+    private void dispatchWindow(Window window, WindowPlan plan) {
+        PlacedWindow placed = new PlacedWindow(nextWindowId++, window, plan, loop);
+        if (window.attempts().getFirst().key.explainMode() == ExplainMode.PLAN) {
+            planner.discardPlan();
+            window.attempts()
+                    .forEach(attempt -> tracker.replaceQuery(attempt, ExplainText.createQuery(placed, attempt, null)));
+            return;
+        }
+        history.add(placed);
+        DispatchedWindow dispatched = new DispatchedWindow(dispatchContext, placed);
+        openWindows.put(placed.windowId, dispatched);
+        dispatched.start(window.attempts());
+    }
+
+    private void completeAttempt(Attempt attempt, RunQuery.Completed completed, String resultId, long sentAtNanos) {
+        backlog.recordCompletion();
+        if (completed.confirmation() != null) {
+            versions.observeCommit(completed.confirmation().latestCommitVersion());
+            attempt.applyConfirmation(completed.confirmation(), sentAtNanos);
+        }
+        if (attempt.key.explainMode() == ExplainMode.ANALYZE) {
+            PlacedWindow placed = Objects.requireNonNull(attempt.window).placed;
+            tracker.replaceQuery(attempt, ExplainText.createQuery(placed, attempt, completed));
+        } else {
+            tracker.completeAttempt(
+                    attempt,
+                    new ResultHandle(
+                            resultId,
+                            completed.hubs(),
+                            completed.rowCount(),
+                            completed.pageCount(),
+                            completed.digest()));
+        }
+    }
+
+    private final class Events implements HubMonitor.Listener, DispatchedWindow.Listener {
+        @Override
+        public Heartbeat createHeartbeat() {
+            return new Heartbeat(term, List.copyOf(openWindows.keySet()), nextWindowId);
+        }
+
+        @Override
+        public void onHeartbeatReply(Heartbeat.Reply reply) {
+            versions.observeCommit(reply.latestCommitVersion());
+        }
+
+        @Override
+        public void onHubFailure(String hub, Failure failure) {
+            tracker.forgetResults(hub);
+            List.copyOf(openWindows.values()).forEach(window -> window.handleHubFailure(hub, failure));
+        }
+
+        @Override
+        public void onReply(Attempt attempt, RunQuery.Reply reply, String resultId, long sentAtNanos) {
+            switch (reply) {
+                case RunQuery.Completed completed -> completeAttempt(attempt, completed, resultId, sentAtNanos);
+                case RunQuery.Outdated outdated -> tracker.rerunAttempt(attempt, outdated.latestCommitVersion());
+                case RunQuery.Failed failed -> onFailure(attempt, failed.failure());
+            }
+        }
+
+        @Override
+        public void onFailure(Attempt attempt, Failure failure) {
+            DispatchedWindow window = attempt.window;
+            if (failure.code() == ErrorCode.CHECK_VIOLATION
+                    && failure.fragmentIndex() != Failure.NO_FRAGMENT
+                    && window != null) {
+                int coverIndex = window.placed.getCoverIndex(failure.fragmentIndex());
+                planner.rejectDeterminedKeys(
+                        window.placed.plan.covers().get(coverIndex).slice().definition());
+            }
+            tracker.failAttempt(attempt, failure);
+        }
+
+        @Override
+        public void onClosed(DispatchedWindow window) {
+            openWindows.remove(window.placed.windowId);
+        }
+    }
+}

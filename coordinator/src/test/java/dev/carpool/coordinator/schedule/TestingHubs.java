@@ -1,0 +1,320 @@
+package dev.carpool.coordinator.schedule;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.config.Topology;
+import dev.carpool.planner.WindowPlan;
+import dev.carpool.planner.protocol.Confirmation;
+import dev.carpool.planner.protocol.Failure;
+import dev.carpool.planner.protocol.GetInventory;
+import dev.carpool.planner.protocol.Heartbeat;
+import dev.carpool.planner.protocol.HubCaller;
+import dev.carpool.planner.protocol.OpenWindow;
+import dev.carpool.planner.protocol.ReleaseWindow;
+import dev.carpool.planner.protocol.ResolveFilters;
+import dev.carpool.planner.protocol.RunQuery;
+import dev.carpool.transport.rpc.Empty;
+import dev.carpool.transport.rpc.RpcMethod;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * A model of the hubs, the sites and the network. A message takes a random time, so messages overtake each other; a
+ * lost one fails its call, before or after the hub has acted on it. Every site commits continuously by its own clock.
+ */
+final class TestingHubs implements HubCaller {
+    static final int SITE_COUNT = 6;
+    /** The residual that fails with a user's error. */
+    static final String FAILING_SQL = "SELECT 1 / 0";
+
+    final Map<String, Hub> hubs = new TreeMap<>();
+    /** What each stored result was computed from, by result id. */
+    final Map<String, Answer> answers = new HashMap<>();
+
+    final Map<Integer, Duration> siteClockOffsets = new HashMap<>();
+    double lossProbability;
+    Duration transferTime = Duration.ofMillis(40);
+    boolean rejectsDeterminedKeys;
+    int runCount;
+
+    private final TestingEventLoop loop;
+    private final Random random;
+    private final Map<Integer, Long> closedVersions = new HashMap<>();
+    private final Set<Integer> offlineSites = new TreeSet<>();
+
+    record Answer(String residualSql, long version, List<List<Integer>> sitesByInput, List<String> hubs) {}
+
+    /** The volatile state of one hub. */
+    static final class Hub {
+        final Map<Long, OpenWindow> windows = new HashMap<>();
+        final Set<CompletableFuture<?>> calls = new LinkedHashSet<>();
+        final List<Runnable> deferred = new ArrayList<>();
+        long term;
+        boolean isDown;
+        boolean isPaused;
+    }
+
+    TestingHubs(TestingEventLoop loop, Random random, Topology topology) {
+        this.loop = loop;
+        this.random = random;
+        topology.hubs().forEach(address -> hubs.put(address.name(), new Hub()));
+    }
+
+    /** Returns the sites that the test's site filter selects. They change every 10 s of versions. */
+    static IntRanges selectSites(long version) {
+        return IntRanges.from(
+                IntStream.rangeClosed(1, SITE_COUNT).filter(site -> (site + version / 10_000_000) % 2 == 0));
+    }
+
+    /** Returns when a site made the first commit that a version omits. */
+    long getFirstOmittedCommitNanos(int siteId, long version) {
+        return (version - TestingEventLoop.START_EPOCH_MICROS) * 1000
+                - siteClockOffsets.getOrDefault(siteId, Duration.ZERO).toNanos();
+    }
+
+    void setSiteOffline(int siteId, boolean isOffline) {
+        var _ = isOffline ? offlineSites.add(siteId) : offlineSites.remove(siteId);
+    }
+
+    void crashHub(String name) {
+        Hub old = hubs.put(name, new Hub());
+        old.isDown = true;
+        hubs.get(name).isDown = true;
+        List.copyOf(old.calls).forEach(call -> call.completeExceptionally(createConnectionFailure()));
+    }
+
+    void pauseHub(String name) {
+        hubs.get(name).isPaused = true;
+    }
+
+    void recoverHub(String name) {
+        Hub hub = hubs.get(name);
+        hub.isDown = false;
+        hub.isPaused = false;
+        hub.deferred.forEach(loop::execute);
+        hub.deferred.clear();
+    }
+
+    @Override
+    public <Q, R> CompletableFuture<R> call(String name, RpcMethod<Q, R> method, Q request, Duration timeout) {
+        Hub hub = hubs.get(name);
+        CompletableFuture<R> future = new CompletableFuture<>();
+        hub.calls.add(future);
+        EventLoop.Timer timer = loop.schedule(timeout, () -> future.completeExceptionally(createConnectionFailure()));
+        var _ = future.whenComplete((_, _) -> {
+            timer.cancel();
+            hub.calls.remove(future);
+        });
+        @SuppressWarnings("unchecked") // handleRequest replies with the method's response type.
+        Consumer<Object> reply = value -> transmit(hub, future, () -> future.complete((R) value));
+        transmit(hub, future, () -> {
+            try {
+                handleRequest(name, request, reply);
+            } catch (CarpoolException e) {
+                future.completeExceptionally(e);
+            }
+        });
+        return future;
+    }
+
+    private void transmit(Hub hub, CompletableFuture<?> call, Runnable delivery) {
+        boolean isLost = random.nextDouble() < lossProbability;
+        loop.schedule(
+                Duration.ofNanos(random.nextLong(100_000, random.nextInt(50) == 0 ? 80_000_000 : 2_000_000)), () -> {
+                    if (hub.isDown || isLost) {
+                        call.completeExceptionally(createConnectionFailure());
+                    } else if (hub.isPaused) {
+                        hub.deferred.add(() -> transmit(hub, call, delivery));
+                    } else {
+                        delivery.run();
+                    }
+                });
+    }
+
+    private void handleRequest(String name, Object request, Consumer<Object> reply) {
+        Hub hub = hubs.get(name);
+        switch (request) {
+            case Heartbeat heartbeat -> {
+                checkTerm(hub, heartbeat.term());
+                hub.windows
+                        .keySet()
+                        .removeIf(id -> id < heartbeat.nextWindowId()
+                                && !heartbeat.openWindowIds().contains(id));
+                reply.accept(
+                        new Heartbeat.Reply(IntRanges.range(0, SITE_COUNT + 1).subtract(getOfflineSites()), 0));
+            }
+            case GetInventory _ -> reply.accept(new GetInventory.Reply(1, Map.of(), 1, List.of(), Map.of()));
+            case ResolveFilters resolve -> reply.accept(resolveFilters(resolve));
+            case OpenWindow open -> {
+                checkTerm(hub, open.term());
+                hub.windows.put(open.windowId(), open);
+                reply.accept(Empty.INSTANCE);
+            }
+            case ReleaseWindow release -> {
+                OpenWindow window = getWindow(hub, release.term(), release.windowId());
+                release.coverIndexes().forEach(window.covers()::remove);
+                release.fragmentIndexes().forEach(window.fragments()::remove);
+                if (release.isLast()) {
+                    hub.windows.remove(release.windowId());
+                }
+                reply.accept(new ReleaseWindow.Reply(Map.of()));
+            }
+            case RunQuery run -> {
+                runCount++;
+                long version = getWindow(hub, run.term(), run.windowId()).version();
+                long receivedAtNanos = loop.getNanos();
+                loop.schedule(transferTime, () -> runQuery(name, run, version, receivedAtNanos, reply));
+            }
+            default -> throw new IllegalArgumentException("Unexpected request: " + request);
+        }
+    }
+
+    private ResolveFilters.Reply resolveFilters(ResolveFilters request) {
+        ResolveFilters.Selection selection = new ResolveFilters.Selection(
+                selectSites(request.version()),
+                closeVersion(List.of(0), request.version()).orElse(null));
+        return new ResolveFilters.Reply(
+                Collections.nCopies(request.filters().size(), selection),
+                confirmVersion(List.of(0), request.version(), loop.getNanos()));
+    }
+
+    /** A paused source hub, or replica hubs that are all paused, leave the call without a reply for now. */
+    private void runQuery(String name, RunQuery run, long version, long receivedAtNanos, Consumer<Object> reply) {
+        List<String> holders = Stream.concat(
+                        Stream.of(name),
+                        run.replicaHubs().stream()
+                                .filter(hub -> !hubs.get(hub).isPaused && !hubs.get(hub).isDown)
+                                .limit(1))
+                .toList();
+        Optional<Hub> pausedHub = Stream.concat(
+                        run.inputs().stream().flatMap(input -> input.sourceHubs().stream()),
+                        holders.size() == 1 ? run.replicaHubs().stream() : Stream.empty())
+                .map(hubs::get)
+                .filter(hub -> hub.isPaused)
+                .findFirst();
+        if (pausedHub.isPresent()) {
+            pausedHub.get().deferred.add(() -> runQuery(name, run, version, receivedAtNanos, reply));
+            return;
+        }
+        try {
+            if (holders.size() == 1 && !run.replicaHubs().isEmpty()) {
+                throw createConnectionFailure();
+            }
+            reply.accept(computeAnswer(run, version, receivedAtNanos, holders));
+        } catch (CarpoolException e) {
+            reply.accept(new RunQuery.Failed(Failure.from(e)));
+        }
+    }
+
+    private RunQuery.Reply computeAnswer(RunQuery run, long version, long receivedAtNanos, List<String> holders) {
+        List<List<Integer>> sitesByInput = new ArrayList<>();
+        for (RunQuery.Input input : run.inputs()) {
+            List<Integer> sites = new ArrayList<>();
+            for (String hub : input.sourceHubs()) {
+                OpenWindow window = getWindow(hubs.get(hub), run.term(), run.windowId());
+                WindowPlan.FragmentPlan fragment = window.fragments().get(input.fragmentIndex());
+                WindowPlan.Cover cover =
+                        fragment == null ? null : window.covers().get(fragment.coverIndex());
+                if (cover == null) {
+                    // A running attempt that sees this reports an error that the simulation does not accept.
+                    throw new CarpoolException(ErrorCode.INTERNAL_ERROR, "Fragment or cover was released");
+                }
+                if (rejectsDeterminedKeys
+                        && !cover.slice().definition().determinedKeys().isEmpty()) {
+                    return new RunQuery.Failed(Failure.of(ErrorCode.CHECK_VIOLATION, "violation")
+                            .withFragmentIndex(input.fragmentIndex()));
+                }
+                fragment.slice().sites().stream().forEach(sites::add);
+            }
+            sitesByInput.add(sites.stream().sorted().toList());
+        }
+        List<Integer> sites = sitesByInput.stream().flatMap(List::stream).toList();
+        Optional<Failure> failure = closeVersion(sites, version);
+        if (failure.isPresent()) {
+            return new RunQuery.Failed(failure.get());
+        }
+        Confirmation confirmation = confirmVersion(sites, version, receivedAtNanos);
+        RunQuery.AgeLimit limit = run.ageLimit();
+        if (limit != null
+                && !sites.isEmpty()
+                && Math.max(limit.ageNanos(), -confirmation.completeAtOffsetNanos())
+                                + (limit.includesWait() ? loop.getNanos() - receivedAtNanos : 0)
+                        > limit.maxAgeNanos()) {
+            return new RunQuery.Outdated(confirmation.latestCommitVersion());
+        }
+        if (run.residualSql().equals(FAILING_SQL)) {
+            throw new CarpoolException(ErrorCode.DIVISION_BY_ZERO, "division by zero");
+        }
+        answers.put(run.resultId(), new Answer(run.residualSql(), version, sitesByInput, holders));
+        List<RunQuery.InputProfile> profiles =
+                Collections.nCopies(run.inputs().size(), new RunQuery.InputProfile(1, 2, 3));
+        return new RunQuery.Completed(holders, 1, 1, 0, confirmation, new RunQuery.Profile(profiles, 0, 0));
+    }
+
+    private Optional<Failure> closeVersion(List<Integer> sites, long version) {
+        sites.stream()
+                .filter(site -> !offlineSites.contains(site))
+                .forEach(site -> closedVersions.merge(site, version, Math::max));
+        IntRanges missing = IntRanges.from(
+                sites.stream().mapToInt(site -> site).filter(site -> closedVersions.getOrDefault(site, 0L) < version));
+        return missing.stream()
+                .mapToObj(site -> closedVersions.getOrDefault(site, 0L))
+                .min(Comparator.naturalOrder())
+                .map(readableVersion -> Failure.ofUnavailableSites(missing, readableVersion));
+    }
+
+    private Confirmation confirmVersion(List<Integer> sites, long version, long receivedAtNanos) {
+        long completeAtNanos = loop.getNanos();
+        long latestCommitVersion = 0;
+        for (int site : sites) {
+            completeAtNanos = Math.min(completeAtNanos, getFirstOmittedCommitNanos(site, version));
+            long offsetMicros =
+                    siteClockOffsets.getOrDefault(site, Duration.ZERO).toNanos() / 1000;
+            latestCommitVersion = Math.max(latestCommitVersion, loop.getTrueEpochMicros() + offsetMicros);
+        }
+        IntRanges unreachable =
+                IntRanges.from(sites.stream().mapToInt(site -> site)).intersect(getOfflineSites());
+        return new Confirmation(completeAtNanos - receivedAtNanos, latestCommitVersion, unreachable);
+    }
+
+    private IntRanges getOfflineSites() {
+        return IntRanges.from(offlineSites.stream().mapToInt(site -> site));
+    }
+
+    private static void checkTerm(Hub hub, long term) {
+        if (term < hub.term) {
+            throw new CarpoolException(ErrorCode.CANNOT_CONNECT_NOW, "A newer leader exists");
+        }
+        if (term > hub.term) {
+            hub.term = term;
+            hub.windows.clear();
+        }
+    }
+
+    private static OpenWindow getWindow(Hub hub, long term, long windowId) {
+        if (hub.term != term || !hub.windows.containsKey(windowId)) {
+            throw new CarpoolException(ErrorCode.CANNOT_CONNECT_NOW, "Window is not open");
+        }
+        return hub.windows.get(windowId);
+    }
+
+    private static CarpoolException createConnectionFailure() {
+        return new CarpoolException(ErrorCode.CONNECTION_FAILURE, "Connection lost");
+    }
+}

@@ -1,0 +1,219 @@
+package dev.carpool.coordinator.schedule;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.carpool.coordinator.schedule.QueryScheduler.ExplainMode;
+import dev.carpool.coordinator.schedule.QueryScheduler.QueryOutcome;
+import dev.carpool.coordinator.schedule.QueryScheduler.ScheduledQuery;
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.Fragment;
+import dev.carpool.core.aggregate.Source;
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.ColumnSchema;
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.core.config.NodeAddress;
+import dev.carpool.core.config.Settings;
+import dev.carpool.core.config.SiteLink;
+import dev.carpool.core.config.Topology;
+import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.core.expression.Expression.Lookup;
+import dev.carpool.core.expression.Expressions;
+import dev.carpool.core.query.CompiledQuery;
+import dev.carpool.core.query.ResultColumn;
+import dev.carpool.planner.Planner;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The production scheduler and planner against {@link TestingHubs}. It checks each outcome right after its event. */
+final class TestingSimulation {
+    static final Duration TIMEOUT = Duration.ofSeconds(300);
+
+    private static final Catalog CATALOG = new Catalog(List.of(
+            new TableSchema("stores", List.of(createColumn("id"), createColumn("region")), List.of("id"), null),
+            new TableSchema(
+                    "facts",
+                    Stream.of("site_id", "a", "b", "c")
+                            .map(TestingSimulation::createColumn)
+                            .toList(),
+                    List.of(),
+                    "site_id")));
+
+    final TestingEventLoop loop = new TestingEventLoop();
+    final Random random;
+    final TestingHubs hubs;
+    final List<Submission> submissions = new ArrayList<>();
+    WindowScheduler scheduler;
+
+    private final Topology topology;
+    private final SchedulerOptions options;
+    private final java.util.Queue<Submission> unchecked = new ConcurrentLinkedQueue<>();
+    private long term;
+
+    /** An acknowledged query. It outlives a leader, as it does in the query log. */
+    static final class Submission {
+        final ScheduledQuery query;
+        final long submittedAtNanos;
+        CompletableFuture<QueryOutcome> outcome;
+        long completedAtNanos;
+
+        Submission(ScheduledQuery query, long submittedAtNanos) {
+            this.query = query;
+            this.submittedAtNanos = submittedAtNanos;
+        }
+
+        Duration getWait() {
+            assertThat(outcome).isDone();
+            return Duration.ofNanos(completedAtNanos - submittedAtNanos);
+        }
+
+        CarpoolException getError() {
+            return CarpoolException.from(outcome.exceptionNow());
+        }
+    }
+
+    /** Which sites a test query reads. */
+    enum Sites {
+        ALL,
+        FILTERED,
+        NONE
+    }
+
+    TestingSimulation(long seed, int hubCount, Map<String, String> settings) {
+        random = new Random(seed);
+        List<String> names = IntStream.rangeClosed(1, hubCount)
+                .mapToObj(index -> "hub-" + index)
+                .toList();
+        List<SiteLink> sites = new ArrayList<>();
+        for (int siteId = 0; siteId <= TestingHubs.SITE_COUNT; siteId++) {
+            List<String> preference = new ArrayList<>(names);
+            Collections.rotate(preference, siteId);
+            sites.add(new SiteLink(siteId, "region", 50, 20, preference));
+        }
+        topology = new Topology(
+                List.of(),
+                names.stream()
+                        .map(name -> new NodeAddress(name, "localhost", 0, 0, "region"))
+                        .toList(),
+                sites,
+                1000);
+        Map<String, String> allSettings = new HashMap<>(settings);
+        // The planner's deadline is on the real clock, and reaching it would make a run depend on the machine.
+        allSettings.put("window.planning_budget_ms", "600000");
+        options = SchedulerOptions.from(new Settings(allSettings));
+        hubs = new TestingHubs(loop, random, topology);
+        startLeader();
+        runFor(Duration.ofSeconds(1));
+    }
+
+    /** Queries with the same arguments are identical. */
+    static CompiledQuery createQuery(String residualSql, Sites sites, String key) {
+        AggregateDefinition definition = new AggregateDefinition(
+                new Source.Table("facts"), List.of(), List.of(new Column(key, SqlType.INTEGER)), List.of());
+        Expression filter = Expressions.isNotNull(new Lookup("stores", "region", List.of(Cells.SITE), SqlType.INTEGER));
+        Fragment fragment = new Fragment(
+                definition,
+                sites == Sites.FILTERED ? List.of(filter) : List.of(),
+                sites == Sites.NONE ? IntRanges.EMPTY : IntRanges.ALL,
+                List.of());
+        return new CompiledQuery(
+                List.of(fragment), residualSql, Map.of(), List.of(new ResultColumn("n", SqlType.TEXT)));
+    }
+
+    Submission submit(String residualSql, Sites sites) {
+        return submit(createQuery(residualSql, sites, "a"), ExplainMode.NONE, 0);
+    }
+
+    Submission submit(CompiledQuery compiled, ExplainMode mode, long minVersion) {
+        Submission submission = new Submission(
+                new ScheduledQuery(submissions.size() + 1, compiled, mode, minVersion, 0, TIMEOUT), loop.getNanos());
+        submissions.add(submission);
+        execute(submission);
+        return submission;
+    }
+
+    /** Starts the next term. The old leader keeps running for a while, as one does that is cut off from its peers. */
+    void replaceLeader() {
+        WindowScheduler old = scheduler;
+        loop.schedule(Duration.ofSeconds(2), old::close);
+        startLeader();
+        submissions.stream().filter(submission -> !submission.outcome.isDone()).forEach(this::execute);
+    }
+
+    void runFor(Duration duration) {
+        loop.runFor(duration, () -> {
+            for (Submission submission = unchecked.poll(); submission != null; submission = unchecked.poll()) {
+                checkAnswer(submission);
+            }
+        });
+    }
+
+    TestingHubs.Answer getAnswer(Submission submission) {
+        return hubs.answers.get(submission.outcome.resultNow().result().resultId());
+    }
+
+    private void startLeader() {
+        WindowScheduler.Environment environment = new WindowScheduler.Environment(
+                loop, task -> loop.schedule(Duration.ofMillis(1), task), hubs, random, () -> {});
+        scheduler =
+                new WindowScheduler(++term, topology, options, new Planner(CATALOG, options.sharing()), environment);
+    }
+
+    private void execute(Submission submission) {
+        CompletableFuture<QueryOutcome> outcome = scheduler.execute(submission.query);
+        submission.outcome = outcome;
+        var _ = outcome.whenComplete((_, error) -> {
+            if (outcome.equals(submission.outcome)) {
+                submission.completedAtNanos = loop.getNanos();
+                if (error == null) {
+                    unchecked.add(submission);
+                }
+            }
+        });
+    }
+
+    private void checkAnswer(Submission submission) {
+        QueryOutcome outcome = submission.outcome.resultNow();
+        TestingHubs.Answer answer = getAnswer(submission);
+        assertThat(outcome.snapshotVersion())
+                .isEqualTo(answer.version())
+                .isGreaterThanOrEqualTo(submission.query.minVersion());
+        assertThat(outcome.result().hubs()).isEqualTo(answer.hubs());
+        if (submission.query.explainMode() != ExplainMode.NONE) {
+            return;
+        }
+        Fragment fragment = submission.query.compiled().fragments().getFirst();
+        IntRanges sites = fragment.siteFilter().isEmpty()
+                ? IntRanges.range(1, TestingHubs.SITE_COUNT + 1)
+                : TestingHubs.selectSites(answer.version());
+        List<Integer> expectedSites =
+                fragment.dates().isEmpty() ? List.of() : sites.stream().boxed().toList();
+        assertThat(answer.residualSql()).isEqualTo(submission.query.compiled().residualSql());
+        assertThat(answer.sitesByInput())
+                .as("each site is read once, as of the answer's version")
+                .containsExactly(expectedSites);
+        for (int siteId : expectedSites) {
+            long ageNanos = loop.getNanos() - hubs.getFirstOmittedCommitNanos(siteId, answer.version());
+            assertThat(outcome.stalenessMs())
+                    .as("staleness at site %d", siteId)
+                    .isGreaterThanOrEqualTo(ageNanos / 1_000_000);
+        }
+    }
+
+    private static ColumnSchema createColumn(String name) {
+        return new ColumnSchema(name, SqlType.INTEGER, false);
+    }
+}

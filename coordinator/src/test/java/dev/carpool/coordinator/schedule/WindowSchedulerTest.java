@@ -1,0 +1,175 @@
+package dev.carpool.coordinator.schedule;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.carpool.coordinator.schedule.QueryScheduler.ExplainMode;
+import dev.carpool.coordinator.schedule.QueryScheduler.QueryOutcome;
+import dev.carpool.coordinator.schedule.TestingSimulation.Sites;
+import dev.carpool.coordinator.schedule.TestingSimulation.Submission;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.query.CompiledQuery;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Scenarios on virtual time, so the bounds on waits do not depend on the machine. */
+class WindowSchedulerTest {
+    private static final Duration SECOND = Duration.ofSeconds(1);
+
+    private final TestingSimulation simulation = new TestingSimulation(1, 3, Map.of());
+
+    @Test
+    void dispatchesALoneQueryWithinMilliseconds() {
+        simulation.submit("SELECT 1", Sites.ALL);
+        simulation.runFor(Duration.ofMillis(5));
+
+        assertThat(simulation.scheduler.getWindows()).hasSize(1);
+    }
+
+    @Test
+    void gathersABurstThatArrivesInBatchesIntoOneWindow() {
+        for (int batch = 0; batch < 20; batch++) {
+            for (int index = 0; index < 50; index++) {
+                simulation.submit("SELECT " + (batch * 50 + index), Sites.FILTERED);
+            }
+            simulation.runFor(Duration.ofMillis(30));
+        }
+        simulation.runFor(SECOND);
+
+        assertThat(simulation.scheduler.getWindows()).singleElement().satisfies(window -> {
+            assertThat(window.queryCount()).isEqualTo(1000);
+            assertThat(window.transferCount()).isEqualTo(1);
+            WindowDetail detail =
+                    simulation.scheduler.findWindowPlan(window.windowId()).orElseThrow();
+            assertThat(detail.transfers().getFirst().queryIds()).hasSize(1000);
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"full, 1", "window, 2", "none, 4"})
+    void runsIdenticalQueriesOnceAsFarAsTheModeShares(String sharing, int expectedRunCount) {
+        TestingSimulation simulation = new TestingSimulation(1, 2, Map.of("sharing", sharing));
+        for (int window = 0; window < 2; window++) {
+            simulation.submit("SELECT 1", Sites.ALL);
+            simulation.submit("SELECT 1", Sites.ALL);
+            simulation.runFor(SECOND);
+        }
+
+        assertThat(simulation.hubs.runCount).isEqualTo(expectedRunCount);
+        assertThat(simulation.submissions)
+                .allSatisfy(query -> assertThat(query.outcome).isCompleted());
+    }
+
+    @Test
+    void advancesTheVersionAfterTheIntervalOrForAMinVersion() {
+        long first = runQuery(0).snapshotVersion();
+        assertThat(runQuery(0).snapshotVersion()).isEqualTo(first);
+        long second = runQuery(first + 1).snapshotVersion();
+        assertThat(second).isGreaterThan(first);
+        simulation.runFor(Duration.ofSeconds(10));
+        assertThat(runQuery(0).snapshotVersion()).isGreaterThan(second);
+    }
+
+    @Test
+    void replansTheQueriesOfAPausedHubWithinThreeSeconds() {
+        simulation.hubs.pauseHub("hub-1");
+        Submission query = simulation.submit("SELECT 1", Sites.FILTERED);
+        simulation.runFor(Duration.ofSeconds(3));
+
+        assertThat(query.outcome.resultNow().result().hubs()).containsExactlyInAnyOrder("hub-2", "hub-3");
+    }
+
+    @Test
+    void storesOneCopyOnlyWhenNoOtherHubIsLive() {
+        simulation.hubs.crashHub("hub-1");
+        simulation.hubs.crashHub("hub-3");
+
+        assertThat(runQuery(0).result().hubs()).containsExactly("hub-2");
+    }
+
+    @Test
+    void answersAtTheLastReadableVersionWhileASiteIsOffline() {
+        long version = runQuery(0).snapshotVersion();
+        simulation.hubs.setSiteOffline(4, true);
+        simulation.runFor(Duration.ofSeconds(90));
+        Submission unaffected = simulation.submit("SELECT 2", Sites.NONE);
+        QueryOutcome outcome = runQuery(0);
+
+        assertThat(outcome.snapshotVersion()).isEqualTo(version);
+        assertThat(outcome.stalenessMs()).isGreaterThan(90_000);
+        assertThat(outcome.laggingSites()).isEqualTo(IntRanges.of(4));
+        assertThat(unaffected.outcome.resultNow().stalenessMs()).isLessThan(1000);
+    }
+
+    @Test
+    void waitsForAnOfflineSiteAndNamesItAtTheTimeout() {
+        simulation.hubs.setSiteOffline(4, true);
+        Submission failed = simulation.submit("SELECT 1", Sites.ALL);
+        simulation.runFor(TestingSimulation.TIMEOUT);
+        Submission resumed = simulation.submit("SELECT 1", Sites.ALL);
+        simulation.runFor(Duration.ofSeconds(33));
+        simulation.hubs.setSiteOffline(4, false);
+        simulation.runFor(Duration.ofSeconds(2));
+
+        assertThat(failed.getError().getCode()).isEqualTo(ErrorCode.CONNECTION_FAILURE);
+        assertThat(failed.getError()).hasMessageContaining("site_ids=[4]");
+        assertThat(resumed.outcome.resultNow().laggingSites()).isEqualTo(IntRanges.EMPTY);
+    }
+
+    @Test
+    void rerunsAtANewerVersionWhenASiteClockIsAhead() {
+        simulation.hubs.siteClockOffsets.put(3, Duration.ofMinutes(5));
+
+        assertThat(runQuery(0).stalenessMs()).isLessThan(1000);
+    }
+
+    @Test
+    void boundsTheRerunsOfAQueryThatIsAlwaysSlow() {
+        simulation.hubs.transferTime = Duration.ofSeconds(70);
+        Submission query = simulation.submit("SELECT 1", Sites.ALL);
+        simulation.runFor(Duration.ofSeconds(220));
+
+        assertThat(simulation.hubs.runCount).isEqualTo(3);
+        assertThat(query.outcome.resultNow().stalenessMs()).isGreaterThanOrEqualTo(70_000);
+    }
+
+    @Test
+    void cancelsOneOfTwoIdenticalQueriesWithoutDisturbingTheOther() {
+        simulation.hubs.transferTime = Duration.ofSeconds(5);
+        Submission cancelled = simulation.submit("SELECT 1", Sites.ALL);
+        Submission remaining = simulation.submit("SELECT 1", Sites.ALL);
+        simulation.runFor(SECOND);
+        cancelled.outcome.cancel(false);
+        simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(remaining.outcome).isCompleted();
+        assertThat(simulation.hubs.runCount).isEqualTo(1);
+    }
+
+    @Test
+    void explainsWithoutReadingAndAnalyzesWithActualBytes() {
+        CompiledQuery query = TestingSimulation.createQuery("SELECT 1", Sites.ALL, "a");
+        Submission plan = simulation.submit(query, ExplainMode.PLAN, 0);
+        simulation.runFor(SECOND);
+        assertThat(simulation.hubs.runCount).isEqualTo(1);
+        Submission analyzed = simulation.submit(query, ExplainMode.ANALYZE, 0);
+        Submission other = simulation.submit("SELECT 2", Sites.ALL);
+        simulation.runFor(SECOND);
+
+        assertThat(simulation.getAnswer(plan).residualSql())
+                .contains("count(*) FROM facts GROUP BY a", "Sites: 1..6", "estimated_bytes=")
+                .doesNotContain("actual_bytes");
+        assertThat(simulation.getAnswer(analyzed).residualSql())
+                .contains("actual_bytes=3", "other queries of the window: " + other.query.queryId());
+    }
+
+    private QueryOutcome runQuery(long minVersion) {
+        Submission query = simulation.submit(
+                TestingSimulation.createQuery("SELECT 1", Sites.ALL, "a"), ExplainMode.NONE, minVersion);
+        simulation.runFor(SECOND);
+        return query.outcome.resultNow();
+    }
+}

@@ -1,0 +1,27 @@
+package dev.carpool.hub.execute;
+
+import dev.carpool.hub.link.Freshness;
+import dev.carpool.planner.protocol.RunQuery;
+import java.util.List;
+
+/** A fragment's cells from one or more hubs. Cells of different hubs may have the same keys. */
+record FragmentInput(List<byte[]> chunks, Freshness freshness, RunQuery.InputProfile profile) {
+    static FragmentInput concatenate(List<FragmentInput> parts) {
+        return new FragmentInput(
+                parts.stream().flatMap(part -> part.chunks.stream()).toList(),
+                parts.stream()
+                        .map(FragmentInput::freshness)
+                        .reduce(Freshness::merge)
+                        .orElseThrow(),
+                new RunQuery.InputProfile(
+                        parts.stream()
+                                .mapToLong(part -> part.profile.cellCount())
+                                .sum(),
+                        parts.stream()
+                                .mapToLong(part -> part.profile.backboneBytes())
+                                .sum(),
+                        parts.stream()
+                                .mapToLong(part -> part.profile.siteLinkBytes())
+                                .sum()));
+    }
+}

@@ -1,0 +1,145 @@
+package dev.carpool.hub.execute;
+
+import dev.carpool.core.config.NodeAddress;
+import dev.carpool.core.config.NodeConfig;
+import dev.carpool.core.config.Settings;
+import dev.carpool.hub.link.ReferenceStore;
+import dev.carpool.hub.result.ResultLog;
+import dev.carpool.hub.result.ResultReplicator;
+import dev.carpool.hub.store.AggregateStore;
+import dev.carpool.planner.protocol.FetchFragment;
+import dev.carpool.planner.protocol.Heartbeat;
+import dev.carpool.planner.protocol.HubCaller;
+import dev.carpool.planner.protocol.HubMethods;
+import dev.carpool.planner.protocol.OpenWindow;
+import dev.carpool.planner.protocol.ReleaseWindow;
+import dev.carpool.planner.protocol.RunQuery;
+import dev.carpool.storage.Database;
+import dev.carpool.transport.rpc.Empty;
+import dev.carpool.transport.rpc.RpcHandlers;
+import io.micrometer.core.instrument.Metrics;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+
+/** The hub's end of {@link HubMethods}: it executes the leader's windows and serves the results. */
+public final class HubExecutor implements AutoCloseable {
+    /** Results outlive their queries' records, whose retention starts a little later. */
+    private static final Duration RETENTION_MARGIN = Duration.ofMinutes(10);
+
+    private final NodeConfig config;
+    private final ObservedSiteGateway gateway;
+    private final AggregateStore store;
+    private final WindowRegistry windows = new WindowRegistry();
+    private final ResultLog resultLog;
+    private final FragmentExchange exchange;
+    private final QueryExecution.Services services;
+    private final FilterEvaluator filters;
+    private final HubInventory inventory;
+    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().daemon().name("leader-timeout").factory());
+
+    /** Where a hub's data comes from. */
+    public record Sources(ObservedSiteGateway gateway, ReferenceStore references, AggregateStore store) {}
+
+    public HubExecutor(NodeConfig config, Database database, Sources sources, HubCaller peers) {
+        this.config = config;
+        gateway = sources.gateway;
+        store = sources.store;
+        Settings settings = config.settings();
+        resultLog = ResultLog.open(
+                new ResultLog.Options(
+                        config.dataDirectory().resolve("results"),
+                        Duration.ofMillis(settings.getLong("query.retention_ms", 3_600_000))
+                                .plus(RETENTION_MARGIN),
+                        settings.getLong("result.disk_mib", 16_384) << 20),
+                System::nanoTime);
+        exchange = new FragmentExchange(peers, settings.getLong("hub.max_fragment_mib", 512) << 20);
+        CostOrderedPool pool = new CostOrderedPool(
+                "residual",
+                Math.toIntExact(settings.getLong(
+                        "hub.residual_threads", Math.clamp(Runtime.getRuntime().availableProcessors(), 4, 16))));
+        services = new QueryExecution.Services(
+                sources.references,
+                pool,
+                new ResidualRunner(database, settings.getLong("result.max_mib", 128) << 20),
+                new ResultReplicator(config.name(), resultLog, peers));
+        // A window's queries all wait for its filters, so they overtake the queued residuals.
+        filters = new FilterEvaluator(
+                config.catalog(),
+                config.topology(),
+                database,
+                sources.references,
+                pool.getExecutor(Duration.ofMinutes(-1)));
+        inventory = new HubInventory(gateway, store);
+        Metrics.gauge("carpool.hub.open_windows", windows, WindowRegistry::getWindowCount);
+        var _ = timer.scheduleWithFixedDelay(windows::expireLeader, 1, 1, TimeUnit.SECONDS);
+    }
+
+    /** Registers the methods, each for the role that calls it. A site may call none of them. */
+    public void registerMethods(RpcHandlers handlers) {
+        RpcHandlers forCoordinators =
+                handlers.restrictTo(toNames(config.topology().coordinators())::contains);
+        forCoordinators.register(HubMethods.HEARTBEAT, (request, _) -> handleHeartbeat(request));
+        forCoordinators.register(HubMethods.GET_INVENTORY, (request, _) -> inventory.getInventory(request));
+        forCoordinators.registerAsync(HubMethods.RESOLVE_FILTERS, (request, _) -> filters.resolveFilters(request));
+        forCoordinators.register(HubMethods.OPEN_WINDOW, (request, _) -> openWindow(request));
+        forCoordinators.registerAsync(HubMethods.RUN_QUERY, (request, _) -> runQuery(request));
+        forCoordinators.register(HubMethods.RELEASE_WINDOW, (request, _) -> releaseWindow(request));
+        forCoordinators.register(HubMethods.READ_PAGE, (key, _) -> resultLog.readPage(key));
+        RpcHandlers forHubs = handlers.restrictTo(toNames(config.topology().hubs())::contains);
+        forHubs.registerAsync(HubMethods.FETCH_FRAGMENT, (request, _) -> fetchFragment(request));
+        forHubs.registerAsync(
+                HubMethods.STORE_PAGE, (page, _) -> resultLog.appendPage(page).thenApply(_ -> Empty.INSTANCE));
+    }
+
+    @Override
+    public void close() {
+        timer.shutdownNow();
+        windows.closeWindows(_ -> true);
+        services.pool().close();
+        resultLog.close();
+    }
+
+    private Heartbeat.Reply handleHeartbeat(Heartbeat request) {
+        windows.applyHeartbeat(request);
+        return new Heartbeat.Reply(gateway.getConnectedSites(), gateway.getLatestCommitVersion());
+    }
+
+    private Empty openWindow(OpenWindow request) {
+        windows.checkTerm(request.term());
+        windows.addWindow(request.term(), request.windowId(), new HubWindow(request, config.name(), store, exchange));
+        return Empty.INSTANCE;
+    }
+
+    private CompletableFuture<RunQuery.Reply> runQuery(RunQuery request) {
+        return new QueryExecution(services, windows.getWindow(request.term(), request.windowId()), request).start();
+    }
+
+    private CompletableFuture<FetchFragment.Reply> fetchFragment(FetchFragment request) {
+        long receivedAtNanos = System.nanoTime();
+        return windows.getWindow(request.term(), request.windowId())
+                .getFragmentPart(request.fragmentIndex(), config.name())
+                .thenApply(cells -> FragmentExchange.createReply(cells, request.firstChunkIndex(), receivedAtNanos))
+                .exceptionally(error -> new FetchFragment.Reply(List.of(), null, Replies.toFailure(error)));
+    }
+
+    private ReleaseWindow.Reply releaseWindow(ReleaseWindow request) {
+        Map<Integer, Long> transferredBytes = windows.getWindow(request.term(), request.windowId())
+                .release(request.coverIndexes(), request.fragmentIndexes());
+        if (request.isLast()) {
+            windows.closeWindows(windowId -> windowId == request.windowId());
+        }
+        return new ReleaseWindow.Reply(transferredBytes);
+    }
+
+    private static Set<String> toNames(List<NodeAddress> nodes) {
+        return nodes.stream().map(NodeAddress::name).collect(Collectors.toSet());
+    }
+}

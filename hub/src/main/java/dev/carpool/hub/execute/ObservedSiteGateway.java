@@ -1,0 +1,72 @@
+package dev.carpool.hub.execute;
+
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.statistics.TableStatistics;
+import dev.carpool.hub.link.SiteGateway;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** A gateway that records the sites' confirmations, for the choice of versions and for the status page. */
+public final class ObservedSiteGateway implements SiteGateway {
+    private final SiteGateway delegate;
+    private final AtomicLong latestCommitVersion = new AtomicLong();
+    private final Map<Integer, Long> completeAtNanos = new ConcurrentHashMap<>();
+
+    public ObservedSiteGateway(SiteGateway delegate) {
+        this.delegate = delegate;
+    }
+
+    @Override
+    public IntRanges getConnectedSites() {
+        return delegate.getConnectedSites();
+    }
+
+    @Override
+    public Map<Integer, Map<String, TableStatistics>> getStatistics() {
+        return delegate.getStatistics();
+    }
+
+    @Override
+    public CompletableFuture<SiteAdvance> advance(
+            int siteId,
+            long fromVersion,
+            long toVersion,
+            Map<String, List<String>> changeColumns,
+            List<Long> queryIds) {
+        CompletableFuture<SiteAdvance> future =
+                delegate.advance(siteId, fromVersion, toVersion, changeColumns, queryIds);
+        var _ = future.thenAccept(advance -> {
+            latestCommitVersion.accumulateAndGet(advance.latestCommitVersion(), Math::max);
+            completeAtNanos.merge(siteId, advance.completeAtNanos(), (left, right) -> left - right > 0 ? left : right);
+        });
+        return future;
+    }
+
+    @Override
+    public CompletableFuture<Transfer> fetch(
+            int siteId,
+            AggregateDefinition definition,
+            IntRanges dates,
+            long fromVersion,
+            long toVersion,
+            List<Long> queryIds) {
+        return delegate.fetch(siteId, definition, dates, fromVersion, toVersion, queryIds);
+    }
+
+    long getLatestCommitVersion() {
+        return latestCommitVersion.get();
+    }
+
+    Map<Integer, Long> getConfirmationAgesMs() {
+        long now = System.nanoTime();
+        Map<Integer, Long> ages = new HashMap<>();
+        completeAtNanos.forEach((siteId, nanos) -> ages.put(siteId, TimeUnit.NANOSECONDS.toMillis(now - nanos)));
+        return ages;
+    }
+}

@@ -1,0 +1,16 @@
+package dev.carpool.planner.protocol;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Pulls the next chunks of a fragment's cells from the hub that read them. The reply waits until they are ready. */
+public record FetchFragment(long term, long windowId, int fragmentIndex, int firstChunkIndex) {
+    /** Either {@code cells} or {@code failure} is null. */
+    public record Reply(
+            List<byte[]> chunks,
+            @Nullable Summary cells,
+            @Nullable Failure failure) {}
+
+    /** The totals of the fragment at this hub, over all replies. */
+    public record Summary(int chunkCount, long cellCount, long siteLinkBytes, Confirmation confirmation) {}
+}
