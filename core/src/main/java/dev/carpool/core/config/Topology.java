@@ -15,4 +15,13 @@ public record Topology(
         hubs = List.copyOf(hubs);
         sites = List.copyOf(sites);
     }
+
+    /** Returns a site's hubs in its order of preference; none if the site is unknown. */
+    public List<NodeAddress> getHubsOfSite(int siteId) {
+        return sites.stream()
+                .filter(site -> site.siteId() == siteId)
+                .flatMap(site -> site.hubs().stream())
+                .flatMap(name -> hubs.stream().filter(hub -> hub.name().equals(name)))
+                .toList();
+    }
 }

@@ -1,0 +1,79 @@
+package dev.carpool.hub.link;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.Json;
+import dev.carpool.transport.protocol.LinkProtocol.SiteState;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** The latest commit that this hub has seen of each site. A site compares it with its disk to detect lost commits. */
+final class HighWaterMarks {
+    private static final int FORMAT_VERSION = 1;
+    private static final SiteState UNSEEN = new SiteState(0, 0);
+    private static final Comparator<SiteState> ORDER =
+            Comparator.comparingLong(SiteState::incarnation).thenComparingLong(SiteState::latestCommitVersion);
+
+    private final Path path;
+    private final Map<Integer, SiteState> states = new ConcurrentHashMap<>();
+    private final AtomicBoolean isDirty = new AtomicBoolean();
+
+    record Content(int formatVersion, Map<Integer, SiteState> sites) {}
+
+    HighWaterMarks(Path path) {
+        this.path = path;
+        if (!Files.exists(path)) {
+            return;
+        }
+        try {
+            Content content = Json.MAPPER.readValue(path.toFile(), Content.class);
+            if (content.formatVersion() != FORMAT_VERSION) {
+                throw new IOException(
+                        "format_version=%d, expected %d".formatted(content.formatVersion(), FORMAT_VERSION));
+            }
+            states.putAll(content.sites());
+        } catch (IOException e) {
+            throw new CarpoolException(
+                    ErrorCode.DATA_CORRUPTED, "Cannot read %s: %s".formatted(path, e.getMessage()), e);
+        }
+    }
+
+    SiteState getState(int siteId) {
+        return states.getOrDefault(siteId, UNSEEN);
+    }
+
+    void observeState(int siteId, SiteState state) {
+        if (ORDER.compare(state, getState(siteId)) > 0) {
+            states.merge(siteId, state, (left, right) -> ORDER.compare(left, right) > 0 ? left : right);
+            isDirty.set(true);
+        }
+    }
+
+    void flush() throws IOException {
+        if (!isDirty.getAndSet(false)) {
+            return;
+        }
+        try {
+            byte[] bytes = Json.MAPPER.writeValueAsBytes(new Content(FORMAT_VERSION, new TreeMap<>(states)));
+            Path temporaryPath = path.resolveSibling(path.getFileName() + ".new");
+            Files.createDirectories(path.toAbsolutePath().getParent());
+            Files.write(temporaryPath, bytes, CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
+            Files.move(temporaryPath, path, ATOMIC_MOVE);
+        } catch (IOException e) {
+            isDirty.set(true);
+            throw e;
+        }
+    }
+}

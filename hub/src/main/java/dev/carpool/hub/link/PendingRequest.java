@@ -1,0 +1,82 @@
+package dev.carpool.hub.link;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.transport.protocol.SiteReply;
+import dev.carpool.transport.protocol.SiteRequest;
+import dev.carpool.transport.protocol.SiteRequest.Advance;
+import dev.carpool.transport.protocol.SiteRequest.Fetch;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A request to a site, with the part of its payload that has arrived. It outlives connections. Its channel guards it. */
+final class PendingRequest {
+    private final SiteRequest request;
+    private final CompletableFuture<Response> response = new CompletableFuture<>();
+    private final long createdAtNanos = System.nanoTime();
+    private long requestId = -1;
+    private long sentAtNanos;
+    private int recomputationCount;
+    private @Nullable Download download;
+
+    /**
+     * A complete payload.
+     *
+     * @param sentAtNanos an instant before the site started to compute it
+     */
+    record Response(long incarnation, long sentAtNanos, byte[] payload) {}
+
+    PendingRequest(SiteRequest request) {
+        this.request = request;
+    }
+
+    SiteRequest getRequest() {
+        return request;
+    }
+
+    CompletableFuture<Response> getResponse() {
+        return response;
+    }
+
+    /** Returns the id on the connection that last carried the request. */
+    long getRequestId() {
+        return requestId;
+    }
+
+    void markSent(long newRequestId) {
+        requestId = newRequestId;
+        sentAtNanos = System.nanoTime();
+    }
+
+    boolean isDelta() {
+        return request instanceof Advance
+                || (request instanceof Fetch fetch && fetch.key().isDiff());
+    }
+
+    /** Returns the number of waiting queries, increased by the seconds waited, so that no transfer starves. */
+    double getUrgency(long nowNanos) {
+        return Math.max(1, request.queryIds().size()) * (1 + (nowNanos - createdAtNanos) / 1e9);
+    }
+
+    /** Resumes the download of the same attempt, and otherwise discards what has arrived. */
+    Download startDownload(SiteReply.Spooled reply) {
+        if (download == null || download.getAttemptId() != reply.attemptId()) {
+            download = new Download(reply.attemptId(), reply.byteCount());
+        }
+        download.rewindCursor();
+        return download;
+    }
+
+    int incrementRecomputationCount() {
+        return ++recomputationCount;
+    }
+
+    /** Completes on another thread, so that no callback runs under the channel's lock. */
+    void complete(long incarnation, byte[] payload) {
+        Response result = new Response(incarnation, sentAtNanos, payload);
+        Thread.startVirtualThread(() -> response.complete(result));
+    }
+
+    void fail(CarpoolException error) {
+        Thread.startVirtualThread(() -> response.completeExceptionally(error));
+    }
+}

@@ -1,0 +1,178 @@
+package dev.carpool.hub.link;
+
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.ColumnSchema;
+import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.storage.Database;
+import dev.carpool.storage.replica.HistorySchema;
+import dev.carpool.storage.replica.HistoryTable;
+import dev.carpool.transport.protocol.ChangeReport;
+import dev.carpool.transport.protocol.ChangeReport.TableReport;
+import dev.carpool.transport.protocol.ReferenceProjection;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
+
+/**
+ * A hub's copy of all reference tables of one incarnation of site 0, readable from baseVersion to toVersion. Readers
+ * need no lock. The caller serializes updates.
+ */
+final class ReferenceCopy {
+    private final Database database;
+    private final Catalog catalog;
+    private final long incarnation;
+    private final Map<String, HistoryTable> tables = new LinkedHashMap<>();
+    private final Map<ReferenceProjection, NavigableSet<Long>> changeVersions = new HashMap<>();
+    private volatile long baseVersion;
+    private volatile long toVersion;
+
+    /** Creates empty tables, which the first {@link #applyReport} fills. */
+    ReferenceCopy(Database database, HistorySchema schema, Catalog catalog, long incarnation, long baseVersion) {
+        this.database = database;
+        this.catalog = catalog;
+        this.incarnation = incarnation;
+        this.baseVersion = baseVersion;
+        for (TableSchema table : catalog.tables()) {
+            if (table.isReference()) {
+                tables.put(table.name(), database.call(connection -> schema.createTable(connection, table.columns())));
+                table.columns()
+                        .forEach(column -> changeVersions.put(
+                                getChangeUnit(table.name(), column.name()),
+                                new ConcurrentSkipListSet<>(Set.of(baseVersion))));
+            }
+        }
+    }
+
+    long getIncarnation() {
+        return incarnation;
+    }
+
+    long getBaseVersion() {
+        return baseVersion;
+    }
+
+    long getToVersion() {
+        return toVersion;
+    }
+
+    Collection<HistoryTable> getTables() {
+        return tables.values();
+    }
+
+    HistoryTable getTable(String name) {
+        return Objects.requireNonNull(tables.get(name), () -> name + " is not a reference table");
+    }
+
+    /** Returns the last version, at most {@code version}, that may have changed a column or the set of keys. */
+    long getLastChangeVersion(String table, String column, long version) {
+        Long changeVersion = Objects.requireNonNull(changeVersions.get(getChangeUnit(table, column)), column)
+                .floor(version);
+        return changeVersion == null ? version : changeVersion;
+    }
+
+    long getLastChangeVersion(ReferenceProjection projection, long version) {
+        return projection.columns().stream()
+                .mapToLong(column -> getLastChangeVersion(projection.table(), column, version))
+                .max()
+                .orElseThrow();
+    }
+
+    /** Returns the first version after {@code version} that changed any table, or Long.MAX_VALUE. */
+    long getNextChangeVersion(long version) {
+        return changeVersions.values().stream()
+                .map(versions -> versions.higher(version))
+                .filter(Objects::nonNull)
+                .min(Comparator.naturalOrder())
+                .orElse(Long.MAX_VALUE);
+    }
+
+    /** Atomically applies the part of a report that is after toVersion. The report must not start after toVersion. */
+    void applyReport(ChangeReport report, long newToVersion) {
+        if (newToVersion <= toVersion) {
+            return;
+        }
+        if (!report.tables().isEmpty()) {
+            database.runInTransaction(connection -> {
+                for (TableReport table : report.tables()) {
+                    getTable(table.table()).applyChanges(connection, table.chunks(), toVersion);
+                    addChangeVersions(connection, table.table(), newToVersion);
+                }
+            });
+        }
+        toVersion = newToVersion;
+    }
+
+    /**
+     * Returns the signed rows of all tables up to laterVersion: the changes after fromVersion or, if that is before
+     * baseVersion, a complete copy.
+     */
+    ChangeReport exportReport(long fromVersion, long laterVersion, long latestCommitVersion, long omittedAgeMs) {
+        long copyVersion = fromVersion < baseVersion ? baseVersion : 0;
+        List<TableReport> reports = new ArrayList<>();
+        if (copyVersion != 0 || getNextChangeVersion(fromVersion) <= laterVersion) {
+            tables.forEach((name, table) -> {
+                String signedSql = copyVersion == 0
+                        ? table.getChangesSql(fromVersion, laterVersion)
+                        : HistoryTable.getCopySql(
+                                table.getSnapshotSql(copyVersion),
+                                copyVersion,
+                                table.getChangesSql(copyVersion, laterVersion));
+                List<byte[]> chunks = HistoryTable.exportNetChanges(
+                        database, signedSql, catalog.getTable(name).columns());
+                if (!chunks.isEmpty()) {
+                    reports.add(new TableReport(name, IntRanges.ALL, chunks));
+                }
+            });
+        }
+        return new ChangeReport(latestCommitVersion, omittedAgeMs, copyVersion, reports);
+    }
+
+    /**
+     * Makes the versions before oldestVersion unreadable. Their rows are deleted by the next call, so that running
+     * queries can finish.
+     */
+    void pruneHistory(long oldestVersion) {
+        tables.values().forEach(table -> table.pruneHistory(database, baseVersion));
+        for (NavigableSet<Long> versions : changeVersions.values()) {
+            versions.headSet(Objects.requireNonNull(versions.floor(baseVersion)))
+                    .clear();
+        }
+        baseVersion = oldestVersion;
+    }
+
+    private void addChangeVersions(Connection connection, String table, long newToVersion) throws SQLException {
+        String changesSql = getTable(table).getChangesSql(Math.max(toVersion, baseVersion), newToVersion);
+        for (Map.Entry<ReferenceProjection, NavigableSet<Long>> entry : changeVersions.entrySet()) {
+            if (entry.getKey().table().equals(table)) {
+                String netSql =
+                        HistoryTable.getNetChangesSql(changesSql, entry.getKey().columns());
+                entry.getValue()
+                        .addAll(Database.query(
+                                connection,
+                                "SELECT DISTINCT \"$version\" FROM (" + netSql + ")",
+                                row -> row.getLong(1)));
+            }
+        }
+    }
+
+    /** Without a primary key, no row has an identity, so any change counts for every column. */
+    private ReferenceProjection getChangeUnit(String tableName, String column) {
+        TableSchema table = catalog.getTable(tableName);
+        return table.primaryKey().isEmpty()
+                ? new ReferenceProjection(
+                        tableName,
+                        table.columns().stream().map(ColumnSchema::name).toList())
+                : ReferenceProjection.createForColumn(table, column);
+    }
+}

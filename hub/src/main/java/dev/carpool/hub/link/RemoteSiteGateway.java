@@ -1,0 +1,95 @@
+package dev.carpool.hub.link;
+
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.statistics.TableStatistics;
+import dev.carpool.transport.protocol.ChangeReport.TableReport;
+import dev.carpool.transport.protocol.ReferenceProjection;
+import dev.carpool.transport.protocol.SiteRequest;
+import dev.carpool.transport.protocol.TransferKey;
+import dev.carpool.transport.protocol.TransferKey.ReferenceStamp;
+import dev.carpool.transport.protocol.WireReader;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/** Translates the gateway's calls into site requests, and their payloads into results. */
+final class RemoteSiteGateway implements SiteGateway {
+    private final Catalog catalog;
+    private final SiteConnections sites;
+    private final ReplicatedReferenceStore references;
+
+    RemoteSiteGateway(Catalog catalog, SiteConnections sites, ReplicatedReferenceStore references) {
+        this.catalog = catalog;
+        this.sites = sites;
+        this.references = references;
+    }
+
+    @Override
+    public IntRanges getConnectedSites() {
+        return sites.getConnectedSites();
+    }
+
+    @Override
+    public Map<Integer, Map<String, TableStatistics>> getStatistics() {
+        return sites.getStatistics();
+    }
+
+    @Override
+    public CompletableFuture<SiteAdvance> advance(
+            int siteId,
+            long fromVersion,
+            long toVersion,
+            Map<String, List<String>> changeColumns,
+            List<Long> queryIds) {
+        if (fromVersion > toVersion) {
+            throw new IllegalArgumentException(
+                    "fromVersion=%d is after toVersion=%d".formatted(fromVersion, toVersion));
+        }
+        // The intern tables keep the map, so it must not change.
+        Map<String, List<String>> columns = new TreeMap<>();
+        changeColumns.forEach((table, names) -> columns.put(table, List.copyOf(names)));
+        SiteRequest request = new SiteRequest.Advance(fromVersion, toVersion, columns, List.copyOf(queryIds));
+        CompletableFuture<SiteConnections.Confirmation> confirmed =
+                sites.requestConfirmation(siteId, request, toVersion);
+        CompletableFuture<SiteAdvance> result = confirmed.thenApply(confirmation -> new SiteAdvance(
+                confirmation.incarnation(),
+                confirmation.report().latestCommitVersion(),
+                confirmation.completeAtNanos(),
+                confirmation.report().tables().stream()
+                        .collect(Collectors.toMap(
+                                TableReport::table, table -> new TableChanges(table.dates(), table.chunks())))));
+        var _ = result.whenComplete((_, _) -> confirmed.cancel(false));
+        return result;
+    }
+
+    @Override
+    public CompletableFuture<Transfer> fetch(
+            int siteId,
+            AggregateDefinition definition,
+            IntRanges dates,
+            long fromVersion,
+            long toVersion,
+            List<Long> queryIds) {
+        List<Long> chargedQueryIds = List.copyOf(queryIds);
+        List<ReferenceProjection> projections = ReferenceProjection.findAll(definition, catalog);
+        CompletableFuture<ReferenceStamp> stamped = projections.isEmpty()
+                ? CompletableFuture.completedFuture(ReferenceStamp.NONE)
+                : references.createStamp(projections, Math.max(fromVersion, toVersion));
+        CompletableFuture<CompletableFuture<Transfer>> submitted = stamped.thenApply(stamp -> sites.submitRequest(
+                siteId,
+                new SiteRequest.Fetch(
+                        new TransferKey(definition, dates, fromVersion, toVersion, stamp), chargedQueryIds),
+                response -> new Transfer(
+                        response.incarnation(),
+                        new WireReader(response.payload()).readRemaining(WireReader::readBytes))));
+        CompletableFuture<Transfer> result = submitted.thenCompose(transfer -> transfer);
+        var _ = result.whenComplete((_, _) -> {
+            var _ = submitted.thenAccept(transfer -> transfer.cancel(false));
+        });
+        return result;
+    }
+}

@@ -1,0 +1,387 @@
+package dev.carpool.hub.link;
+
+import static dev.carpool.core.config.SiteLink.REFERENCE_SITE_ID;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.ColumnSchema;
+import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.core.config.NodeAddress;
+import dev.carpool.core.config.NodeConfig;
+import dev.carpool.hub.link.SiteConnections.Confirmation;
+import dev.carpool.storage.Database;
+import dev.carpool.storage.replica.HistorySchema;
+import dev.carpool.transport.protocol.ChangeReport;
+import dev.carpool.transport.protocol.ReferenceProjection;
+import dev.carpool.transport.protocol.SiteRequest;
+import dev.carpool.transport.protocol.TransferKey.ReferenceStamp;
+import dev.carpool.transport.rpc.Priority;
+import dev.carpool.transport.rpc.RpcCaller;
+import dev.carpool.transport.rpc.RpcMethod;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a hub's {@link ReferenceCopy} current. Every hub tries site 0's hubs in the same order, and only the first that
+ * is connected to site 0 reads from it. So each change crosses that link once, without an election.
+ */
+final class ReplicatedReferenceStore implements ReferenceStore {
+    static final RpcMethod<PeerRequest, PeerResponse> READ_CHANGES =
+            new RpcMethod<>(7, "link.read_reference_changes", PeerRequest.class, PeerResponse.class, Priority.DELTA);
+
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicatedReferenceStore.class);
+    private static final Duration PEER_TIMEOUT = Duration.ofMinutes(10);
+    private static final long PRUNE_INTERVAL_MICROS = TimeUnit.HOURS.toMicros(1);
+    private static final int MAX_CONFIRMATION_COUNT = 10_000;
+    private static final int BOOTSTRAP_PEER_COUNT = 2;
+    private static final long UNKNOWN_AGE = -1;
+
+    /** The age reported for a version that site 0 did not confirm, and that omits a change. */
+    private static final Duration UNCONFIRMED_AGE = Duration.ofDays(1);
+
+    private final String hubName;
+    private final Catalog catalog;
+    private final Database database;
+    private final HistorySchema schema;
+    private final Executor databaseExecutor;
+    private final SiteConnections sites;
+    private final Function<String, ? extends RpcCaller> hubByName;
+    private final List<String> sourceHubs;
+    private final Map<String, List<String>> referenceColumns = new TreeMap<>();
+    private final long historyMicros;
+    private final Map<Long, CompletableFuture<Snapshot>> pendingOpens = new ConcurrentHashMap<>();
+    private final ConcurrentNavigableMap<Long, Freshness> confirmations = new ConcurrentSkipListMap<>();
+
+    /** Held while reading from peers, which never need it to answer. */
+    private final ReentrantLock peerLock = new ReentrantLock();
+
+    private final ReentrantLock siteLock = new ReentrantLock();
+    private volatile @Nullable ReferenceCopy copy;
+    private volatile boolean isSiteUnreachable;
+
+    /**
+     * Asks another hub for the changes that it holds after fromVersion.
+     *
+     * @param requiredVersion a version that the peer reads from site 0 first if it must and can; 0 for none
+     */
+    record PeerRequest(long incarnation, long fromVersion, long requiredVersion) {}
+
+    /**
+     * A peer's changes up to toVersion, which is 0 if it has no copy.
+     *
+     * @param report a {@link ChangeReport}; its age is that of the lower of requiredVersion and toVersion
+     */
+    record PeerResponse(long incarnation, long toVersion, byte[] report) {}
+
+    ReplicatedReferenceStore(
+            NodeConfig config,
+            Database database,
+            Executor databaseExecutor,
+            SiteConnections sites,
+            Function<String, ? extends RpcCaller> hubByName) {
+        this.hubName = config.name();
+        this.catalog = config.catalog();
+        this.database = database;
+        this.schema = new HistorySchema(database);
+        this.databaseExecutor = databaseExecutor;
+        this.sites = sites;
+        this.hubByName = hubByName;
+        this.historyMicros = TimeUnit.SECONDS.toMicros(config.settings().getLong("reference.retention_s", 24 * 3600));
+        catalog.tables().stream()
+                .filter(TableSchema::isReference)
+                .forEach(table -> referenceColumns.put(
+                        table.name(),
+                        table.columns().stream().map(ColumnSchema::name).toList()));
+        this.sourceHubs = referenceColumns.isEmpty()
+                ? List.of()
+                : config.topology().getHubsOfSite(REFERENCE_SITE_ID).stream()
+                        .map(NodeAddress::name)
+                        .toList();
+        if (referenceColumns.isEmpty()) {
+            ReferenceCopy emptyCopy = new ReferenceCopy(database, schema, catalog, 0, 0);
+            emptyCopy.applyReport(new ChangeReport(0, 0, 0, List.of()), Long.MAX_VALUE);
+            copy = emptyCopy;
+        }
+    }
+
+    @Nullable
+    ReferenceCopy findCopy() {
+        return copy;
+    }
+
+    @Override
+    public CompletableFuture<ReferenceSnapshot> open(long version) {
+        return openSnapshot(version, true).thenApply(snapshot -> snapshot);
+    }
+
+    /** Returns the stamp of a transfer that reads some projections, up to a version. */
+    CompletableFuture<ReferenceStamp> createStamp(List<ReferenceProjection> projections, long version) {
+        return openSnapshot(version, false)
+                .thenApply(snapshot -> new ReferenceStamp(
+                        snapshot.source().getIncarnation(),
+                        projections.stream()
+                                .map(projection -> snapshot.source().getLastChangeVersion(projection, version))
+                                .toList()));
+    }
+
+    PeerResponse serveChanges(PeerRequest request) {
+        if (request.requiredVersion() != 0) {
+            updateFromSite(request.requiredVersion());
+        }
+        ReferenceCopy current = copy;
+        if (current == null || current.getIncarnation() < request.incarnation()) {
+            return new PeerResponse(0, 0, new byte[0]);
+        }
+        long toVersion = current.getToVersion();
+        Optional<Freshness> freshness = findFreshness(current, Math.min(request.requiredVersion(), toVersion));
+        long ageMs = freshness
+                .map(known -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - known.completeAtNanos()) + 1)
+                .orElse(UNKNOWN_AGE);
+        ChangeReport report = callOnDatabase(() -> current.exportReport(
+                current.getIncarnation() == request.incarnation() ? request.fromVersion() : 0,
+                toVersion,
+                freshness.map(Freshness::latestCommitVersion).orElse(0L),
+                ageMs));
+        return new PeerResponse(current.getIncarnation(), toVersion, report.encode(catalog, toVersion));
+    }
+
+    private CompletableFuture<Snapshot> openSnapshot(long version, boolean needsConfirmation) {
+        if (needsConfirmation ? isConfirmed(version) : getToVersion() >= version) {
+            return CompletableFuture.completedFuture(version).thenApply(this::createSnapshot);
+        }
+        CompletableFuture<Snapshot> opened = pendingOpens.computeIfAbsent(
+                version,
+                _ -> CompletableFuture.supplyAsync(
+                        () -> {
+                            try {
+                                updateFromHubs(version);
+                                return createSnapshot(version);
+                            } finally {
+                                pendingOpens.remove(version);
+                            }
+                        },
+                        Thread::startVirtualThread));
+        return opened.copy();
+    }
+
+    private Snapshot createSnapshot(long version) {
+        ReferenceCopy current = copy;
+        if (current == null || current.getToVersion() < version) {
+            throw new SitesUnavailableException(IntRanges.of(REFERENCE_SITE_ID), getToVersion());
+        }
+        if (version < current.getBaseVersion()) {
+            throw new CarpoolException(
+                    ErrorCode.SNAPSHOT_TOO_OLD,
+                    "Reference tables are held from base_version=%d, not at version=%d"
+                            .formatted(current.getBaseVersion(), version));
+        }
+        Freshness freshness = findFreshness(current, version)
+                .orElse(new Freshness(System.nanoTime() - UNCONFIRMED_AGE.toNanos(), 0, IntRanges.EMPTY));
+        IntRanges unreachableSites = isSiteUnreachable ? IntRanges.of(REFERENCE_SITE_ID) : IntRanges.EMPTY;
+        return new Snapshot(
+                current,
+                version,
+                new Freshness(freshness.completeAtNanos(), freshness.latestCommitVersion(), unreachableSites));
+    }
+
+    private long getToVersion() {
+        ReferenceCopy current = copy;
+        return current == null ? 0 : current.getToVersion();
+    }
+
+    private boolean isConfirmed(long version) {
+        ReferenceCopy current = copy;
+        return current != null
+                && current.getToVersion() >= version
+                && (version < current.getBaseVersion()
+                        || findFreshness(current, version).isPresent());
+    }
+
+    /** A confirmation holds for every version that has the same reference rows. */
+    private Optional<Freshness> findFreshness(ReferenceCopy current, long version) {
+        if (referenceColumns.isEmpty()) {
+            return Optional.of(new Freshness(System.nanoTime(), 0, IntRanges.EMPTY));
+        }
+        return Optional.ofNullable(confirmations.lowerEntry(current.getNextChangeVersion(version)))
+                .filter(entry -> entry.getKey() >= version)
+                .map(Map.Entry::getValue);
+    }
+
+    private void updateFromHubs(long version) {
+        peerLock.lock();
+        try {
+            for (String hub : sourceHubs) {
+                if (isConfirmed(version)) {
+                    break;
+                }
+                if (hub.equals(hubName)) {
+                    updateFromSite(version);
+                } else {
+                    updateFromPeer(hub, version);
+                }
+            }
+            isSiteUnreachable = !isConfirmed(version);
+        } finally {
+            peerLock.unlock();
+        }
+    }
+
+    private void updateFromSite(long version) {
+        siteLock.lock();
+        try {
+            if (isConfirmed(version) || !sites.isConnected(REFERENCE_SITE_ID)) {
+                return;
+            }
+            // A hub that has restarted takes the tables from the backbone if it can.
+            sourceHubs.stream()
+                    .filter(hub -> !hub.equals(hubName))
+                    .limit(BOOTSTRAP_PEER_COUNT)
+                    .forEach(hub -> {
+                        if (copy == null) {
+                            updateFromPeer(hub, 0);
+                        }
+                    });
+            Confirmation confirmation = requestChanges(version)
+                    .orElseGet(() -> sites.requestConfirmation(
+                                    REFERENCE_SITE_ID, new SiteRequest.CopyReferenceTables(version), version)
+                            .join());
+            applyReport(confirmation.incarnation(), confirmation.report(), version);
+            addConfirmation(version, confirmation.completeAtNanos(), confirmation.report());
+            isSiteUnreachable = false;
+        } catch (CompletionException e) {
+            rethrowUnless(ErrorCode.CONNECTION_FAILURE, e);
+        } finally {
+            siteLock.unlock();
+        }
+    }
+
+    /** Returns nothing if site 0's changes do not continue the copy. */
+    private Optional<Confirmation> requestChanges(long version) {
+        ReferenceCopy current = copy;
+        if (current == null) {
+            return Optional.empty();
+        }
+        SiteRequest request = new SiteRequest.Advance(
+                Math.min(current.getToVersion(), version), version, referenceColumns, List.of());
+        try {
+            return Optional.of(sites.requestConfirmation(REFERENCE_SITE_ID, request, version)
+                            .join())
+                    .filter(confirmation -> confirmation.incarnation() == current.getIncarnation());
+        } catch (CompletionException e) {
+            rethrowUnless(ErrorCode.SNAPSHOT_TOO_OLD, e);
+            return Optional.empty();
+        }
+    }
+
+    private void updateFromPeer(String hub, long requiredVersion) {
+        ReferenceCopy current = copy;
+        PeerRequest request = current == null
+                ? new PeerRequest(0, 0, requiredVersion)
+                : new PeerRequest(current.getIncarnation(), current.getToVersion(), requiredVersion);
+        long sentAtNanos = System.nanoTime();
+        PeerResponse response;
+        try {
+            response = hubByName
+                    .apply(hub)
+                    .call(READ_CHANGES, request, PEER_TIMEOUT)
+                    .join();
+        } catch (CompletionException e) {
+            rethrowUnless(ErrorCode.CONNECTION_FAILURE, e);
+            return;
+        }
+        if (response.toVersion() != 0) {
+            ChangeReport report = ChangeReport.decode(response.report(), catalog, response.toVersion());
+            applyReport(response.incarnation(), report, response.toVersion());
+            if (report.omittedAgeMs() != UNKNOWN_AGE) {
+                long completeAtNanos = sentAtNanos - TimeUnit.MILLISECONDS.toNanos(report.omittedAgeMs());
+                addConfirmation(Math.min(requiredVersion, response.toVersion()), completeAtNanos, report);
+            }
+        }
+    }
+
+    private void applyReport(long incarnation, ChangeReport report, long toVersion) {
+        CompletableFuture.runAsync(() -> updateCopy(incarnation, report, toVersion), databaseExecutor)
+                .join();
+    }
+
+    private synchronized void updateCopy(long incarnation, ChangeReport report, long toVersion) {
+        ReferenceCopy current = copy;
+        if (current != null && current.getIncarnation() == incarnation && report.baseVersion() == 0) {
+            current.applyReport(report, toVersion);
+            if (current.getToVersion() - current.getBaseVersion() > historyMicros + PRUNE_INTERVAL_MICROS) {
+                current.pruneHistory(current.getToVersion() - historyMicros);
+            }
+            return;
+        }
+        boolean isNewer = current == null
+                || incarnation > current.getIncarnation()
+                || (incarnation == current.getIncarnation() && toVersion > current.getToVersion());
+        if (report.baseVersion() == 0 || !isNewer) {
+            return;
+        }
+        // Cells that were computed from another incarnation must appear changed, and cannot be corrected by a diff.
+        long baseVersion = current != null && current.getIncarnation() != incarnation
+                ? Math.max(report.baseVersion(), current.getToVersion() + 1)
+                : report.baseVersion();
+        ReferenceCopy created = new ReferenceCopy(database, schema, catalog, incarnation, baseVersion);
+        created.applyReport(report, toVersion);
+        confirmations.clear();
+        copy = created;
+        LOG.info("Copied the reference tables: incarnation={}, version={}", incarnation, toVersion);
+        if (current != null) {
+            current.getTables().forEach(schema::retireTable);
+        }
+    }
+
+    private void addConfirmation(long version, long completeAtNanos, ChangeReport report) {
+        confirmations.put(version, new Freshness(completeAtNanos, report.latestCommitVersion(), IntRanges.EMPTY));
+        if (confirmations.size() > MAX_CONFIRMATION_COUNT) {
+            confirmations.pollFirstEntry();
+        }
+    }
+
+    private <T> T callOnDatabase(Supplier<T> function) {
+        return CompletableFuture.supplyAsync(function, databaseExecutor).join();
+    }
+
+    private static void rethrowUnless(ErrorCode expectedCode, CompletionException error) {
+        if (CarpoolException.from(error).getCode() != expectedCode) {
+            throw error;
+        }
+    }
+
+    private record Snapshot(ReferenceCopy source, long version, Freshness freshness) implements ReferenceSnapshot {
+        @Override
+        public String getRelationSql(String table) {
+            return source.getTable(table).getSnapshotSql(version);
+        }
+
+        @Override
+        public long getLastChangeVersion(String table, String column) {
+            return source.getLastChangeVersion(table, column, version);
+        }
+
+        @Override
+        public Freshness getFreshness() {
+            return freshness;
+        }
+    }
+}

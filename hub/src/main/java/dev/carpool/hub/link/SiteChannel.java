@@ -1,0 +1,140 @@
+package dev.carpool.hub.link;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.hub.link.PendingRequest.Response;
+import dev.carpool.transport.protocol.LinkProtocol;
+import dev.carpool.transport.protocol.SiteReply;
+import dev.carpool.transport.protocol.SiteRequest;
+import dev.carpool.transport.rpc.RpcConnection;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The requests to one site. It batches them, and repeats the unfinished ones if the site reconnects in time. */
+final class SiteChannel {
+    static final Duration RECONNECT_TIMEOUT = Duration.ofSeconds(3);
+
+    private static final Executor LINGER =
+            CompletableFuture.delayedExecutor(2, TimeUnit.MILLISECONDS, Thread::startVirtualThread);
+
+    private final int siteId;
+    private final Set<PendingRequest> unsentRequests = new LinkedHashSet<>();
+    private @Nullable SiteSession session;
+    private long disconnectedAtNanos = System.nanoTime();
+    private boolean isFlushScheduled;
+
+    SiteChannel(int siteId) {
+        this.siteId = siteId;
+    }
+
+    synchronized boolean isConnected() {
+        return session != null;
+    }
+
+    /** Cancelling the returned future withdraws the request. */
+    CompletableFuture<Response> submit(SiteRequest request) {
+        PendingRequest pending = new PendingRequest(request);
+        synchronized (this) {
+            if (hasTimedOut()) {
+                return CompletableFuture.failedFuture(createUnreachableError());
+            }
+            if (unsentRequests.size() + (session == null ? 0 : session.getPendingCount())
+                    >= LinkProtocol.MAX_PENDING_REQUESTS) {
+                return CompletableFuture.failedFuture(new CarpoolException(
+                        ErrorCode.INSUFFICIENT_RESOURCES,
+                        "site_id=%d has %d pending requests".formatted(siteId, LinkProtocol.MAX_PENDING_REQUESTS)));
+            }
+            enqueueRequest(pending);
+        }
+        var _ = pending.getResponse().whenComplete((_, _) -> {
+            if (pending.getResponse().isCancelled()) {
+                withdrawRequest(pending);
+            }
+        });
+        return pending.getResponse();
+    }
+
+    /** Replaces any earlier connection. */
+    synchronized void attachConnection(RpcConnection connection, long incarnation) {
+        if (session != null) {
+            RpcConnection replaced = session.getConnection();
+            detachConnection(replaced);
+            replaced.close();
+        }
+        session = new SiteSession(this, connection, incarnation, this::enqueueRequest);
+        flushRequests();
+    }
+
+    synchronized void detachConnection(RpcConnection connection) {
+        if (session != null && session.getConnection() == connection) {
+            unsentRequests.removeIf(pending -> pending.getRequest() instanceof SiteRequest.Cancel);
+            unsentRequests.addAll(session.drainRequests());
+            session = null;
+            disconnectedAtNanos = System.nanoTime();
+        }
+    }
+
+    synchronized void handleReplies(RpcConnection connection, List<SiteReply> replies) {
+        if (session != null && session.getConnection() == connection) {
+            session.handleReplies(replies);
+        }
+    }
+
+    synchronized void checkTimeouts() {
+        if (session != null) {
+            session.probeIfSilent();
+        } else if (hasTimedOut()) {
+            failUnsentRequests();
+        }
+    }
+
+    synchronized void close() {
+        if (session != null) {
+            detachConnection(session.getConnection());
+        }
+        disconnectedAtNanos -= RECONNECT_TIMEOUT.toNanos();
+        failUnsentRequests();
+    }
+
+    private synchronized void enqueueRequest(PendingRequest pending) {
+        unsentRequests.add(pending);
+        if (!isFlushScheduled) {
+            isFlushScheduled = true;
+            LINGER.execute(this::flushRequests);
+        }
+    }
+
+    private synchronized void flushRequests() {
+        isFlushScheduled = false;
+        if (session != null && !unsentRequests.isEmpty()) {
+            List<PendingRequest> requests = List.copyOf(unsentRequests);
+            unsentRequests.clear();
+            session.sendRequests(requests);
+        }
+    }
+
+    private synchronized void withdrawRequest(PendingRequest pending) {
+        if (!unsentRequests.remove(pending) && session != null && session.removeRequest(pending)) {
+            enqueueRequest(new PendingRequest(new SiteRequest.Cancel(pending.getRequestId())));
+        }
+    }
+
+    private void failUnsentRequests() {
+        unsentRequests.forEach(pending -> pending.fail(createUnreachableError()));
+        unsentRequests.clear();
+    }
+
+    private boolean hasTimedOut() {
+        return session == null && System.nanoTime() - disconnectedAtNanos >= RECONNECT_TIMEOUT.toNanos();
+    }
+
+    private CarpoolException createUnreachableError() {
+        return new CarpoolException(ErrorCode.CONNECTION_FAILURE, "Site is unreachable: site_id=" + siteId);
+    }
+}

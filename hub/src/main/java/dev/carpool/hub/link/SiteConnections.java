@@ -1,0 +1,214 @@
+package dev.carpool.hub.link;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.config.NodeConfig;
+import dev.carpool.core.config.SiteLink;
+import dev.carpool.core.statistics.TableStatistics;
+import dev.carpool.hub.link.PendingRequest.Response;
+import dev.carpool.transport.protocol.ChangeReport;
+import dev.carpool.transport.protocol.LinkProtocol;
+import dev.carpool.transport.protocol.LinkProtocol.Bytes;
+import dev.carpool.transport.protocol.LinkProtocol.Handshake;
+import dev.carpool.transport.protocol.LinkProtocol.SiteState;
+import dev.carpool.transport.protocol.SiteReply;
+import dev.carpool.transport.protocol.SiteRequest;
+import dev.carpool.transport.protocol.StatisticsCodec;
+import dev.carpool.transport.rpc.ConnectionListener;
+import dev.carpool.transport.rpc.Empty;
+import dev.carpool.transport.rpc.RpcCall;
+import dev.carpool.transport.rpc.RpcConnection;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Accepts the connections of the topology's sites, and keeps their channels, high-water marks and statistics. */
+final class SiteConnections implements ConnectionListener {
+    private static final Logger LOG = LoggerFactory.getLogger(SiteConnections.class);
+    private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(60);
+    private static final Duration MAX_HANDSHAKE_BACKOFF = Duration.ofSeconds(8);
+    private static final Duration STATISTICS_LIFETIME = Duration.ofHours(1);
+
+    private final Catalog catalog;
+    private final HighWaterMarks highWaterMarks;
+    private final Map<String, Integer> siteIdsByName = new HashMap<>();
+    private final Map<Integer, SiteChannel> channels = new HashMap<>();
+    private final Map<Integer, StatisticsRequest> statisticsRequests = new ConcurrentHashMap<>();
+    private volatile Map<Integer, Map<String, TableStatistics>> statistics = Map.of();
+
+    /** A site's confirmation of a version, on this hub's clock. */
+    record Confirmation(long incarnation, long completeAtNanos, ChangeReport report) {}
+
+    private record StatisticsRequest(long incarnation, long requestedAtNanos) {}
+
+    SiteConnections(NodeConfig config, HighWaterMarks highWaterMarks) {
+        this.catalog = config.catalog();
+        this.highWaterMarks = highWaterMarks;
+        for (SiteLink site : config.topology().sites()) {
+            siteIdsByName.put(SiteLink.getNodeName(site.siteId()), site.siteId());
+            channels.put(site.siteId(), new SiteChannel(site.siteId()));
+        }
+    }
+
+    boolean isSiteName(String peerName) {
+        return siteIdsByName.containsKey(peerName);
+    }
+
+    boolean isConnected(int siteId) {
+        SiteChannel channel = channels.get(siteId);
+        return channel != null && channel.isConnected();
+    }
+
+    IntRanges getConnectedSites() {
+        return IntRanges.from(
+                channels.keySet().stream().mapToInt(Integer::intValue).filter(this::isConnected));
+    }
+
+    Map<Integer, Map<String, TableStatistics>> getStatistics() {
+        return statistics;
+    }
+
+    /** Cancelling the returned future withdraws the request. */
+    <T> CompletableFuture<T> submitRequest(int siteId, SiteRequest request, Function<Response, T> decoder) {
+        SiteChannel channel = channels.get(siteId);
+        if (channel == null) {
+            return CompletableFuture.failedFuture(new CarpoolException(
+                    ErrorCode.CONNECTION_FAILURE, "site_id=%d is not in the topology".formatted(siteId)));
+        }
+        CompletableFuture<Response> response = channel.submit(request);
+        CompletableFuture<T> result = response.thenApply(decoder);
+        var _ = result.whenComplete((_, _) -> response.cancel(false));
+        return result;
+    }
+
+    /** Submits a request whose payload is a {@link ChangeReport}. */
+    CompletableFuture<Confirmation> requestConfirmation(int siteId, SiteRequest request, long toVersion) {
+        return submitRequest(siteId, request, response -> {
+            ChangeReport report = ChangeReport.decode(response.payload(), catalog, toVersion);
+            highWaterMarks.observeState(siteId, new SiteState(response.incarnation(), report.latestCommitVersion()));
+            refreshStatistics(siteId, response.incarnation());
+            // The site measured the age after the request was sent, so the difference errs on the side of age.
+            long completeAtNanos = response.sentAtNanos() - TimeUnit.MILLISECONDS.toNanos(report.omittedAgeMs());
+            return new Confirmation(response.incarnation(), completeAtNanos, report);
+        });
+    }
+
+    Empty handleReplies(Bytes packet, RpcCall call) {
+        try {
+            findChannel(call.getConnection())
+                    .ifPresent(
+                            channel -> channel.handleReplies(call.getConnection(), SiteReply.decode(packet.bytes())));
+        } catch (RuntimeException e) {
+            LOG.warn("Closing the connection to {}", call.getPeerName(), e);
+            call.getConnection().close();
+        }
+        return Empty.INSTANCE;
+    }
+
+    void checkTimeouts() {
+        channels.values().forEach(SiteChannel::checkTimeouts);
+    }
+
+    void close() {
+        channels.values().forEach(SiteChannel::close);
+    }
+
+    @Override
+    public void onConnected(RpcConnection connection) {
+        Integer siteId = siteIdsByName.get(connection.getPeerName());
+        if (siteId != null) {
+            Thread.startVirtualThread(() -> performHandshake(siteId, connection, Duration.ofMillis(250)));
+        }
+    }
+
+    @Override
+    public void onDisconnected(RpcConnection connection) {
+        findChannel(connection).ifPresent(channel -> channel.detachConnection(connection));
+    }
+
+    private Optional<SiteChannel> findChannel(RpcConnection connection) {
+        return Optional.ofNullable(siteIdsByName.get(connection.getPeerName())).map(channels::get);
+    }
+
+    /** Retries while the connection is open, since a site refuses the handshake until it can serve reads. */
+    private void performHandshake(int siteId, RpcConnection connection, Duration backoff) {
+        Handshake handshake = new Handshake(LinkProtocol.VERSION, highWaterMarks.getState(siteId));
+        SiteState state;
+        try {
+            state = connection
+                    .call(LinkProtocol.HANDSHAKE, handshake, HANDSHAKE_TIMEOUT)
+                    .join();
+        } catch (CompletionException e) {
+            if (connection.isOpen()) {
+                Duration nextBackoff = Collections.min(List.of(backoff.multipliedBy(2), MAX_HANDSHAKE_BACKOFF));
+                if (!nextBackoff.equals(backoff)) {
+                    LOG.warn(
+                            "site_id={} refused the handshake: {}",
+                            siteId,
+                            CarpoolException.from(e).getMessage());
+                }
+                CompletableFuture.delayedExecutor(backoff.toMillis(), TimeUnit.MILLISECONDS, Thread::startVirtualThread)
+                        .execute(() -> performHandshake(siteId, connection, nextBackoff));
+            }
+            return;
+        }
+        highWaterMarks.observeState(siteId, state);
+        findChannel(connection).ifPresent(channel -> channel.attachConnection(connection, state.incarnation()));
+        if (connection.isOpen()) {
+            refreshStatistics(siteId, state.incarnation());
+        } else {
+            onDisconnected(connection);
+        }
+    }
+
+    /** Requests a site's statistics unless those of its incarnation were requested recently. */
+    private void refreshStatistics(int siteId, long incarnation) {
+        StatisticsRequest request = new StatisticsRequest(incarnation, System.nanoTime());
+        StatisticsRequest current = statisticsRequests.merge(
+                siteId,
+                request,
+                (previous, _) -> previous.incarnation() == incarnation
+                                && request.requestedAtNanos() - previous.requestedAtNanos()
+                                        < STATISTICS_LIFETIME.toNanos()
+                        ? previous
+                        : request);
+        if (!request.equals(current)) {
+            return;
+        }
+        var _ = submitRequest(
+                        siteId,
+                        new SiteRequest.GetStatistics(),
+                        response -> StatisticsCodec.decode(response.payload(), catalog))
+                .whenComplete((tables, error) -> {
+                    if (error == null) {
+                        putStatistics(siteId, tables);
+                    } else {
+                        statisticsRequests.remove(siteId, request);
+                        LOG.info(
+                                "No statistics from site_id={}: {}",
+                                siteId,
+                                CarpoolException.from(error).getMessage());
+                    }
+                });
+    }
+
+    private synchronized void putStatistics(int siteId, Map<String, TableStatistics> tables) {
+        if (!tables.equals(statistics.get(siteId))) {
+            Map<Integer, Map<String, TableStatistics>> updated = new HashMap<>(statistics);
+            updated.put(siteId, tables);
+            statistics = Collections.unmodifiableMap(updated);
+        }
+    }
+}

@@ -1,0 +1,82 @@
+package dev.carpool.hub.link;
+
+import dev.carpool.core.config.NodeAddress;
+import dev.carpool.core.config.NodeConfig;
+import dev.carpool.storage.Database;
+import dev.carpool.transport.protocol.LinkProtocol;
+import dev.carpool.transport.rpc.RpcCaller;
+import dev.carpool.transport.rpc.RpcHandlers;
+import java.io.IOException;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A hub's end of the site links. Construct it before the RPC server starts. */
+public final class SiteLinks implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(SiteLinks.class);
+    private static final long TIMEOUT_CHECK_INTERVAL_MS = 250;
+
+    private final ExecutorService databaseExecutor = Executors.newFixedThreadPool(
+            2, Thread.ofPlatform().name("hub-reference-", 0).daemon().factory());
+    private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(
+            2, Thread.ofPlatform().name("hub-links-", 0).daemon().factory());
+    private final HighWaterMarks highWaterMarks;
+    private final SiteConnections sites;
+    private final ReplicatedReferenceStore references;
+    private final SiteGateway gateway;
+
+    /** {@code hubByName} returns the caller of another hub. */
+    public SiteLinks(
+            NodeConfig config,
+            Database database,
+            RpcHandlers handlers,
+            Function<String, ? extends RpcCaller> hubByName) {
+        highWaterMarks = new HighWaterMarks(config.dataDirectory().resolve("high-water-marks.json"));
+        sites = new SiteConnections(config, highWaterMarks);
+        references = new ReplicatedReferenceStore(config, database, databaseExecutor, sites, hubByName);
+        gateway = new RemoteSiteGateway(config.catalog(), sites, references);
+        ProjectionServer projections = new ProjectionServer(database, config.catalog(), databaseExecutor);
+        Set<String> hubNames =
+                config.topology().hubs().stream().map(NodeAddress::name).collect(Collectors.toSet());
+        handlers.restrictTo(sites::isSiteName)
+                .register(LinkProtocol.REPLIES, sites::handleReplies)
+                .register(
+                        LinkProtocol.READ_PROJECTION,
+                        (request, _) -> projections.readProjection(references.findCopy(), request));
+        handlers.restrictTo(hubNames::contains)
+                .register(ReplicatedReferenceStore.READ_CHANGES, (request, _) -> references.serveChanges(request));
+        handlers.addListener(sites);
+        var _ = timer.scheduleWithFixedDelay(sites::checkTimeouts, 0, TIMEOUT_CHECK_INTERVAL_MS, TimeUnit.MILLISECONDS);
+        var _ = timer.scheduleWithFixedDelay(this::flushHighWaterMarks, 1, 1, TimeUnit.SECONDS);
+    }
+
+    public SiteGateway getGateway() {
+        return gateway;
+    }
+
+    public ReferenceStore getReferenceStore() {
+        return references;
+    }
+
+    @Override
+    public void close() {
+        timer.close();
+        sites.close();
+        databaseExecutor.shutdown();
+        flushHighWaterMarks();
+    }
+
+    private void flushHighWaterMarks() {
+        try {
+            highWaterMarks.flush();
+        } catch (IOException e) {
+            LOG.warn("Cannot write the sites' high-water marks: {}", e.toString());
+        }
+    }
+}

@@ -1,0 +1,233 @@
+package dev.carpool.hub.link;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.transport.protocol.LinkProtocol;
+import dev.carpool.transport.protocol.LinkProtocol.Bytes;
+import dev.carpool.transport.protocol.LinkProtocol.RequestPacket;
+import dev.carpool.transport.protocol.LinkProtocol.SegmentRequest;
+import dev.carpool.transport.protocol.RequestCodec;
+import dev.carpool.transport.protocol.SiteReply;
+import dev.carpool.transport.protocol.SiteRequest;
+import dev.carpool.transport.rpc.CallOptions;
+import dev.carpool.transport.rpc.Empty;
+import dev.carpool.transport.rpc.Priority;
+import dev.carpool.transport.rpc.RpcConnection;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of one connection to a site: request ids, intern tables, and the credit of its downloads. Methods are
+ * called with the channel's lock held, and callbacks acquire it.
+ */
+final class SiteSession {
+    /** The credit of each priority: twice the bandwidth-delay product of 200 Mbit/s and 80 ms. */
+    private static final long WINDOW_BYTES = 4 << 20;
+
+    private static final int MAX_RECOMPUTATION_COUNT = 3;
+    private static final Duration CALL_TIMEOUT = Duration.ofMinutes(30);
+    private static final Duration SILENCE_BEFORE_PROBE = Duration.ofSeconds(3);
+
+    private final Object lock;
+    private final RpcConnection connection;
+    private final long incarnation;
+    private final Consumer<PendingRequest> resubmitter;
+    private final RequestCodec codec = new RequestCodec();
+    private final Map<Long, PendingRequest> sentRequests = new LinkedHashMap<>();
+    private final Window deltaWindow = new Window(Priority.DELTA);
+    private final Window bulkWindow = new Window(Priority.BULK);
+    private long nextRequestId;
+    private long nextSequenceNumber;
+    private long silentSinceNanos;
+    private boolean isProbing;
+
+    SiteSession(Object lock, RpcConnection connection, long incarnation, Consumer<PendingRequest> resubmitter) {
+        this.lock = lock;
+        this.connection = connection;
+        this.incarnation = incarnation;
+        this.resubmitter = resubmitter;
+    }
+
+    RpcConnection getConnection() {
+        return connection;
+    }
+
+    int getPendingCount() {
+        return sentRequests.size();
+    }
+
+    void sendRequests(List<PendingRequest> requests) {
+        if (sentRequests.isEmpty()) {
+            silentSinceNanos = System.nanoTime();
+        }
+        for (PendingRequest pending : requests) {
+            pending.markSent(nextRequestId++);
+            if (!(pending.getRequest() instanceof SiteRequest.Cancel)) {
+                sentRequests.put(pending.getRequestId(), pending);
+            }
+        }
+        byte[] bytes =
+                codec.encode(requests.stream().map(PendingRequest::getRequest).toList());
+        var _ = connection
+                .call(LinkProtocol.REQUESTS, new RequestPacket(nextSequenceNumber++, bytes), CALL_TIMEOUT)
+                .whenComplete((_, error) -> closeOnError(error));
+    }
+
+    /** Returns whether the request was outstanding on this connection. */
+    boolean removeRequest(PendingRequest pending) {
+        getWindow(pending).downloads.remove(pending);
+        return sentRequests.remove(pending.getRequestId(), pending);
+    }
+
+    /** Removes and returns all outstanding requests. */
+    List<PendingRequest> drainRequests() {
+        List<PendingRequest> requests = List.copyOf(sentRequests.values());
+        requests.forEach(this::removeRequest);
+        return requests;
+    }
+
+    void handleReplies(List<SiteReply> replies) {
+        silentSinceNanos = System.nanoTime();
+        for (SiteReply reply : replies) {
+            PendingRequest pending = sentRequests.get(reply.requestId());
+            if (pending == null) {
+                continue;
+            }
+            switch (reply) {
+                case SiteReply.Inline inline -> completeRequest(pending, inline.payload());
+                case SiteReply.Spooled spooled ->
+                    getWindow(pending).downloads.put(pending, pending.startDownload(spooled));
+                case SiteReply.Failed failed -> {
+                    // A site that cannot serve reads is the same to a query as one that cannot be reached.
+                    ErrorCode code = failed.code() == ErrorCode.CANNOT_CONNECT_NOW
+                            ? ErrorCode.CONNECTION_FAILURE
+                            : failed.code();
+                    failRequest(
+                            pending, new CarpoolException(code, connection.getPeerName() + ": " + failed.message()));
+                }
+            }
+        }
+        deltaWindow.requestSegments();
+        bulkWindow.requestSegments();
+    }
+
+    /** Makes a call if replies are overdue, since the transport checks liveness closely only during calls. */
+    void probeIfSilent() {
+        if (isProbing
+                || sentRequests.isEmpty()
+                || System.nanoTime() - silentSinceNanos < SILENCE_BEFORE_PROBE.toNanos()) {
+            return;
+        }
+        isProbing = true;
+        var _ = connection
+                .call(LinkProtocol.PROBE, Empty.INSTANCE, CALL_TIMEOUT)
+                .whenCompleteAsync(
+                        (_, error) -> {
+                            closeOnError(error);
+                            synchronized (lock) {
+                                isProbing = false;
+                                silentSinceNanos = System.nanoTime();
+                            }
+                        },
+                        Thread::startVirtualThread);
+    }
+
+    private void closeOnError(@Nullable Throwable error) {
+        if (error != null) {
+            connection.close();
+        }
+    }
+
+    private void completeRequest(PendingRequest pending, byte[] payload) {
+        removeRequest(pending);
+        pending.complete(incarnation, payload);
+    }
+
+    private void failRequest(PendingRequest pending, CarpoolException error) {
+        removeRequest(pending);
+        pending.fail(error);
+    }
+
+    private Window getWindow(PendingRequest pending) {
+        return pending.isDelta() ? deltaWindow : bulkWindow;
+    }
+
+    /** Spends the credit of one priority on the download with the fewest remaining bytes for its urgency. */
+    private final class Window {
+        private final CallOptions options;
+        private final Map<PendingRequest, Download> downloads = new LinkedHashMap<>();
+        private long requestedBytes;
+
+        Window(Priority priority) {
+            options = CallOptions.of(CALL_TIMEOUT).withPriority(priority);
+        }
+
+        void requestSegments() {
+            long now = System.nanoTime();
+            while (requestedBytes < WINDOW_BYTES) {
+                Optional<Map.Entry<PendingRequest, Download>> next = downloads.entrySet().stream()
+                        .filter(entry -> entry.getValue().getUnrequestedBytes() > 0)
+                        .min(Comparator.comparingDouble(
+                                entry -> entry.getValue().getUnrequestedBytes()
+                                        / entry.getKey().getUrgency(now)));
+                if (next.isEmpty()) {
+                    return;
+                }
+                requestSegment(next.get().getKey(), next.get().getValue());
+            }
+        }
+
+        private void requestSegment(PendingRequest pending, Download download) {
+            int index = download.advanceCursor();
+            requestedBytes += download.getSegmentLength(index);
+            SegmentRequest request = new SegmentRequest(pending.getRequestId(), download.getAttemptId(), index);
+            var _ = connection
+                    .call(LinkProtocol.READ_SEGMENT, request, options)
+                    .whenCompleteAsync(
+                            (segment, error) -> {
+                                synchronized (lock) {
+                                    silentSinceNanos = System.nanoTime();
+                                    requestedBytes -= download.getSegmentLength(index);
+                                    if (downloads.get(pending) == download) {
+                                        handleSegment(pending, download, index, segment, error);
+                                    }
+                                    if (connection.isOpen()) {
+                                        requestSegments();
+                                    }
+                                }
+                            },
+                            Thread::startVirtualThread);
+        }
+
+        private void handleSegment(
+                PendingRequest pending,
+                Download download,
+                int index,
+                @Nullable Bytes segment,
+                @Nullable Throwable error) {
+            try {
+                if (segment == null) {
+                    throw CarpoolException.from(Objects.requireNonNull(error));
+                }
+                download.addSegment(index, segment.bytes()).ifPresent(payload -> completeRequest(pending, payload));
+            } catch (CarpoolException e) {
+                if (e.getCode() == ErrorCode.CONNECTION_FAILURE) {
+                    connection.close();
+                } else if (e.getCode() == ErrorCode.DATA_CORRUPTED
+                        && pending.incrementRecomputationCount() <= MAX_RECOMPUTATION_COUNT) {
+                    removeRequest(pending);
+                    resubmitter.accept(pending);
+                } else {
+                    failRequest(pending, e);
+                }
+            }
+        }
+    }
+}

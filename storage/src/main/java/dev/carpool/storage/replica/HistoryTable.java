@@ -1,0 +1,163 @@
+package dev.carpool.storage.replica;
+
+import static dev.carpool.core.SqlText.quoteIdentifier;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.catalog.ColumnSchema;
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.storage.ChunkIo;
+import dev.carpool.storage.ChunkScan;
+import dev.carpool.storage.Database;
+import dev.carpool.transport.codec.Compression;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.duckdb.DuckDBConnection;
+
+/**
+ * A replica of a table in which each row carries the interval of versions in which it exists. It is written and read as
+ * signed rows: the version, the weight, then the columns. It needs no key, and applying later versions does not change
+ * what earlier versions read. The caller serializes writes.
+ */
+public final class HistoryTable {
+    public static final Column VERSION = new Column("$version", SqlType.BIGINT);
+    public static final Column WEIGHT = new Column("$weight", SqlType.BIGINT);
+
+    private final String nameSql;
+    private final List<ColumnSchema> columns;
+
+    HistoryTable(String nameSql, List<ColumnSchema> columns) {
+        this.nameSql = nameSql;
+        this.columns = List.copyOf(columns);
+    }
+
+    /** Returns the chunks of {@link #getNetChangesSql}, compressed for a site link. */
+    public static List<byte[]> exportNetChanges(Database database, String signedSql, List<ColumnSchema> columns) {
+        String sql = getNetChangesSql(
+                signedSql, columns.stream().map(ColumnSchema::name).toList());
+        List<SqlType> types =
+                getSignedColumns(columns).stream().map(Column::type).toList();
+        List<byte[]> chunks = new ArrayList<>();
+        database.run(connection -> ChunkIo.export(connection, sql, types, Compression.COMPACT, chunks::add));
+        return chunks;
+    }
+
+    /**
+     * Returns a SELECT of signed rows projected on some columns, without the changes that the projection hides. The
+     * order suits the chunk codec.
+     *
+     * @param signedSql a relation with {@link #VERSION}, {@link #WEIGHT} and the columns
+     */
+    public static String getNetChangesSql(String signedSql, List<String> columnNames) {
+        String columnsSql =
+                columnNames.stream().map(name -> ", " + quoteIdentifier(name)).collect(Collectors.joining());
+        return """
+                SELECT "$version", CAST(sum("$weight") AS BIGINT) AS "$weight"%1$s FROM %2$s AS s
+                GROUP BY "$version"%1$s HAVING sum(s."$weight") <> 0 ORDER BY 1, 2%1$s""".formatted(columnsSql, signedSql);
+    }
+
+    /** Returns signed rows that insert a snapshot at baseVersion, followed by later changes. */
+    public static String getCopySql(String snapshotSql, long baseVersion, String changesSql) {
+        return """
+                (SELECT CAST(%d AS BIGINT) AS "$version", 1 AS "$weight", * FROM %s AS b
+                UNION ALL BY NAME SELECT * FROM %s AS c)""".formatted(baseVersion, snapshotSql, changesSql);
+    }
+
+    public String getSnapshotSql(long version) {
+        return "(SELECT %s FROM %s WHERE \"$start\" <= %3$d AND \"$end\" > %3$d)"
+                .formatted(joinColumns("%s", ", "), nameSql, version);
+    }
+
+    /** Returns the signed rows of the versions after fromVersion, up to and including toVersion. */
+    public String getChangesSql(long fromVersion, long toVersion) {
+        return """
+                (SELECT "$start" AS "$version", 1 AS "$weight", %1$s FROM %2$s WHERE "$start" > %3$d AND "$start" <= %4$d
+                UNION ALL SELECT "$end", -1, %1$s FROM %2$s WHERE "$end" > %3$d AND "$end" <= %4$d)""".formatted(joinColumns("%s", ", "), nameSql, fromVersion, toVersion);
+    }
+
+    /** Applies the signed rows whose version is after {@code afterVersion}, in the caller's transaction. */
+    public void applyChanges(DuckDBConnection connection, List<byte[]> chunks, long afterVersion) throws SQLException {
+        if (chunks.isEmpty()) {
+            return;
+        }
+        try (ChunkScan scan = ChunkScan.open(getSignedColumns(columns), chunks)) {
+            Database.execute(connection, """
+                    CREATE TEMPORARY TABLE "$signed" AS SELECT *, unnest(range(abs("$weight"))) AS "$copy"
+                    FROM %s AS s WHERE "$version" > %d""".formatted(scan.getRelationSql(), afterVersion));
+        }
+        Database.execute(
+                connection,
+                "INSERT INTO %s SELECT \"$version\", %d, %s FROM \"$signed\" WHERE \"$weight\" > 0"
+                        .formatted(nameSql, Long.MAX_VALUE, joinColumns("%s", ", ")));
+        long removalCount = Database.query(
+                        connection, "SELECT count(*) FROM \"$signed\" WHERE \"$weight\" < 0", row -> row.getLong(1))
+                .getFirst();
+        if (removalCount > 0) {
+            applyRemovals(connection, removalCount);
+        }
+        Database.execute(connection, "DROP TABLE \"$signed\"");
+    }
+
+    /** Deletes the rows that no version from oldestVersion on can read. */
+    public void pruneHistory(Database database, long oldestVersion) {
+        database.execute("DELETE FROM %s WHERE \"$end\" <= %d".formatted(nameSql, oldestVersion));
+    }
+
+    String getCreateSql() {
+        return columns.stream()
+                .map(column ->
+                        quoteIdentifier(column.name()) + " " + column.type().getDuckDbType())
+                .collect(Collectors.joining(
+                        ", ", "CREATE TABLE " + nameSql + " (\"$start\" BIGINT, \"$end\" BIGINT, ", ")"));
+    }
+
+    String getDropSql() {
+        return "DROP TABLE " + nameSql;
+    }
+
+    /** Among equal rows, the n-th removal ends the n-th oldest open interval. */
+    private void applyRemovals(DuckDBConnection connection, long removalCount) throws SQLException {
+        String sql = """
+                WITH removals AS (
+                    SELECT *, row_number() OVER (PARTITION BY %2$s ORDER BY "$version") AS "$rank"
+                    FROM "$signed" WHERE "$weight" < 0),
+                intervals AS (
+                    SELECT t.rowid AS "$row_id", t.*, row_number() OVER (PARTITION BY %2$s ORDER BY "$start") AS "$rank"
+                    FROM %1$s AS t SEMI JOIN removals AS r ON %3$s WHERE "$end" = %4$d)
+                UPDATE %1$s AS u SET "$end" = m."$version"
+                FROM (SELECT t."$row_id", r."$version" FROM intervals AS t JOIN removals AS r
+                    ON %3$s AND t."$rank" = r."$rank") AS m
+                WHERE u.rowid = m."$row_id"
+                """.formatted(
+                        nameSql,
+                        joinColumns("%s", ", "),
+                        joinColumns("t.%1$s IS NOT DISTINCT FROM r.%1$s", " AND "),
+                        Long.MAX_VALUE);
+        try (Statement statement = connection.createStatement()) {
+            int updateCount = statement.executeUpdate(sql);
+            if (updateCount != removalCount) {
+                throw new CarpoolException(
+                        ErrorCode.DATA_CORRUPTED,
+                        "Replica %s holds %d of removal_count=%d rows".formatted(nameSql, updateCount, removalCount));
+            }
+        }
+    }
+
+    private String joinColumns(String format, String separator) {
+        return columns.stream()
+                .map(column -> format.formatted(quoteIdentifier(column.name())))
+                .collect(Collectors.joining(separator));
+    }
+
+    private static List<Column> getSignedColumns(List<ColumnSchema> columns) {
+        return Stream.concat(
+                        Stream.of(VERSION, WEIGHT),
+                        columns.stream().map(column -> new Column(column.name(), column.type())))
+                .toList();
+    }
+}

@@ -1,0 +1,193 @@
+package dev.carpool.transport.protocol;
+
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.Measure;
+import dev.carpool.core.aggregate.Source;
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Call;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.core.expression.Expression.Literal;
+import dev.carpool.core.expression.Expression.Lookup;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/**
+ * Encodes aggregate definitions with every level interned: a repeated definition costs one or two bytes, and a new one
+ * costs only the subexpressions that the connection has not carried yet.
+ */
+final class DefinitionCodec {
+    private static final int CAPACITY = 16_383;
+    private static final int COLUMN = 0;
+    private static final int NULL_LITERAL = 1;
+    private static final int LITERAL = 2;
+    private static final int CALL = 3;
+    private static final int LOOKUP = 4;
+
+    private final InternTable<String> strings =
+            new InternTable<>(CAPACITY, WireWriter::writeString, WireReader::readString);
+    private final InternTable<List<String>> stringLists = InternTable.createForLists(CAPACITY, strings);
+    private final InternTable<Map<String, List<String>>> columnMaps =
+            new InternTable<>(CAPACITY, this::writeColumnMapValue, this::readColumnMapValue);
+    private final InternTable<SqlType> types =
+            new InternTable<>(CAPACITY, DefinitionCodec::writeType, DefinitionCodec::readType);
+    private final InternTable<Operator> operators =
+            new InternTable<>(CAPACITY, this::writeOperator, this::readOperator);
+    private final InternTable<Expression> expressions =
+            new InternTable<>(CAPACITY, this::writeExpression, this::readExpression);
+    private final InternTable<List<Expression>> expressionLists = InternTable.createForLists(CAPACITY, expressions);
+    private final InternTable<List<Measure>> measureLists =
+            InternTable.createForLists(CAPACITY, new InternTable<>(CAPACITY, this::writeMeasure, this::readMeasure));
+    private final InternTable<Source> sources = new InternTable<>(CAPACITY, this::writeSource, this::readSource);
+    private final InternTable<AggregateDefinition> definitions =
+            new InternTable<>(CAPACITY, this::writeDefinitionValue, this::readDefinitionValue);
+
+    /** A call without its arguments. */
+    private record Operator(String name, String template, SqlType type, boolean canFail) {}
+
+    void writeDefinition(WireWriter output, AggregateDefinition definition) {
+        definitions.write(output, definition);
+    }
+
+    AggregateDefinition readDefinition(WireReader input) {
+        return definitions.read(input);
+    }
+
+    /** Writes column names by table name. */
+    void writeColumnMap(WireWriter output, Map<String, List<String>> columns) {
+        columnMaps.write(output, columns);
+    }
+
+    Map<String, List<String>> readColumnMap(WireReader input) {
+        return columnMaps.read(input);
+    }
+
+    private void writeDefinitionValue(WireWriter output, AggregateDefinition definition) {
+        sources.write(output, definition.source());
+        expressionLists.write(output, definition.predicate());
+        expressionLists.write(output, definition.keys());
+        measureLists.write(output, definition.measures());
+        output.writeList(definition.determinedKeys(), expressions::write);
+    }
+
+    private AggregateDefinition readDefinitionValue(WireReader input) {
+        return new AggregateDefinition(
+                sources.read(input),
+                expressionLists.read(input),
+                expressionLists.read(input),
+                measureLists.read(input),
+                input.readList(expressions::read));
+    }
+
+    private void writeSource(WireWriter output, Source source) {
+        output.writeBoolean(source instanceof Source.Table);
+        switch (source) {
+            case Source.Table table -> strings.write(output, table.name());
+            case Source.Derived derived -> {
+                output.writeString(derived.sql());
+                output.writeList(derived.columns(), expressions::write);
+                writeColumnMap(output, derived.inputs());
+            }
+        }
+    }
+
+    private Source readSource(WireReader input) {
+        return input.readBoolean()
+                ? new Source.Table(strings.read(input))
+                : new Source.Derived(
+                        input.readString(), input.readList(in -> (Column) expressions.read(in)), readColumnMap(input));
+    }
+
+    private void writeMeasure(WireWriter output, Measure measure) {
+        output.writeUnsigned(measure.kind().ordinal());
+        output.writeList(measure.arguments(), expressions::write);
+        output.writeList(measure.filter(), expressions::write);
+    }
+
+    private Measure readMeasure(WireReader input) {
+        return new Measure(
+                input.readElement(List.of(Measure.Kind.values())),
+                input.readList(expressions::read),
+                input.readList(expressions::read));
+    }
+
+    private void writeExpression(WireWriter output, Expression expression) {
+        switch (expression) {
+            case Column(String name, SqlType type) -> {
+                output.writeUnsigned(COLUMN);
+                strings.write(output, name);
+                types.write(output, type);
+            }
+            case Literal(String text, SqlType type) -> {
+                output.writeUnsigned(text == null ? NULL_LITERAL : LITERAL);
+                if (text != null) {
+                    output.writeString(text);
+                }
+                types.write(output, type);
+            }
+            case Call call -> {
+                output.writeUnsigned(CALL);
+                operators.write(output, new Operator(call.name(), call.template(), call.type(), call.canFail()));
+                output.writeList(call.arguments(), expressions::write);
+            }
+            case Lookup lookup -> {
+                output.writeUnsigned(LOOKUP);
+                strings.write(output, lookup.table());
+                strings.write(output, lookup.column());
+                output.writeList(lookup.key(), expressions::write);
+                types.write(output, lookup.type());
+            }
+        }
+    }
+
+    private Expression readExpression(WireReader input) {
+        return switch (input.readIndex(LOOKUP + 1)) {
+            case COLUMN -> new Column(strings.read(input), types.read(input));
+            case NULL_LITERAL -> new Literal(null, types.read(input));
+            case LITERAL -> new Literal(input.readString(), types.read(input));
+            case CALL -> {
+                Operator operator = operators.read(input);
+                List<Expression> arguments = input.readList(expressions::read);
+                yield new Call(operator.name(), operator.template(), arguments, operator.type(), operator.canFail());
+            }
+            default ->
+                new Lookup(
+                        strings.read(input), strings.read(input), input.readList(expressions::read), types.read(input));
+        };
+    }
+
+    private void writeOperator(WireWriter output, Operator operator) {
+        strings.write(output, operator.name());
+        strings.write(output, operator.template());
+        types.write(output, operator.type());
+        output.writeBoolean(operator.canFail());
+    }
+
+    private Operator readOperator(WireReader input) {
+        return new Operator(strings.read(input), strings.read(input), types.read(input), input.readBoolean());
+    }
+
+    private void writeColumnMapValue(WireWriter output, Map<String, List<String>> columns) {
+        output.writeList(columns.entrySet(), (out, entry) -> {
+            strings.write(out, entry.getKey());
+            stringLists.write(out, entry.getValue());
+        });
+    }
+
+    private Map<String, List<String>> readColumnMapValue(WireReader input) {
+        return input.readList(in -> Map.entry(strings.read(in), stringLists.read(in))).stream()
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+    }
+
+    private static void writeType(WireWriter output, SqlType type) {
+        output.writeUnsigned(type.kind().ordinal());
+        output.writeSigned(type.precision());
+        output.writeSigned(type.scale());
+    }
+
+    private static SqlType readType(WireReader input) {
+        return new SqlType(
+                input.readElement(List.of(SqlType.Kind.values())), (int) input.readSigned(), (int) input.readSigned());
+    }
+}

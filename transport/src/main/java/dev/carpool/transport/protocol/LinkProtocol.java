@@ -1,0 +1,72 @@
+package dev.carpool.transport.protocol;
+
+import dev.carpool.transport.rpc.Empty;
+import dev.carpool.transport.rpc.Priority;
+import dev.carpool.transport.rpc.RpcMethod;
+import java.util.List;
+
+/** The calls on the connection that a site dials to a hub. docs/transfers.md describes the protocol. */
+public final class LinkProtocol {
+    public static final int VERSION = 1;
+
+    /** A hub refuses further requests to a site that has this many unanswered ones. */
+    public static final int MAX_PENDING_REQUESTS = 20_000;
+
+    public static final long MAX_PAYLOAD_BYTES = 1 << 30;
+
+    /** Hub to site, before any request. It fails while the site is fenced or unavailable. */
+    public static final RpcMethod<Handshake, SiteState> HANDSHAKE =
+            new RpcMethod<>(1, "link.handshake", Handshake.class, SiteState.class, Priority.CONTROL);
+
+    /** Hub to site: requests encoded by {@link RequestCodec}. */
+    public static final RpcMethod<RequestPacket, Empty> REQUESTS =
+            new RpcMethod<>(2, "link.requests", RequestPacket.class, Empty.class, Priority.CONTROL);
+
+    /** Site to hub: encoded {@link SiteReply} values. */
+    public static final RpcMethod<Bytes, Empty> REPLIES =
+            new RpcMethod<>(3, "link.replies", Bytes.class, Empty.class, Priority.CONTROL);
+
+    /** Hub to site. It fails with DATA_CORRUPTED if the attempt is corrupt or no longer spooled. */
+    public static final RpcMethod<SegmentRequest, Bytes> READ_SEGMENT =
+            new RpcMethod<>(4, "link.read_segment", SegmentRequest.class, Bytes.class, Priority.BULK);
+
+    /** Hub to site, when the site has been silent with requests outstanding. */
+    public static final RpcMethod<Empty, Empty> PROBE =
+            new RpcMethod<>(5, "link.probe", Empty.class, Empty.class, Priority.CONTROL);
+
+    /** Site to hub. */
+    public static final RpcMethod<ProjectionRequest, ProjectionChanges> READ_PROJECTION = new RpcMethod<>(
+            6, "link.read_projection", ProjectionRequest.class, ProjectionChanges.class, Priority.DELTA);
+
+    private LinkProtocol() {}
+
+    /** The hub's protocol version, and the latest state of the site that it has seen; zeros if none. */
+    public record Handshake(int protocolVersion, SiteState highWaterMark) {}
+
+    /** A history of a site, and its last commit. */
+    public record SiteState(long incarnation, long latestCommitVersion) {}
+
+    /** A batch of requests. Packets are numbered from 0 on each connection. */
+    public record RequestPacket(long sequenceNumber, byte[] bytes) {}
+
+    /** A message that is encoded already. */
+    public record Bytes(byte[] bytes) {}
+
+    /** One segment of the payload that a {@link SiteReply.Spooled} announced. */
+    public record SegmentRequest(long requestId, long attemptId, int index) {}
+
+    /**
+     * Asks for a projection from fromVersion up to the hub's latest version.
+     *
+     * @param isIncremental whether the site holds the projection at fromVersion
+     */
+    public record ProjectionRequest(
+            ReferenceProjection projection, long incarnation, boolean isIncremental, long fromVersion) {}
+
+    /**
+     * Signed rows up to toVersion.
+     *
+     * @param baseVersion 0 for changes only; otherwise the rows are a complete copy that starts at this version
+     */
+    public record ProjectionChanges(long baseVersion, long toVersion, List<byte[]> chunks) {}
+}

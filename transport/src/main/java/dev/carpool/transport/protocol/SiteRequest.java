@@ -1,0 +1,38 @@
+package dev.carpool.transport.protocol;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A request from a hub to a site. Its id is its position among the requests of its connection, and is not transmitted.
+ * The site answers each request except {@link Cancel} with one {@link SiteReply}.
+ */
+public sealed interface SiteRequest {
+    /** The queries that the site's byte ledger charges for the reply. */
+    default List<Long> queryIds() {
+        return List.of();
+    }
+
+    /**
+     * Closes toVersion. The payload is a {@link ChangeReport} of the commits after fromVersion.
+     *
+     * @param changeColumns the tables whose changed rows are transferred, each with the columns to transfer
+     */
+    record Advance(long fromVersion, long toVersion, Map<String, List<String>> changeColumns, List<Long> queryIds)
+            implements SiteRequest {}
+
+    /**
+     * Closes toVersion. The payload is a {@link ChangeReport} with all columns of the reference tables: their rows at
+     * the oldest readable version as insertions at that version, then the later changes.
+     */
+    record CopyReferenceTables(long toVersion) implements SiteRequest {}
+
+    /** The payload is the length-prefixed chunks of an aggregate. */
+    record Fetch(TransferKey key, List<Long> queryIds) implements SiteRequest {}
+
+    /** The payload is encoded by {@link StatisticsCodec}. */
+    record GetStatistics() implements SiteRequest {}
+
+    /** Withdraws an earlier request, which may then go unanswered. */
+    record Cancel(long requestId) implements SiteRequest {}
+}
