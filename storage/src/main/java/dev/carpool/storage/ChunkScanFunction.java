@@ -114,6 +114,7 @@ final class ChunkScanFunction
         }
         switch (cursor.batch.columns().get(index - cursor.labels.size())) {
             case ColumnVector.Longs longs -> {
+                layout.verifyRange(longs, cursor.row, count);
                 for (int row = 0; row < count; row++) {
                     writeValue(data, layout.width(), offset + row, longs.get(cursor.row + row));
                 }
@@ -137,8 +138,12 @@ final class ChunkScanFunction
         } else if (layout.isText()) {
             vector.setString(row, text);
         } else {
-            vector.setBigDecimal(
-                    row, new BigDecimal(new BigInteger(text), layout.type().scale()));
+            BigDecimal value =
+                    new BigDecimal(new BigInteger(text), layout.type().scale());
+            if (value.precision() > layout.type().precision()) {
+                throw layout.createOverflowException(text);
+            }
+            vector.setBigDecimal(row, value);
         }
     }
 

@@ -1,6 +1,9 @@
 package dev.carpool.storage;
 
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.SqlType;
+import dev.carpool.transport.codec.ColumnVector;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
@@ -56,6 +59,27 @@ record VectorLayout(SqlType type, DuckDBColumnType vectorType, int width) {
         for (int offset = 0; offset < validity.capacity(); offset += Long.BYTES) {
             validity.putLong(offset, -1L);
         }
+    }
+
+    /** Throws NUMERIC_VALUE_OUT_OF_RANGE for a value with too many digits, so that a reader may ask for a narrower decimal. */
+    void verifyRange(ColumnVector.Longs values, int start, int count) {
+        if (vectorType == DuckDBColumnType.DECIMAL && width < WIDE) {
+            long limit = Math.powExact(10L, type.precision());
+            for (int row = start; row < start + count; row++) {
+                if (values.get(row) >= limit || values.get(row) <= -limit) {
+                    throw createOverflowException(Long.toString(values.get(row)));
+                }
+            }
+        }
+    }
+
+    /** DuckDB passes on only the message of a function's exception, so the message starts with the SQLSTATE. */
+    CarpoolException createOverflowException(String unscaledValue) {
+        ErrorCode code = ErrorCode.NUMERIC_VALUE_OUT_OF_RANGE;
+        return new CarpoolException(
+                code,
+                "%s: Value does not fit %s: unscaledValue=%s"
+                        .formatted(code.getSqlState(), type.getDuckDbType(), unscaledValue));
     }
 
     boolean isText() {

@@ -51,6 +51,23 @@ public record Rollup(
         return new CoverMatcher(cover, target, catalog).match();
     }
 
+    /** Returns this roll-up with more grouping keys, which come first in its output. */
+    public Rollup prependKeys(List<Expression> extraKeys) {
+        return new Rollup(
+                target,
+                predicate,
+                Stream.concat(extraKeys.stream(), keys.stream()).toList(),
+                weight,
+                terms);
+    }
+
+    /** Returns the predicate, the keys, and the arguments and filters of the terms. */
+    public Stream<Expression> streamExpressions() {
+        return Stream.concat(
+                Stream.concat(predicate.stream(), keys.stream()),
+                terms.stream().flatMap(term -> Stream.concat(term.arguments().stream(), term.filter().stream())));
+    }
+
     /** Returns whether a hub can evaluate an expression on cells with these keys. */
     public static boolean isComputable(Expression expression, Collection<Expression> keys, Catalog catalog) {
         return CoverMatcher.isComputable(expression, keys, catalog);

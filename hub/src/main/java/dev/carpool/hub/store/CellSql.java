@@ -1,0 +1,134 @@
+package dev.carpool.hub.store;
+
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.DateRanges;
+import dev.carpool.core.expression.Expression.Column;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The SQL that selects segments of a {@link CellTable} and applies patches to their bases. */
+final class CellSql {
+    private CellSql() {}
+
+    /** Returns a relation with the stored rows, in which a key can repeat and counts can be negative. */
+    static String selectRows(CellTable table, List<Segment> segments, IntRanges dates) {
+        return "(FROM %s WHERE %s AND %s)"
+                .formatted(
+                        table.name, CellTable.toSegmentPredicateSql(Segment.getIds(segments)), toDateSql(table, dates));
+    }
+
+    /**
+     * Returns a relation with the site id and the cells, with one row for each site and key that exists. Each patch
+     * comes after the earlier segments of its partition. Only the dates that a patch touches pay for consolidation.
+     */
+    static String selectCells(CellTable table, List<Segment> segments, IntRanges dates) {
+        List<Segment> patches =
+                segments.stream().filter(segment -> !segment.isBase()).toList();
+        if (patches.isEmpty()) {
+            return selectRows(table, segments, dates);
+        }
+        List<Segment> bases = segments.stream().filter(Segment::isBase).toList();
+        IntRanges patchedDates = table.dateKey == null
+                ? dates
+                : patches.stream()
+                        .map(Segment::dates)
+                        .reduce(IntRanges.EMPTY, IntRanges::union)
+                        .intersect(dates);
+        List<String> identity = getIdentityColumns(table.definition);
+        String baseSql = selectRows(table, bases, patchedDates);
+        String patchSql = selectRows(table, patches, patchedDates);
+        String sameKeys = identity.stream()
+                .map(column -> "b.%1$s IS NOT DISTINCT FROM p.%1$s".formatted(column))
+                .collect(Collectors.joining(" AND "));
+        String changedRowsSql = table.definition.isAdditive()
+                ? "(FROM %s b SEMI JOIN %s p ON %s UNION ALL FROM %s)".formatted(baseSql, patchSql, sameKeys, patchSql)
+                : patchSql;
+        return """
+                (SELECT * EXCLUDE (%1$s) FROM %2$s
+                UNION ALL SELECT * EXCLUDE (%1$s) FROM %3$s b ANTI JOIN %4$s p ON %5$s
+                UNION ALL FROM (%6$s) WHERE row_count > 0)""".formatted(
+                        CellTable.SEGMENT_SQL,
+                        selectRows(table, bases, dates.subtract(patchedDates)),
+                        baseSql,
+                        patchSql,
+                        sameKeys,
+                        consolidate(table.definition, changedRowsSql, identity, patches));
+    }
+
+    /** Returns a SELECT that merges each list of consecutive segments of a partition into the segment it maps from. */
+    static String mergeSegments(CellTable table, Map<Segment, List<Segment>> merges) {
+        List<Segment> inputs = merges.values().stream().flatMap(List::stream).toList();
+        String mapping = merges.entrySet().stream()
+                .flatMap(merge -> merge.getValue().stream()
+                        .map(input -> "(%d, %d, %b)"
+                                .formatted(
+                                        input.id(),
+                                        merge.getKey().id(),
+                                        merge.getKey().isBase())))
+                .collect(Collectors.joining(", "));
+        String rowsSql = "(FROM %s JOIN (VALUES %s) mapping(input_id, output_id, is_base) ON %s = input_id)"
+                .formatted(selectRows(table, inputs, IntRanges.ALL), mapping, CellTable.SEGMENT_SQL);
+        List<String> identity = new ArrayList<>(List.of("is_base", "output_id"));
+        identity.addAll(getIdentityColumns(table.definition));
+        // A replacement patch keeps its removals, which still apply to the base.
+        String isEffective =
+                table.definition.isAdditive() ? toNonZeroSql(table.definition) : "row_count > 0 OR NOT is_base";
+        return "SELECT * EXCLUDE (is_base) FROM (%s) WHERE %s"
+                .formatted(consolidate(table.definition, rowsSql, identity, inputs), isEffective);
+    }
+
+    /** Returns a SELECT that adds up the rows of a relation with the columns of an additive definition's cells. */
+    static String sumCells(AggregateDefinition definition, String rowsSql) {
+        return consolidate(definition, rowsSql, getKeyColumns(definition), List.of());
+    }
+
+    /** Returns a predicate that rejects signed cells without an effect. */
+    static String toNonZeroSql(AggregateDefinition definition) {
+        return getValueColumns(definition).stream()
+                .map(column -> column + " <> 0")
+                .collect(Collectors.joining(" OR "));
+    }
+
+    /** Returns one row for each identity: the sum of signed rows, or the replacement from the last segment. */
+    private static String consolidate(
+            AggregateDefinition definition, String rowsSql, List<String> identity, List<Segment> segments) {
+        String order =
+                "list_position([%s], %s)".formatted(CellTable.joinIds(Segment.getIds(segments)), CellTable.SEGMENT_SQL);
+        Stream<String> values = getValueColumns(definition).stream()
+                .map(column -> definition.isAdditive()
+                        ? "sum(%1$s) AS %1$s".formatted(column)
+                        : "arg_max_null(%1$s, %2$s) AS %1$s".formatted(column, order));
+        return Stream.concat(identity.stream(), values)
+                .collect(Collectors.joining(", ", "SELECT ", " FROM " + rowsSql + " GROUP BY ALL"));
+    }
+
+    private static String toDateSql(CellTable table, IntRanges dates) {
+        return table.dateKey == null
+                ? Boolean.toString(!dates.isEmpty())
+                : DateRanges.toPredicateSql(table.dateKey.name(), dates);
+    }
+
+    private static List<String> getIdentityColumns(AggregateDefinition definition) {
+        return Stream.concat(Stream.of(CellTable.SITE_SQL), getKeyColumns(definition).stream())
+                .toList();
+    }
+
+    private static List<String> getKeyColumns(AggregateDefinition definition) {
+        return Cells.getColumns(definition).stream()
+                .limit(definition.keys().size())
+                .map(Column::name)
+                .toList();
+    }
+
+    private static List<String> getValueColumns(AggregateDefinition definition) {
+        return Cells.getColumns(definition).stream()
+                .skip(definition.keys().size())
+                .map(Column::name)
+                .toList();
+    }
+}

@@ -1,0 +1,46 @@
+package dev.carpool.hub.store;
+
+import dev.carpool.core.IntRanges;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The cells of one definition, site and set of dates, at the versions held. Its aggregate's lock guards it. */
+final class Partition {
+    final int siteId;
+    final IntRanges dates;
+    final NavigableMap<Long, Revision> revisions = new TreeMap<>();
+
+    /** The site's history that the revisions belong to. */
+    long incarnation;
+
+    /** The bytes that the base segment cost on the site's link. */
+    volatile long transferBytes;
+
+    /** The work in flight that adds a revision. There is at most one, so concurrent readers never fetch twice. */
+    @Nullable
+    Update update;
+
+    /** When the newest revision was last offered to other hubs, as a sequence number and on System.nanoTime. */
+    long offerSequence;
+
+    long offerNanos;
+
+    /**
+     * The cells at one version.
+     *
+     * @param referenceVersion the last version, at most this one, that changed a reference column of the definition
+     * @param segments a base, then patches in the order in which they apply
+     */
+    record Revision(long version, long referenceVersion, List<Segment> segments, long usedNanos) {
+        Revision(long version, long referenceVersion, List<Segment> segments) {
+            this(version, referenceVersion, List.copyOf(segments), System.nanoTime());
+        }
+    }
+
+    Partition(int siteId, IntRanges dates) {
+        this.siteId = siteId;
+        this.dates = dates;
+    }
+}

@@ -1,0 +1,86 @@
+package dev.carpool.hub.store;
+
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.PriorityBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/**
+ * Runs the store's DuckDB statements on a bounded pool, cheap work first. A task is ordered by its submission time plus
+ * a delay that grows with its cost, so expensive work cannot starve. Each queued task has a blocked caller, so
+ * admission bounds the queue.
+ */
+final class SqlWorkers implements AutoCloseable {
+    private static final long DELAY_NANOS_PER_ROW = 2_000;
+    private static final long MAX_DELAY_NANOS = Duration.ofSeconds(60).toNanos();
+
+    private final long startNanos = System.nanoTime();
+    private final ThreadPoolExecutor executor;
+
+    SqlWorkers(int workerCount) {
+        executor = new ThreadPoolExecutor(
+                workerCount,
+                workerCount,
+                0,
+                TimeUnit.SECONDS,
+                new PriorityBlockingQueue<>(workerCount, Comparator.comparingLong(task -> ((Task<?>) task).rank)),
+                Thread.ofPlatform().name("aggregate-store-", 0).daemon().factory());
+    }
+
+    <T> CompletableFuture<T> submit(long inputRowCount, Supplier<T> work) {
+        long delayNanos = Math.min(inputRowCount * DELAY_NANOS_PER_ROW, MAX_DELAY_NANOS);
+        Task<T> task = new Task<>(System.nanoTime() - startNanos + delayNanos, work);
+        executor.execute(task);
+        return task.result;
+    }
+
+    /** Blocks the calling thread until the work has run. */
+    <T> T call(long inputRowCount, Supplier<T> work) {
+        return await(submit(inputRowCount, work));
+    }
+
+    void run(long inputRowCount, Runnable work) {
+        call(inputRowCount, () -> {
+            work.run();
+            return true;
+        });
+    }
+
+    /** Waits for a future, and rethrows its failure without the wrapper. */
+    static <T> T await(CompletableFuture<T> future) {
+        try {
+            return future.join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        }
+    }
+
+    @Override
+    public void close() {
+        executor.shutdownNow().forEach(task -> ((Task<?>) task).result.cancel(false));
+    }
+
+    private static final class Task<T> implements Runnable {
+        private final long rank;
+        private final Supplier<T> work;
+        private final CompletableFuture<T> result = new CompletableFuture<>();
+
+        Task(long rank, Supplier<T> work) {
+            this.rank = rank;
+            this.work = work;
+        }
+
+        @Override
+        public void run() {
+            try {
+                result.complete(work.get());
+            } catch (RuntimeException | Error e) {
+                result.completeExceptionally(e);
+            }
+        }
+    }
+}

@@ -1,0 +1,39 @@
+package dev.carpool.hub.store;
+
+import dev.carpool.core.SharingMode;
+import dev.carpool.core.config.Settings;
+import java.time.Duration;
+
+/**
+ * The limits of a hub's aggregate store. docs/configuration.md describes the settings.
+ *
+ * @param isRetaining whether aggregates outlive their leases
+ * @param budgetBytes the limit on the estimated size of retained cells and derived roll-ups
+ * @param history how long a site's change log is kept
+ * @param subscriptionTimeout how long a column stays in the change log after a read last needed it
+ * @param minRollupCells the smallest scan whose result is worth keeping apart from recent changes
+ */
+record StoreSettings(
+        boolean isRetaining,
+        int workerCount,
+        long budgetBytes,
+        long fragmentCacheBytes,
+        Duration history,
+        Duration subscriptionTimeout,
+        long minRollupCells) {
+    static StoreSettings from(Settings settings) {
+        return new StoreSettings(
+                settings.getSharingMode() == SharingMode.FULL,
+                Math.toIntExact(settings.getLong(
+                        "retention.worker_count",
+                        Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 16))),
+                settings.getLong("retention.budget_mib", 32_768) << 20,
+                settings.getLong(
+                                "retention.fragment_cache_mib",
+                                Runtime.getRuntime().maxMemory() / 8 >> 20)
+                        << 20,
+                Duration.ofSeconds(settings.getLong("retention.history_s", 3600)),
+                Duration.ofSeconds(settings.getLong("retention.subscription_timeout_s", 600)),
+                200_000);
+    }
+}

@@ -1,0 +1,368 @@
+package dev.carpool.hub.store;
+
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.Slice;
+import dev.carpool.hub.store.Partition.Revision;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a hub holds of one definition: the partitions of each site, their revisions, and the segments in use. With the
+ * date as a key, a site's partitions are disjoint and serve any of their dates; otherwise each serves exactly its own.
+ */
+final class StoredAggregate {
+    private static final long OFFER_INTERVAL_NANOS = Duration.ofSeconds(30).toNanos();
+
+    final AggregateDefinition definition;
+    final DefinitionInputs inputs;
+    final CellTable table;
+    final SegmentLoader loader;
+
+    private final StoreContext store;
+    private final Map<Integer, List<Partition>> partitionsBySite = new HashMap<>();
+    private final Map<Long, Segment> storedSegments = new HashMap<>();
+    private final Set<Pin> pins = new HashSet<>();
+
+    /** Keeps segments in the table until it is closed. */
+    final class Pin implements AutoCloseable {
+        final List<Segment> segments;
+
+        private Pin(List<Segment> segments) {
+            this.segments = segments;
+        }
+
+        @Override
+        public void close() {
+            synchronized (StoredAggregate.this) {
+                pins.remove(this);
+            }
+        }
+    }
+
+    /**
+     * The state of a read.
+     *
+     * @param pin the segments to read; null while anything is outstanding
+     * @param started the updates that the caller must now run
+     * @param awaited all updates that the read waits for
+     */
+    record ReadPlan(@Nullable Pin pin, List<Update> started, List<Update> awaited) {}
+
+    StoredAggregate(StoreContext store, AggregateDefinition definition) {
+        this.store = store;
+        this.definition = definition;
+        this.inputs = DefinitionInputs.of(definition, store.catalog);
+        this.table = new CellTable(store, definition, inputs.dateKey());
+        this.loader = new SegmentLoader(table, store.workers);
+    }
+
+    /** Starts to fetch the sites and dates that are neither held nor in flight, and attaches to those in flight. */
+    synchronized ReadPlan planFetches(IntRanges sites, IntRanges dates, ReadContext context) {
+        ReadPlan plan = new ReadPlan(null, new ArrayList<>(), new ArrayList<>());
+        sites.stream().forEach(siteId -> {
+            for (Partition partition : openPartitions(siteId, dates)) {
+                if (partition.revisions.isEmpty()) {
+                    awaitUpdate(partition, new Route.Fetch(), context, plan);
+                }
+            }
+        });
+        return plan;
+    }
+
+    /** Pins the segments of some sites and dates at the context's version, or starts the updates that they need. */
+    synchronized ReadPlan planRead(IntRanges sites, IntRanges dates, ReadContext context) {
+        ReadPlan plan = new ReadPlan(null, new ArrayList<>(), new ArrayList<>());
+        List<Segment> segments = new ArrayList<>();
+        sites.stream().forEach(siteId -> {
+            for (Partition partition : openPartitions(siteId, dates)) {
+                Route route = findRoute(partition, dates, context.version, context.referenceVersion);
+                if (route instanceof Route.Held(Revision source)) {
+                    addSegments(source, dates, segments);
+                    markUsed(partition, source, context);
+                } else {
+                    awaitUpdate(partition, route, context, plan);
+                }
+            }
+        });
+        return plan.awaited().isEmpty() ? new ReadPlan(pin(segments), List.of(), List.of()) : plan;
+    }
+
+    /** Returns the newest version below the context's that needs none of some sites, or 0. */
+    synchronized long findReadableVersion(IntRanges sites, IntRanges dates, ReadContext context) {
+        TreeSet<Long> candidates = new TreeSet<>();
+        sites.stream().forEach(siteId -> {
+            candidates.add(store.getTimeline(siteId).getHeadVersion());
+            findPartitions(siteId, dates).forEach(partition -> candidates.addAll(partition.revisions.keySet()));
+        });
+        return candidates.headSet(context.version, false).reversed().stream()
+                .filter(version -> sites.stream().allMatch(siteId -> isHeld(siteId, dates, version, context)))
+                .findFirst()
+                .orElse(0L);
+    }
+
+    /** Ends an update with a new revision. It is discarded if the site's history was replaced meanwhile. */
+    synchronized void publish(Update update, long incarnation, List<Segment> segments) {
+        Partition partition = update.partition;
+        partition.update = null;
+        register(segments);
+
+        if (store.getTimeline(partition.siteId).observeIncarnation(incarnation)) {
+            addRevision(
+                    partition,
+                    incarnation,
+                    new Revision(update.context.version, update.context.referenceVersion, segments));
+        }
+    }
+
+    /** Ends an update without a revision. */
+    synchronized void abort(Update update) {
+        if (update.equals(update.partition.update)) {
+            update.partition.update = null;
+        }
+    }
+
+    /** Adds a revision that another hub computed, unless other partitions have some of its dates. */
+    synchronized void adopt(int siteId, IntRanges dates, long incarnation, long transferBytes, Revision revision) {
+        if (store.getTimeline(siteId).observeIncarnation(incarnation) && canAdopt(siteId, dates)) {
+            Partition partition = openPartitions(siteId, dates).getFirst();
+            partition.transferBytes = transferBytes;
+            addRevision(partition, incarnation, revision);
+            store.getTimeline(siteId).observeCopiedVersion(revision.version());
+        }
+    }
+
+    synchronized boolean canAdopt(int siteId, IntRanges dates) {
+        return findPartitions(siteId, dates).stream().allMatch(partition -> partition.dates.equals(dates));
+    }
+
+    /** Records segments that are in the table, so that they are removed once nothing refers to them. */
+    synchronized void register(List<Segment> segments) {
+        segments.forEach(segment -> storedSegments.put(segment.id(), segment));
+    }
+
+    /** Blocks until segments are in the table. If one failed to load, its revisions are forgotten and this throws. */
+    void awaitLoaded(List<Segment> segments) {
+        try {
+            loader.awaitLoaded(segments);
+        } catch (RuntimeException e) {
+            segments.stream().filter(loader::hasFailed).forEach(this::discard);
+            throw e;
+        }
+    }
+
+    /** Substitutes a merged segment for its inputs in each revision that has them all. */
+    synchronized void replaceSegments(Partition partition, List<Segment> inputs, Segment output) {
+        register(List.of(output));
+        partition.revisions.replaceAll((version, revision) -> {
+            int start = Collections.indexOfSubList(revision.segments(), inputs);
+            if (start < 0) {
+                return revision;
+            }
+            List<Segment> segments = new ArrayList<>(revision.segments());
+            segments.subList(start, start + inputs.size()).clear();
+            segments.add(start, output);
+            return new Revision(version, revision.referenceVersion(), List.copyOf(segments), revision.usedNanos());
+        });
+    }
+
+    private synchronized void discard(Segment segment) {
+        getPartitions(segment.siteId())
+                .forEach(partition -> partition
+                        .revisions
+                        .values()
+                        .removeIf(revision -> revision.segments().contains(segment)));
+    }
+
+    /** Returns an open pin. The segments are in a revision or another pin, so they are still stored. */
+    synchronized Pin pin(List<Segment> segments) {
+        Pin pin = new Pin(segments);
+        pins.add(pin);
+        return pin;
+    }
+
+    /** Pins the stored segments with some global ids. */
+    synchronized Pin pinByGlobalId(Set<Long> globalIds) {
+        return pin(storedSegments.values().stream()
+                .filter(segment -> globalIds.contains(segment.globalId()))
+                .toList());
+    }
+
+    /** Visits each partition that has a revision, and its newest one, under the lock. */
+    synchronized void visitPartitions(BiConsumer<Partition, Revision> visitor) {
+        for (int siteId : partitionsBySite.keySet()) {
+            for (Partition partition : getPartitions(siteId)) {
+                if (!partition.revisions.isEmpty()) {
+                    visitor.accept(partition, partition.revisions.lastEntry().getValue());
+                }
+            }
+        }
+    }
+
+    /** Removes and returns the segments that nothing refers to, if isWorthRemoving accepts them. */
+    synchronized List<Segment> takeGarbage(Predicate<Collection<Segment>> isWorthRemoving) {
+        Map<Long, Segment> garbage = new HashMap<>(storedSegments);
+        Stream<List<Segment>> revisions = partitionsBySite.values().stream()
+                .flatMap(List::stream)
+                .flatMap(partition ->
+                        Stream.concat(partition.revisions.values().stream(), streamSource(partition.update)))
+                .map(Revision::segments);
+        Stream.concat(revisions, pins.stream().map(pin -> pin.segments))
+                .flatMap(List::stream)
+                .forEach(segment -> garbage.remove(segment.id()));
+        if (garbage.isEmpty() || !isWorthRemoving.test(garbage.values())) {
+            return List.of();
+        }
+        storedSegments.keySet().removeAll(garbage.keySet());
+        return List.copyOf(garbage.values());
+    }
+
+    synchronized long getStoredRowCount() {
+        return Segment.countRows(storedSegments.values());
+    }
+
+    synchronized boolean isEmpty() {
+        return pins.isEmpty()
+                && partitionsBySite.keySet().stream()
+                        .allMatch(siteId -> getPartitions(siteId).isEmpty());
+    }
+
+    /** Returns what is held or in flight. */
+    synchronized List<Slice> getSlices() {
+        Map<IntRanges, List<Integer>> sitesByDates = new HashMap<>();
+        partitionsBySite.keySet().forEach(siteId -> {
+            Stream<IntRanges> dates = getPartitions(siteId).stream().map(partition -> partition.dates);
+            (inputs.dateKey() == null ? dates : dates.reduce(IntRanges::union).stream())
+                    .forEach(heldDates -> sitesByDates
+                            .computeIfAbsent(heldDates, _ -> new ArrayList<>())
+                            .add(siteId));
+        });
+        return sitesByDates.entrySet().stream()
+                .map(entry -> new Slice(
+                        definition, IntRanges.from(entry.getValue().stream().mapToInt(id -> id)), entry.getKey()))
+                .toList();
+    }
+
+    private void awaitUpdate(Partition partition, Route route, ReadContext context, ReadPlan plan) {
+        Update update = partition.update;
+        if (update == null) {
+            update = new Update(partition, route, context);
+            partition.update = update;
+            plan.started().add(update);
+        }
+        if (!(route instanceof Route.Fetch) && inputs.table() != null && inputs.logColumns() != null) {
+            store.getTimeline(partition.siteId).subscribe(inputs.table(), inputs.logColumns());
+        }
+        update.addReader(context);
+        plan.awaited().add(update);
+    }
+
+    private void addRevision(Partition partition, long incarnation, Revision revision) {
+        if (partition.incarnation != incarnation) {
+            partition.revisions.clear();
+            partition.incarnation = incarnation;
+        }
+        if (partition.revisions.isEmpty() || System.nanoTime() - partition.offerNanos > OFFER_INTERVAL_NANOS) {
+            partition.offerSequence = store.sequence.incrementAndGet();
+            partition.offerNanos = System.nanoTime();
+        }
+        partition.revisions.put(revision.version(), revision);
+    }
+
+    /** Moves a revision that is valid for all its dates to the version read, so that it stays within the history. */
+    private void markUsed(Partition partition, Revision source, ReadContext context) {
+        boolean isValidAtVersion = source.version() == context.version
+                || findRoute(partition, partition.dates, context.version, context.referenceVersion)
+                                instanceof Route.Held(Revision held)
+                        && held.version() == source.version();
+        addRevision(
+                partition,
+                partition.incarnation,
+                isValidAtVersion
+                        ? new Revision(context.version, context.referenceVersion, source.segments())
+                        : new Revision(source.version(), source.referenceVersion(), source.segments()));
+    }
+
+    private void addSegments(Revision revision, IntRanges dates, List<Segment> segments) {
+        for (Segment segment : revision.segments()) {
+            if (segment.rowCount() > 0
+                    && (segment.isBase() || !segment.dates().intersect(dates).isEmpty())) {
+                segments.add(segment);
+            }
+        }
+    }
+
+    private boolean isHeld(int siteId, IntRanges dates, long version, ReadContext context) {
+        List<Partition> partitions = findPartitions(siteId, dates);
+        return store.getTimeline(siteId).isConfirmable(version)
+                && findMissingDates(partitions, dates).isEmpty()
+                && partitions.stream()
+                        .noneMatch(partition -> findRoute(partition, dates, version, context.referenceVersion)
+                                .isRemote());
+    }
+
+    private Route findRoute(Partition partition, IntRanges dates, long version, long referenceVersion) {
+        return Route.find(partition, dates, version, referenceVersion, inputs, store.getTimeline(partition.siteId));
+    }
+
+    /** Returns the partitions that serve some dates, with a new one for the dates that none has. */
+    private List<Partition> openPartitions(int siteId, IntRanges dates) {
+        List<Partition> partitions = new ArrayList<>(findPartitions(siteId, dates));
+        IntRanges missingDates = findMissingDates(partitions, dates);
+        if (!missingDates.isEmpty()) {
+            partitions.add(new Partition(siteId, missingDates));
+            partitionsBySite.computeIfAbsent(siteId, _ -> new ArrayList<>()).add(partitions.getLast());
+        }
+        return partitions;
+    }
+
+    private List<Partition> findPartitions(int siteId, IntRanges dates) {
+        return getPartitions(siteId).stream()
+                .filter(partition -> inputs.dateKey() == null
+                        ? partition.dates.equals(dates)
+                        : !partition.dates.intersect(dates).isEmpty())
+                .toList();
+    }
+
+    /** Returns a site's partitions, after dropping the revisions of an old incarnation and the partitions left idle. */
+    private List<Partition> getPartitions(int siteId) {
+        List<Partition> partitions = partitionsBySite.get(siteId);
+        if (partitions == null) {
+            return List.of();
+        }
+        long incarnation = store.getTimeline(siteId).getIncarnation();
+        for (Partition partition : partitions) {
+            if (partition.incarnation != incarnation) {
+                partition.revisions.clear();
+            }
+        }
+        partitions.removeIf(partition -> partition.revisions.isEmpty() && partition.update == null);
+        return partitions;
+    }
+
+    private static IntRanges findMissingDates(List<Partition> partitions, IntRanges dates) {
+        return partitions.stream().map(partition -> partition.dates).reduce(dates, IntRanges::subtract);
+    }
+
+    private static Stream<Revision> streamSource(@Nullable Update update) {
+        return update == null
+                ? Stream.empty()
+                : switch (update.route) {
+                    case Route.Replay replay -> Stream.of(replay.source());
+                    case Route.Diff diff -> Stream.of(diff.source());
+                    case Route.Held _, Route.Fetch _ -> Stream.empty();
+                };
+    }
+}

@@ -1,0 +1,178 @@
+package dev.carpool.hub.store;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.Slice;
+import dev.carpool.core.statistics.TableStatistics;
+import dev.carpool.hub.link.Freshness;
+import dev.carpool.hub.link.ReferenceStore;
+import dev.carpool.hub.link.SiteGateway;
+import dev.carpool.hub.store.TestingSources.Change;
+import dev.carpool.transport.codec.ChunkCodec;
+import dev.carpool.transport.codec.ColumnBatch;
+import dev.carpool.transport.codec.ColumnVector;
+import dev.carpool.transport.codec.Compression;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Serves {@link TestingSources} as sites and reference tables, and records the requests. */
+final class TestingGateway implements SiteGateway, ReferenceStore {
+    final List<Fetch> fetches = new CopyOnWriteArrayList<>();
+    final List<Map<String, List<String>>> advances = new CopyOnWriteArrayList<>();
+    final Map<Integer, CompletableFuture<Boolean>> transferGates = new ConcurrentHashMap<>();
+    volatile IntRanges connectedSites;
+    volatile long oldestVersion;
+    private final TestingSources sources;
+
+    record Fetch(int siteId, IntRanges dates, boolean isDiff, CompletableFuture<Transfer> result) {}
+
+    TestingGateway(TestingSources sources, IntRanges sites) {
+        this.sources = sources;
+        this.connectedSites = sites;
+    }
+
+    @Override
+    public IntRanges getConnectedSites() {
+        return connectedSites;
+    }
+
+    @Override
+    public Map<Integer, Map<String, TableStatistics>> getStatistics() {
+        return Map.of();
+    }
+
+    @Override
+    public CompletableFuture<SiteAdvance> advance(
+            int siteId,
+            long fromVersion,
+            long toVersion,
+            Map<String, List<String>> changeColumns,
+            List<Long> queryIds) {
+        advances.add(changeColumns);
+        return CompletableFuture.supplyAsync(() -> {
+            verifyAvailable(siteId, fromVersion == toVersion ? 0 : fromVersion);
+            List<Change> changes = sources.changes.stream()
+                    .filter(change -> change.row().siteId() == siteId
+                            && change.version() > fromVersion
+                            && change.version() <= toVersion)
+                    .toList();
+            List<List<Long>> rows = changes.stream()
+                    .filter(_ -> changeColumns.containsKey("sales"))
+                    .map(change -> Stream.concat(
+                                    Stream.of(change.version(), change.weight()),
+                                    changeColumns.get("sales").stream().map(change.row()::get))
+                            .toList())
+                    .toList();
+            IntRanges dates = IntRanges.from(
+                    changes.stream().mapToInt(change -> change.row().get("day").intValue()));
+            return new SiteAdvance(
+                    sources.incarnations.get(siteId),
+                    sources.getVersion(),
+                    toVersion,
+                    changes.isEmpty() ? Map.of() : Map.of("sales", new TableChanges(dates, encode(rows))));
+        });
+    }
+
+    @Override
+    public CompletableFuture<Transfer> fetch(
+            int siteId,
+            AggregateDefinition definition,
+            IntRanges dates,
+            long fromVersion,
+            long toVersion,
+            List<Long> queryIds) {
+        CompletableFuture<Transfer> result = transferGates
+                .getOrDefault(siteId, CompletableFuture.completedFuture(true))
+                .thenApplyAsync(_ -> {
+                    verifyAvailable(siteId, fromVersion);
+                    Slice slice = new Slice(definition, IntRanges.of(siteId), dates);
+                    return new Transfer(
+                            sources.incarnations.get(siteId),
+                            encode(diff(
+                                    definition,
+                                    fromVersion == 0 ? Map.of() : sources.aggregate(slice, fromVersion),
+                                    sources.aggregate(slice, toVersion))));
+                });
+        fetches.add(new Fetch(siteId, dates, fromVersion != 0, result));
+        return result;
+    }
+
+    @Override
+    public CompletableFuture<ReferenceSnapshot> open(long version) {
+        Map.Entry<Long, Map<Long, Long>> products = sources.categories.floorEntry(version);
+        return CompletableFuture.completedFuture(new ReferenceSnapshot() {
+            @Override
+            public String getRelationSql(String table) {
+                return products.getValue().entrySet().stream()
+                        .map(entry -> "(%d, %d)".formatted(entry.getKey(), entry.getValue()))
+                        .collect(Collectors.joining(", ", "(FROM (VALUES ", ") t(product, category))"));
+            }
+
+            @Override
+            public long getLastChangeVersion(String table, String column) {
+                return products.getKey();
+            }
+
+            @Override
+            public Freshness getFreshness() {
+                return new Freshness(version, version, IntRanges.EMPTY);
+            }
+        });
+    }
+
+    private void verifyAvailable(int siteId, long fromVersion) {
+        if (!connectedSites.contains(siteId)) {
+            throw new CarpoolException(ErrorCode.CONNECTION_FAILURE, "Site is offline: siteId=" + siteId);
+        }
+        if (fromVersion != 0 && fromVersion < oldestVersion) {
+            throw new CarpoolException(ErrorCode.SNAPSHOT_TOO_OLD, "Version has expired: fromVersion=" + fromVersion);
+        }
+    }
+
+    private static List<List<Long>> diff(
+            AggregateDefinition definition, Map<List<Long>, List<Long>> before, Map<List<Long>, List<Long>> after) {
+        List<Long> zeros = Collections.nCopies(definition.measures().size() + 1, 0L);
+        return Stream.concat(before.keySet().stream(), after.keySet().stream())
+                .distinct()
+                .filter(keys -> !Objects.equals(before.get(keys), after.get(keys)))
+                .map(keys -> {
+                    List<Long> values = after.getOrDefault(keys, zeros);
+                    Stream<Long> changedValues = definition.isAdditive()
+                            ? IntStream.range(0, zeros.size())
+                                    .mapToObj(index -> values.get(index)
+                                            - before.getOrDefault(keys, zeros).get(index))
+                            : values.stream();
+                    return Stream.concat(keys.stream(), changedValues).toList();
+                })
+                .toList();
+    }
+
+    private static List<byte[]> encode(List<List<Long>> rows) {
+        if (rows.isEmpty()) {
+            return List.of();
+        }
+        List<ColumnVector> columns = new ArrayList<>();
+        for (int column = 0; column < rows.getFirst().size(); column++) {
+            long[] values = new long[rows.size()];
+            BitSet nulls = new BitSet();
+            for (int row = 0; row < values.length; row++) {
+                nulls.set(row, rows.get(row).get(column) == null);
+                values[row] = Objects.requireNonNullElse(rows.get(row).get(column), 0L);
+            }
+            columns.add(new ColumnVector.Longs(values, nulls));
+        }
+        return List.of(ChunkCodec.encode(new ColumnBatch(rows.size(), columns), Compression.COMPACT));
+    }
+}

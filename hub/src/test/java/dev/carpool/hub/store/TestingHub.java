@@ -1,0 +1,83 @@
+package dev.carpool.hub.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.Slice;
+import dev.carpool.hub.store.AggregateStore.CoverLease;
+import dev.carpool.hub.store.AggregateStore.FragmentCells;
+import dev.carpool.planner.WindowPlan.Cover;
+import dev.carpool.storage.Database;
+import dev.carpool.transport.codec.ChunkCodec;
+import dev.carpool.transport.codec.ColumnBatch;
+import dev.carpool.transport.codec.ColumnVector;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+
+/** An aggregate store over {@link TestingSources}, without background work. */
+final class TestingHub implements AutoCloseable {
+    static final IntRanges SITES = IntRanges.range(1, 4);
+    static final StoreSettings RETAINING = createSettings(true, Long.MAX_VALUE, Duration.ofHours(1));
+
+    final TestingGateway gateway;
+    final StoreContext context;
+    final HubAggregateStore store;
+    private final TestingSources sources;
+    private final Database database = Database.openInMemory();
+
+    TestingHub(TestingSources sources, StoreSettings settings, Path directory) {
+        this.sources = sources;
+        gateway = new TestingGateway(sources, SITES);
+        context = new StoreContext(TestingDefinitions.CATALOG, settings, directory, database, gateway, gateway);
+        store = new HubAggregateStore(context);
+    }
+
+    static StoreSettings createSettings(boolean isRetaining, long budgetBytes, Duration timeout) {
+        return new StoreSettings(isRetaining, 3, budgetBytes, 1 << 20, timeout, timeout, 1);
+    }
+
+    CoverLease acquire(Slice cover, long version) {
+        return store.acquire(List.of(new Cover(cover, List.of(1L), 0)), version).getFirst();
+    }
+
+    /** Reads a slice as its own cover, and compares the cells with a recomputation. */
+    FragmentCells verifyRead(Slice slice, long version) {
+        return verifyRead(slice, slice, version);
+    }
+
+    FragmentCells verifyRead(Slice cover, Slice fragment, long version) {
+        try (CoverLease lease = acquire(cover, version)) {
+            return verifyCells(lease.read(fragment), fragment, version);
+        }
+    }
+
+    FragmentCells verifyCells(CompletableFuture<FragmentCells> read, Slice fragment, long version) {
+        FragmentCells result = SqlWorkers.await(read.orTimeout(60, TimeUnit.SECONDS));
+        Map<List<Long>, List<Long>> cells = new HashMap<>();
+        int keyCount = fragment.definition().keys().size();
+        for (byte[] chunk : result.chunks()) {
+            ColumnBatch batch = ChunkCodec.decode(chunk);
+            IntStream.range(0, batch.rowCount()).forEach(row -> {
+                List<Long> values = batch.columns().stream()
+                        .map(column -> column.isNull(row) ? null : (Long) ((ColumnVector.Longs) column).get(row))
+                        .toList();
+                assertThat(cells.put(values.subList(0, keyCount), values.subList(keyCount, values.size())))
+                        .isNull();
+            });
+        }
+        assertThat(cells).as("%s at version %d", fragment, version).isEqualTo(sources.aggregate(fragment, version));
+        return result;
+    }
+
+    @Override
+    public void close() {
+        store.close();
+        database.close();
+    }
+}
