@@ -76,7 +76,10 @@ final class SiteSession {
         byte[] bytes =
                 codec.encode(requests.stream().map(PendingRequest::getRequest).toList());
         var _ = connection
-                .call(LinkProtocol.REQUESTS, new RequestPacket(nextSequenceNumber++, bytes), CALL_TIMEOUT)
+                .send(
+                        LinkProtocol.REQUESTS,
+                        new RequestPacket(nextSequenceNumber++, bytes),
+                        CallOptions.of(CALL_TIMEOUT))
                 .whenComplete((_, error) -> closeOnError(error));
     }
 

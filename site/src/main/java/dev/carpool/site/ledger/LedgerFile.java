@@ -1,0 +1,138 @@
+package dev.carpool.site.ledger;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.transport.protocol.WireReader;
+import dev.carpool.transport.protocol.WireWriter;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/** The ledger's append-only file: a format version, then checksummed updates. A torn last update is ignored. */
+final class LedgerFile {
+    private static final byte FORMAT_VERSION = 1;
+    private static final int FRAME_HEADER_BYTES = 2 * Integer.BYTES;
+    private static final long MIN_REWRITE_BYTES = 1 << 20;
+
+    private final Path path;
+    private long rewrittenBytes;
+    private long appendedBytes;
+
+    /** The state of one transfer. It replaces any earlier state with the same id. */
+    record Entry(
+            long id, long updatedAtMs, long snapshotVersion, String destination, List<Long> queryIds, long bytesSent) {}
+
+    /** The current totals, and the entries that changed. */
+    record Update(ByteLedger.Totals totals, long nextId, List<Entry> entries) {}
+
+    LedgerFile(Path path) {
+        this.path = path;
+    }
+
+    List<Update> readUpdates() throws IOException {
+        List<Update> updates = new ArrayList<>();
+        if (!Files.exists(path)) {
+            return updates;
+        }
+        ByteBuffer input = ByteBuffer.wrap(Files.readAllBytes(path));
+        int version = input.hasRemaining() ? input.get() : 0;
+        if (version != FORMAT_VERSION) {
+            throw new CarpoolException(
+                    ErrorCode.DATA_CORRUPTED,
+                    "Byte ledger %s has format_version=%d, expected %d".formatted(path, version, FORMAT_VERSION));
+        }
+        while (input.remaining() >= FRAME_HEADER_BYTES) {
+            int length = input.getInt();
+            int checksum = input.getInt();
+            if (length <= 0 || length > input.remaining()) {
+                break;
+            }
+            byte[] body = new byte[length];
+            input.get(body);
+            if (computeChecksum(body) != checksum) {
+                break;
+            }
+            updates.add(decodeUpdate(body));
+        }
+        return updates;
+    }
+
+    boolean isRewriteDue() {
+        return appendedBytes > Math.max(MIN_REWRITE_BYTES, rewrittenBytes);
+    }
+
+    void append(Update update) throws IOException {
+        byte[] frame = encodeFrame(update);
+        long totalBytes = appendedBytes + frame.length;
+        // A failed write can leave a torn frame, which would hide all later frames, so it makes a rewrite due.
+        appendedBytes = Long.MAX_VALUE;
+        Files.write(path, frame, APPEND);
+        appendedBytes = totalBytes;
+    }
+
+    /** Atomically replaces the file with one update that holds the whole state. */
+    void rewrite(Update state) throws IOException {
+        WireWriter content = new WireWriter();
+        content.writeUnsigned(FORMAT_VERSION);
+        content.writeRawBytes(encodeFrame(state));
+        Files.createDirectories(path.toAbsolutePath().getParent());
+        Path temporaryPath = path.resolveSibling(path.getFileName() + ".new");
+        Files.write(temporaryPath, content.toByteArray(), CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
+        Files.move(temporaryPath, path, ATOMIC_MOVE);
+        rewrittenBytes = content.getSize();
+        appendedBytes = 0;
+    }
+
+    private static byte[] encodeFrame(Update update) {
+        WireWriter output = new WireWriter();
+        output.writeUnsigned(update.totals().transferBytesSent());
+        output.writeUnsigned(update.totals().controlBytesSent());
+        output.writeUnsigned(update.totals().bytesReceived());
+        output.writeUnsigned(update.nextId());
+        for (Entry entry : update.entries()) {
+            output.writeUnsigned(entry.id());
+            output.writeUnsigned(entry.updatedAtMs());
+            output.writeUnsigned(entry.snapshotVersion());
+            output.writeString(entry.destination());
+            output.writeDifferences(entry.queryIds(), 0);
+            output.writeUnsigned(entry.bytesSent());
+        }
+        byte[] body = output.toByteArray();
+        return ByteBuffer.allocate(FRAME_HEADER_BYTES + body.length)
+                .putInt(body.length)
+                .putInt(computeChecksum(body))
+                .put(body)
+                .array();
+    }
+
+    private static Update decodeUpdate(byte[] body) {
+        WireReader input = new WireReader(body);
+        return new Update(
+                new ByteLedger.Totals(input.readUnsigned(), input.readUnsigned(), input.readUnsigned()),
+                input.readUnsigned(),
+                input.readRemaining(in -> new Entry(
+                        in.readUnsigned(),
+                        in.readUnsigned(),
+                        in.readUnsigned(),
+                        in.readString().intern(),
+                        in.readDifferences(0),
+                        in.readUnsigned())));
+    }
+
+    private static int computeChecksum(byte[] body) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(body);
+        return (int) checksum.getValue();
+    }
+}

@@ -1,0 +1,158 @@
+package dev.carpool.site.reference;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.storage.Database;
+import dev.carpool.storage.replica.HistorySchema;
+import dev.carpool.storage.replica.HistoryTable;
+import dev.carpool.transport.protocol.LinkProtocol.ProjectionChanges;
+import dev.carpool.transport.protocol.LinkProtocol.ProjectionRequest;
+import dev.carpool.transport.protocol.ReferenceProjection;
+import dev.carpool.transport.protocol.TransferKey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A site's replica of the reference columns that its transfers look up. A request's stamp says when each column last
+ * changed, so the site asks a hub only for a column that it lacks or that changed, and then only for the changed cells.
+ */
+public final class ReferenceReplica {
+    /** The history that a first copy includes, so that requests at slightly older versions need no second copy. */
+    private static final long INITIAL_HISTORY_MICROS = TimeUnit.MINUTES.toMicros(10);
+
+    private static final long PRUNE_INTERVAL_MICROS = TimeUnit.HOURS.toMicros(1);
+
+    private final Catalog catalog;
+    private final Database database;
+    private final HistorySchema schema;
+    private final Executor databaseExecutor;
+    private final LongSupplier oldestReadableVersion;
+    private final Map<ReferenceProjection, Slot> slots = new ConcurrentHashMap<>();
+
+    /** A projection that is known from baseVersion to toVersion. */
+    private record Copy(long incarnation, HistoryTable table, long baseVersion, long toVersion) {
+        boolean includesHistory(TransferKey key) {
+            return incarnation == key.stamp().incarnation() && baseVersion <= key.getEarlierVersion();
+        }
+    }
+
+    /** {@code oldestReadableVersion} is a version before which no transfer of this site reads. */
+    public ReferenceReplica(
+            Catalog catalog, Database database, Executor databaseExecutor, LongSupplier oldestReadableVersion) {
+        this.catalog = catalog;
+        this.database = database;
+        this.schema = new HistorySchema(database);
+        this.databaseExecutor = databaseExecutor;
+        this.oldestReadableVersion = oldestReadableVersion;
+    }
+
+    /** Returns the reference data of a transfer, after reading what is missing from {@code hub}. It blocks. */
+    public ReferenceView openView(TransferKey key, Function<ProjectionRequest, ProjectionChanges> hub) {
+        List<ReferenceProjection> projections = ReferenceProjection.findAll(key.definition(), catalog);
+        List<CompletableFuture<ReferenceView.Part>> parts = new ArrayList<>();
+        for (int index = 0; index < projections.size(); index++) {
+            Slot slot = slots.computeIfAbsent(projections.get(index), Slot::new);
+            long lastChangeVersion = key.stamp().lastChangeVersions().get(index);
+            parts.add(CompletableFuture.supplyAsync(
+                    () -> new ReferenceView.Part(
+                            slot.projection, slot.getTable(key, lastChangeVersion, hub), lastChangeVersion),
+                    Thread::startVirtualThread));
+        }
+        return new ReferenceView(
+                catalog, parts.stream().map(CompletableFuture::join).toList());
+    }
+
+    private final class Slot {
+        private final ReferenceProjection projection;
+        private final ReentrantLock updateLock = new ReentrantLock();
+        private volatile @Nullable Copy current;
+
+        Slot(ReferenceProjection projection) {
+            this.projection = projection;
+        }
+
+        HistoryTable getTable(
+                TransferKey key, long lastChangeVersion, Function<ProjectionRequest, ProjectionChanges> hub) {
+            Copy copy = findUsableCopy(key);
+            if (copy != null && copy.toVersion() >= lastChangeVersion) {
+                return copy.table();
+            }
+            updateLock.lock();
+            try {
+                copy = findUsableCopy(key);
+                if (copy == null || copy.toVersion() < lastChangeVersion) {
+                    copy = updateCopy(copy, key, hub);
+                }
+                if (!copy.includesHistory(key)) {
+                    throw new CarpoolException(
+                            ErrorCode.SNAPSHOT_TOO_OLD,
+                            "Reference table %s is held from base_version=%d, not at version=%d"
+                                    .formatted(projection.table(), copy.baseVersion(), key.getEarlierVersion()));
+                }
+                return copy.table();
+            } finally {
+                updateLock.unlock();
+            }
+        }
+
+        private @Nullable Copy findUsableCopy(TransferKey key) {
+            Copy copy = current;
+            return copy != null && copy.includesHistory(key) ? copy : null;
+        }
+
+        private Copy updateCopy(
+                @Nullable Copy copy, TransferKey key, Function<ProjectionRequest, ProjectionChanges> hub) {
+            long incarnation = key.stamp().incarnation();
+            ProjectionChanges changes = hub.apply(new ProjectionRequest(
+                    projection,
+                    incarnation,
+                    copy != null,
+                    copy != null ? copy.toVersion() : key.getEarlierVersion() - INITIAL_HISTORY_MICROS));
+            Copy updated = CompletableFuture.supplyAsync(
+                            () -> copy == null || changes.baseVersion() != 0
+                                    ? createCopy(incarnation, changes)
+                                    : extendCopy(copy, changes),
+                            databaseExecutor)
+                    .join();
+            current = updated;
+            return updated;
+        }
+
+        private Copy createCopy(long incarnation, ProjectionChanges changes) {
+            HistoryTable table = database.call(connection -> {
+                Database.execute(connection, "BEGIN");
+                HistoryTable created = schema.createTable(connection, projection.getColumnSchemas(catalog));
+                created.applyChanges(connection, changes.chunks(), 0);
+                Database.execute(connection, "COMMIT");
+                return created;
+            });
+            Copy replaced = current;
+            if (replaced != null) {
+                schema.retireTable(replaced.table());
+            }
+            return new Copy(incarnation, table, changes.baseVersion(), changes.toVersion());
+        }
+
+        private Copy extendCopy(Copy copy, ProjectionChanges changes) {
+            long baseVersion = copy.baseVersion();
+            long oldestVersion = Math.min(oldestReadableVersion.getAsLong(), copy.toVersion());
+            if (oldestVersion - baseVersion > PRUNE_INTERVAL_MICROS) {
+                copy.table().pruneHistory(database, oldestVersion);
+                baseVersion = oldestVersion;
+            }
+            database.runInTransaction(
+                    connection -> copy.table().applyChanges(connection, changes.chunks(), copy.toVersion()));
+            return new Copy(copy.incarnation(), copy.table(), baseVersion, changes.toVersion());
+        }
+    }
+}

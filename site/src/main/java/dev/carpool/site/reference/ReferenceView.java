@@ -1,0 +1,42 @@
+package dev.carpool.site.reference;
+
+import dev.carpool.core.SqlText;
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.storage.replica.HistoryTable;
+import dev.carpool.transport.protocol.ReferenceProjection;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** The reference columns of one transfer, readable at each of its versions. */
+public record ReferenceView(Catalog catalog, List<Part> parts) {
+    /** A replicated projection, and the version of its last change up to the transfer's later version. */
+    public record Part(ReferenceProjection projection, HistoryTable table, long lastChangeVersion) {}
+
+    /** Returns a relation with the columns of a table that the transfer reads. */
+    public String getSnapshotSql(String table, long version) {
+        List<Part> tableParts = getParts(table);
+        String keySql = catalog.getTable(table).primaryKey().stream()
+                .map(SqlText::quoteIdentifier)
+                .collect(Collectors.joining(", "));
+        StringBuilder sql = new StringBuilder("(SELECT * FROM ")
+                .append(tableParts.getFirst().table().getSnapshotSql(version));
+        for (Part part : tableParts.subList(1, tableParts.size())) {
+            sql.append(" JOIN %s USING (%s)".formatted(part.table().getSnapshotSql(version), keySql));
+        }
+        return sql.append(")").toString();
+    }
+
+    /** Returns a relation of signed rows for each projection of a table that changed between two versions. */
+    public List<String> getChangesSql(String table, long earlierVersion, long laterVersion) {
+        return getParts(table).stream()
+                .filter(part -> part.lastChangeVersion() > earlierVersion)
+                .map(part -> part.table().getChangesSql(earlierVersion, laterVersion))
+                .toList();
+    }
+
+    private List<Part> getParts(String table) {
+        return parts.stream()
+                .filter(part -> part.projection().table().equals(table))
+                .toList();
+    }
+}

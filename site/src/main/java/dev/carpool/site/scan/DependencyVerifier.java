@@ -1,0 +1,160 @@
+package dev.carpool.site.scan;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.LookupJoins;
+import dev.carpool.core.aggregate.Measure;
+import dev.carpool.core.aggregate.Source;
+import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Lookup;
+import dev.carpool.core.expression.Expressions;
+import dev.carpool.site.reference.ReferenceView;
+import dev.carpool.storage.Database;
+import dev.carpool.storage.version.StoreReader;
+import dev.carpool.storage.version.VersionedStore;
+import dev.carpool.transport.protocol.TransferKey;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Verifies that the arguments of a definition's distinct counts determine its determinedKeys, over all of the site's
+ * rows. A dependency is checked once in full. At another version, only the groups with a changed row are checked.
+ */
+public final class DependencyVerifier {
+    private static final int MAX_RESULT_COUNT = 1024;
+
+    private final Database database;
+    private final VersionedStore store;
+    private final LinkedHashMap<Dependency, Result> results = new LinkedHashMap<>();
+
+    /**
+     * A functional dependency.
+     *
+     * @param context equal for two versions only if they differ in nothing but the rows of the source table
+     */
+    private record Dependency(Source source, List<Expression> arguments, Expression key, List<?> context) {}
+
+    private record Result(long version, boolean isValid) {}
+
+    public DependencyVerifier(Database database, VersionedStore store) {
+        this.store = store;
+        this.database = database;
+    }
+
+    /** Throws CHECK_VIOLATION if the rows at the transfer's toVersion contradict a dependency. */
+    public void verify(ScanInputs inputs, TransferKey transfer) {
+        AggregateDefinition definition = transfer.definition();
+        for (Measure measure : definition.measures()) {
+            if (measure.kind() != Measure.Kind.COUNT_DISTINCT) {
+                continue;
+            }
+            for (Expression key : definition.determinedKeys()) {
+                List<?> context =
+                        getContext(inputs, transfer, Stream.concat(measure.arguments().stream(), Stream.of(key)));
+                Dependency dependency = new Dependency(definition.source(), measure.arguments(), key, context);
+                if (!isValid(dependency, inputs, transfer.toVersion())) {
+                    throw new CarpoolException(
+                            ErrorCode.CHECK_VIOLATION,
+                            "%s does not determine %s at site_id=%d, version=%d"
+                                    .formatted(
+                                            measure.arguments().stream()
+                                                    .map(Expressions::toSql)
+                                                    .toList(),
+                                            Expressions.toSql(key),
+                                            inputs.siteId(),
+                                            transfer.toVersion()));
+                }
+            }
+        }
+    }
+
+    private static List<?> getContext(ScanInputs inputs, TransferKey transfer, Stream<Expression> expressions) {
+        Set<String> tables = expressions
+                .flatMap(Expressions::streamLookups)
+                .map(Lookup::table)
+                .collect(Collectors.toSet());
+        List<ReferenceView.Part> parts = inputs.references().parts().stream()
+                .filter(part -> tables.contains(part.projection().table()))
+                .toList();
+        boolean isSpecificToVersion = transfer.definition().source() instanceof Source.Derived
+                || tables.stream()
+                        .anyMatch(table -> !inputs.catalog().getTable(table).isReference())
+                || parts.stream().anyMatch(part -> part.lastChangeVersion() > transfer.toVersion());
+        long incarnation = inputs.reader().getIncarnation();
+        return isSpecificToVersion
+                ? List.of(incarnation, transfer.stamp().incarnation(), transfer.toVersion())
+                : List.of(incarnation, parts);
+    }
+
+    private boolean isValid(Dependency dependency, ScanInputs inputs, long version) {
+        Result previous;
+        synchronized (results) {
+            previous = results.get(dependency);
+        }
+        if (previous != null && previous.version() == version) {
+            return previous.isValid();
+        }
+        boolean isValid = previous != null && previous.isValid() && dependency.source() instanceof Source.Table table
+                ? checkChangedRows(dependency, inputs, table.name(), previous.version(), version)
+                : checkRows(dependency, inputs, version, null);
+        synchronized (results) {
+            results.putLast(dependency, new Result(version, isValid));
+            if (results.size() > MAX_RESULT_COUNT) {
+                results.pollFirstEntry();
+            }
+        }
+        return isValid;
+    }
+
+    private boolean checkChangedRows(
+            Dependency dependency, ScanInputs inputs, String table, long validVersion, long version) {
+        long earlierVersion = Math.min(validVersion, version);
+        try (StoreReader reader = store.openReader(earlierVersion)) {
+            return !reader.findChangedDates(earlierVersion, Math.max(validVersion, version))
+                            .containsKey(table)
+                    || checkRows(dependency, inputs, version, reader.getDifferenceSql(table, validVersion, version));
+        } catch (CarpoolException e) {
+            if (e.getCode() != ErrorCode.SNAPSHOT_TOO_OLD) {
+                throw e;
+            }
+            return checkRows(dependency, inputs, version, null);
+        }
+    }
+
+    /** Checks the groups that have a row in changesSql, or all groups if that is null. */
+    private boolean checkRows(Dependency dependency, ScanInputs inputs, long version, @Nullable String changesSql) {
+        String names = IntStream.range(0, dependency.arguments().size())
+                .mapToObj(index -> "a" + index)
+                .collect(Collectors.joining(", "));
+        String rowsSql = projectRows(dependency, inputs, version, inputs.getRowsSql(version, IntRanges.ALL));
+        if (changesSql != null) {
+            String changedRowsSql = inputs.restrictRows(changesSql, IntRanges.ALL);
+            rowsSql += " SEMI JOIN %s USING (%s)"
+                    .formatted(projectRows(dependency, inputs, version, changedRowsSql), names);
+        }
+        String sql = """
+                SELECT 1 FROM %s GROUP BY %s
+                HAVING min(k) IS DISTINCT FROM max(k) OR count(k) NOT IN (0, count(*)) LIMIT 1""".formatted(rowsSql, names);
+        return database.query(sql, _ -> true).isEmpty();
+    }
+
+    /** Returns a relation of the arguments {@code a0..} and the key {@code k}, without rows that have a null argument. */
+    private static String projectRows(Dependency dependency, ScanInputs inputs, long version, String rowsSql) {
+        LookupJoins joins = inputs.createJoins(version);
+        String argumentsSql = IntStream.range(0, dependency.arguments().size())
+                .mapToObj(index -> joins.toSql(dependency.arguments().get(index)) + " AS a" + index)
+                .collect(Collectors.joining(", "));
+        String keySql = joins.toSql(dependency.key());
+        String predicateSql = joins.toConjunctionSql(
+                dependency.arguments().stream().map(Expressions::isNotNull).toList());
+        return "(SELECT %s, %s AS k%s WHERE %s)"
+                .formatted(argumentsSql, keySql, joins.getFromSql(rowsSql), predicateSql);
+    }
+}

@@ -1,0 +1,102 @@
+package dev.carpool.site.scan;
+
+import static dev.carpool.core.SqlText.quoteIdentifier;
+
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.LookupJoins;
+import dev.carpool.core.aggregate.Rollup;
+import dev.carpool.core.aggregate.Source;
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.site.reference.ReferenceView;
+import dev.carpool.storage.version.StoreReader;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Generates the relations that one definition reads at a site. */
+public record ScanInputs(
+        int siteId, Catalog catalog, AggregateDefinition definition, StoreReader reader, ReferenceView references) {
+
+    /** Returns the source's rows on some dates, with {@link Cells#SITE}. */
+    String getRowsSql(long version, IntRanges dates) {
+        return switch (definition.source()) {
+            case Source.Table table -> restrictRows(reader.getSnapshotSql(table.name(), version), dates);
+            case Source.Derived derived -> restrictRows(getDerivedSql(derived, version), IntRanges.ALL);
+        };
+    }
+
+    /** Restricts a relation with the source's columns to some dates, and adds {@link Cells#SITE}. */
+    String restrictRows(String relationSql, IntRanges dates) {
+        String predicate = findDateColumn()
+                .map(column -> getDatePredicateSql(quoteIdentifier(column.name()), dates))
+                .orElse("true");
+        return "(SELECT *, CAST(%d AS INTEGER) AS %s FROM %s AS r WHERE %s)"
+                .formatted(siteId, quoteIdentifier(Cells.SITE.name()), relationSql, predicate);
+    }
+
+    /** Returns a SELECT of the definition's cells over some rows, with its lookups at a version. */
+    String getCellsSql(String rowsSql, @Nullable Column weight, long lookupVersion) {
+        return Rollup.fromRows(definition, weight).toSql(rowsSql, catalog, table -> getTableSql(table, lookupVersion));
+    }
+
+    /** Returns a SELECT of the non-empty cells at a version. */
+    public String getSnapshotCellsSql(long version, IntRanges dates) {
+        return "SELECT * FROM (%s) WHERE row_count > 0"
+                .formatted(getCellsSql(getRowsSql(version, dates), null, version));
+    }
+
+    LookupJoins createJoins(long version) {
+        return new LookupJoins(catalog, table -> getTableSql(table, version));
+    }
+
+    Optional<Column> findDateColumn() {
+        return definition.source() instanceof Source.Table table
+                ? catalog.getTable(table.name())
+                        .findDateColumn()
+                        .map(column -> new Column(column.name(), column.type()))
+                : Optional.empty();
+    }
+
+    private String getTableSql(String table, long version) {
+        return catalog.getTable(table).isReference()
+                ? references.getSnapshotSql(table, version)
+                : reader.getSnapshotSql(table, version);
+    }
+
+    private String getDerivedSql(Source.Derived derived, long version) {
+        String tablesSql = derived.inputs().keySet().stream()
+                .map(table -> "%s AS NOT MATERIALIZED (SELECT * FROM %s AS t)"
+                        .formatted(quoteIdentifier(table), getTableSql(table, version)))
+                .collect(Collectors.joining(", "));
+        String columnsSql = derived.columns().stream()
+                .map(column -> quoteIdentifier(column.name()))
+                .collect(Collectors.joining(", "));
+        return "(WITH %s SELECT * FROM (%s) AS d%s)"
+                .formatted(tablesSql, derived.sql(), columnsSql.isEmpty() ? "" : "(" + columnsSql + ")");
+    }
+
+    /** The outer bounds are a separate conjunct, which lets DuckDB skip row groups. */
+    private static String getDatePredicateSql(String columnSql, IntRanges dates) {
+        if (dates.isEmpty()) {
+            return "false";
+        }
+        String boundsSql =
+                getRangeSql(columnSql, dates.bounds().getFirst(), dates.bounds().getLast());
+        return dates.getRangeCount() == 1
+                ? boundsSql
+                : IntStream.range(0, dates.getRangeCount())
+                        .mapToObj(index -> getRangeSql(columnSql, dates.getStart(index), dates.getEnd(index)))
+                        .collect(Collectors.joining(" OR ", boundsSql + " AND (", ")"));
+    }
+
+    private static String getRangeSql(String columnSql, int start, int end) {
+        String lower =
+                start == Integer.MIN_VALUE ? "true" : "%s >= DATE '1970-01-01' + (%d)".formatted(columnSql, start);
+        String upper = end == Integer.MAX_VALUE ? "true" : "%s < DATE '1970-01-01' + (%d)".formatted(columnSql, end);
+        return "(" + lower + " AND " + upper + ")";
+    }
+}

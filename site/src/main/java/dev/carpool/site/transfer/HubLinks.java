@@ -1,0 +1,206 @@
+package dev.carpool.site.transfer;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.config.NodeConfig;
+import dev.carpool.core.config.Settings;
+import dev.carpool.site.ledger.ByteLedger;
+import dev.carpool.storage.Database;
+import dev.carpool.storage.version.VersionedStore;
+import dev.carpool.transport.http.Access;
+import dev.carpool.transport.http.HttpResponse;
+import dev.carpool.transport.http.Routes;
+import dev.carpool.transport.protocol.LinkProtocol;
+import dev.carpool.transport.protocol.LinkProtocol.Handshake;
+import dev.carpool.transport.protocol.LinkProtocol.RequestPacket;
+import dev.carpool.transport.protocol.LinkProtocol.SiteState;
+import dev.carpool.transport.rpc.ByteListener;
+import dev.carpool.transport.rpc.ConnectionListener;
+import dev.carpool.transport.rpc.Empty;
+import dev.carpool.transport.rpc.RpcCall;
+import dev.carpool.transport.rpc.RpcClient;
+import dev.carpool.transport.rpc.RpcConnection;
+import dev.carpool.transport.rpc.RpcHandlers;
+import dev.carpool.transport.rpc.RpcOptions;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A site's end of its links: it dials the hubs, serves their requests and keeps the byte ledger. */
+public final class HubLinks implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(HubLinks.class);
+    private static final long MAINTENANCE_INTERVAL_MS = 250;
+    private static final Duration SURPLUS_IDLE_TIME = Duration.ofSeconds(60);
+
+    private final VersionedStore store;
+    private final ByteLedger ledger;
+    private final Spool spool;
+    private final ScanPools pools;
+    private final PayloadProducer producer;
+    private final HubDialer dialer;
+    private final Map<RpcConnection, HubSession> sessions = new ConcurrentHashMap<>();
+    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("site-links").daemon().factory());
+
+    private HubLinks(NodeConfig config, Database database, VersionedStore store) {
+        Settings settings = config.settings();
+        this.store = store;
+        ledger = new ByteLedger(
+                config.dataDirectory().resolve("ledger"),
+                config.name(),
+                Duration.ofSeconds(settings.getLong("ledger.retention_s", 3 * 3600)),
+                InstantSource.system());
+        spool = new Spool(
+                config.dataDirectory().resolve("spool"),
+                new Spool.Limits(
+                        settings.getLong("transfer.spool_mib", 4096) << 20,
+                        Math.min(settings.getLong("transfer.max_mib", 512), LinkProtocol.MAX_PAYLOAD_BYTES >> 20) << 20,
+                        Duration.ofSeconds(settings.getLong("transfer.spool_expiry_s", 600))),
+                InstantSource.system());
+        pools = new ScanPools(Math.toIntExact(settings.getLong("site.scan_threads", 2)));
+        producer = new PayloadProducer(config, database, store, pools, spool);
+        RpcHandlers handlers = createHandlers();
+        RpcOptions options = RpcOptions.of(config).withByteListener(new LedgerListener());
+        dialer = new HubDialer(
+                config.topology().getHubsOfSite(config.siteId()),
+                hub -> RpcClient.start(hub, options, handlers),
+                this::isHubIdle);
+    }
+
+    /** Starts to dial the hubs, and returns at once. */
+    public static HubLinks start(NodeConfig config, Database database, VersionedStore store) {
+        HubLinks links = new HubLinks(config, database, store);
+        store.addIncarnationListener(() -> links.sessions.keySet().forEach(RpcConnection::close));
+        var _ = links.timer.scheduleWithFixedDelay(
+                links::runMaintenance, 0, MAINTENANCE_INTERVAL_MS, TimeUnit.MILLISECONDS);
+        return links;
+    }
+
+    /** Adds the byte ledger's routes. */
+    public void addRoutes(Routes routes) {
+        routes.add("GET", "/v1/bytes", Access.AUTHENTICATED, _ -> HttpResponse.json(200, ledger.getTotals()))
+                .add(
+                        "GET",
+                        "/v1/bytes/transfers",
+                        Access.AUTHENTICATED,
+                        _ -> HttpResponse.json(200, ledger.getTransfers()))
+                .add(
+                        "GET",
+                        "/v1/bytes/queries",
+                        Access.AUTHENTICATED,
+                        _ -> HttpResponse.json(200, ledger.getQueries()));
+    }
+
+    public ByteLedger getLedger() {
+        return ledger;
+    }
+
+    public Optional<String> findUnavailableReason() {
+        return sessions.isEmpty() ? Optional.of("The site has not completed a handshake with a hub") : Optional.empty();
+    }
+
+    @Override
+    public void close() {
+        timer.close();
+        dialer.close();
+        pools.close();
+        ledger.flush();
+    }
+
+    private RpcHandlers createHandlers() {
+        RpcHandlers handlers = new RpcHandlers()
+                .register(LinkProtocol.HANDSHAKE, (handshake, call) -> handleHandshake(handshake, call.getConnection()))
+                .register(LinkProtocol.REQUESTS, this::handlePacket)
+                .register(
+                        LinkProtocol.READ_SEGMENT,
+                        (request, call) -> getSession(call).readSegment(request, call))
+                .register(LinkProtocol.PROBE, (_, _) -> Empty.INSTANCE);
+        handlers.addListener(new ConnectionListener() {
+            @Override
+            public void onConnected(RpcConnection connection) {}
+
+            @Override
+            public void onDisconnected(RpcConnection connection) {
+                sessions.remove(connection);
+            }
+        });
+        return handlers;
+    }
+
+    private SiteState handleHandshake(Handshake handshake, RpcConnection connection) {
+        if (handshake.protocolVersion() != LinkProtocol.VERSION) {
+            throw new CarpoolException(
+                    ErrorCode.PROTOCOL_VIOLATION,
+                    "The hub has protocol_version=%d, expected %d"
+                            .formatted(handshake.protocolVersion(), LinkProtocol.VERSION));
+        }
+        SiteState seen = handshake.highWaterMark();
+        store.verifyHighWaterMark(seen.incarnation(), seen.latestCommitVersion());
+        store.findUnavailableReason().ifPresent(reason -> {
+            throw new CarpoolException(ErrorCode.CANNOT_CONNECT_NOW, reason);
+        });
+        SiteState state = new SiteState(store.getIncarnation(), store.getLatestCommitVersion());
+        sessions.put(connection, new HubSession(connection, state.incarnation(), producer, spool, ledger));
+        // A disconnect or a new incarnation may have preceded the insertion, and then missed this session.
+        if (!connection.isOpen() || store.getIncarnation() != state.incarnation()) {
+            sessions.remove(connection);
+            connection.close();
+        }
+        return state;
+    }
+
+    private Empty handlePacket(RequestPacket packet, RpcCall call) {
+        try {
+            getSession(call).handlePacket(packet);
+        } catch (RuntimeException e) {
+            // The decoder's state is undefined now.
+            LOG.warn("Closing the connection to {}", call.getPeerName(), e);
+            call.getConnection().close();
+        }
+        return Empty.INSTANCE;
+    }
+
+    private HubSession getSession(RpcCall call) {
+        HubSession session = sessions.get(call.getConnection());
+        if (session == null) {
+            throw new CarpoolException(ErrorCode.CONNECTION_FAILURE, "No session with hub=" + call.getPeerName());
+        }
+        return session;
+    }
+
+    private boolean isHubIdle(String hubName) {
+        return sessions.entrySet().stream()
+                .filter(entry -> entry.getKey().getPeerName().equals(hubName))
+                .allMatch(entry -> entry.getValue().isIdleFor(SURPLUS_IDLE_TIME));
+    }
+
+    private void runMaintenance() {
+        try {
+            dialer.updateConnections();
+            spool.removeExpiredPayloads();
+            ledger.flush();
+        } catch (RuntimeException e) {
+            LOG.warn("Link maintenance failed", e);
+        }
+    }
+
+    /** Tagged bytes reach the ledger through the meters of their messages. */
+    private final class LedgerListener implements ByteListener {
+        @Override
+        public void onSent(long taggedBytes, long untaggedBytes) {
+            ledger.addControlBytes(untaggedBytes);
+        }
+
+        @Override
+        public void onReceived(long byteCount) {
+            ledger.addReceivedBytes(byteCount);
+        }
+    }
+}

@@ -1,0 +1,194 @@
+package dev.carpool.site.transfer;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.site.ledger.ByteLedger;
+import dev.carpool.transport.protocol.LinkProtocol;
+import dev.carpool.transport.protocol.LinkProtocol.Bytes;
+import dev.carpool.transport.protocol.LinkProtocol.ProjectionChanges;
+import dev.carpool.transport.protocol.LinkProtocol.ProjectionRequest;
+import dev.carpool.transport.protocol.LinkProtocol.RequestPacket;
+import dev.carpool.transport.protocol.LinkProtocol.SegmentRequest;
+import dev.carpool.transport.protocol.RequestCodec;
+import dev.carpool.transport.protocol.SiteReply;
+import dev.carpool.transport.protocol.SiteRequest;
+import dev.carpool.transport.protocol.SiteRequest.Advance;
+import dev.carpool.transport.protocol.SiteRequest.Cancel;
+import dev.carpool.transport.protocol.SiteRequest.CopyReferenceTables;
+import dev.carpool.transport.protocol.SiteRequest.Fetch;
+import dev.carpool.transport.protocol.SiteRequest.GetStatistics;
+import dev.carpool.transport.rpc.Priority;
+import dev.carpool.transport.rpc.RpcCall;
+import dev.carpool.transport.rpc.RpcConnection;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves the requests of one hub on one connection, for one incarnation of the site. */
+final class HubSession {
+    private static final Logger LOG = LoggerFactory.getLogger(HubSession.class);
+    private static final long MAX_UNSENT_INLINE_BYTES = 1 << 20;
+    private static final Duration PROJECTION_TIMEOUT = Duration.ofMinutes(10);
+
+    private final RpcConnection connection;
+    private final long incarnation;
+    private final PayloadProducer producer;
+    private final Spool spool;
+    private final ByteLedger ledger;
+    private final ReplySender deltaSender;
+    private final ReplySender scanSender;
+    private final RequestCodec codec = new RequestCodec();
+    private final Map<Long, byte[]> earlyPackets = new HashMap<>();
+    private final Set<Long> pendingRequestIds = ConcurrentHashMap.newKeySet();
+    private final LinkedHashMap<Long, LongConsumer> spooledByteCounters = new LinkedHashMap<>();
+    private long nextSequenceNumber;
+    private long nextRequestId;
+    private volatile long lastActivityNanos = System.nanoTime();
+
+    HubSession(RpcConnection connection, long incarnation, PayloadProducer producer, Spool spool, ByteLedger ledger) {
+        this.connection = connection;
+        this.incarnation = incarnation;
+        this.producer = producer;
+        this.spool = spool;
+        this.ledger = ledger;
+        this.deltaSender = new ReplySender(connection, Priority.CONTROL);
+        this.scanSender = new ReplySender(connection, Priority.DELTA);
+    }
+
+    boolean isIdleFor(Duration duration) {
+        return pendingRequestIds.isEmpty() && System.nanoTime() - lastActivityNanos > duration.toNanos();
+    }
+
+    /** Starts the requests of a packet, after those of all earlier packets. */
+    synchronized void handlePacket(RequestPacket packet) {
+        lastActivityNanos = System.nanoTime();
+        earlyPackets.put(packet.sequenceNumber(), packet.bytes());
+        for (byte[] bytes; (bytes = earlyPackets.remove(nextSequenceNumber)) != null; nextSequenceNumber++) {
+            Map<Long, SiteRequest> requests = new LinkedHashMap<>();
+            for (SiteRequest request : codec.decode(bytes)) {
+                long requestId = nextRequestId++;
+                if (request instanceof Cancel cancel) {
+                    pendingRequestIds.remove(cancel.requestId());
+                } else {
+                    pendingRequestIds.add(requestId);
+                    requests.put(requestId, request);
+                }
+            }
+            requests.forEach((requestId, request) -> Thread.startVirtualThread(() -> serveRequest(requestId, request)));
+        }
+    }
+
+    Bytes readSegment(SegmentRequest request, RpcCall call) {
+        lastActivityNanos = System.nanoTime();
+        byte[] segment = spool.readSegment(request.attemptId(), request.index());
+        call.setResponseMeter(getSpooledByteCounter(request.requestId()));
+        return new Bytes(segment);
+    }
+
+    private void serveRequest(long requestId, SiteRequest request) {
+        boolean isScan = request instanceof Fetch fetch && !fetch.key().isDiff();
+        ReplySender sender = isScan ? scanSender : deltaSender;
+        LongConsumer byteCounter = openByteCounter(request);
+        SiteReply reply;
+        try {
+            reply = createReply(requestId, produceResult(requestId, request), sender, byteCounter);
+        } catch (RuntimeException | Error e) {
+            CarpoolException error = CarpoolException.from(e);
+            if (error.getCode() == ErrorCode.INTERNAL_ERROR && connection.isOpen()) {
+                LOG.warn("Request {} from {} failed", request, connection.getPeerName(), e);
+            }
+            reply = new SiteReply.Failed(requestId, error.getCode(), error.getMessage());
+            byteCounter = ledger::addControlBytes;
+        }
+        if (pendingRequestIds.contains(requestId)) {
+            sender.add(reply, byteCounter);
+            pendingRequestIds.remove(requestId);
+        }
+        if (pendingRequestIds.isEmpty()) {
+            deltaSender.flush();
+            scanSender.flush();
+        }
+    }
+
+    private PayloadProducer.Result produceResult(long requestId, SiteRequest request) {
+        PayloadProducer.Requester requester = new SessionRequester(requestId);
+        return switch (request) {
+            case Advance advance -> producer.produceAdvance(advance, requester);
+            case Fetch fetch -> producer.produceCells(fetch, requester);
+            case CopyReferenceTables copy -> producer.produceReferenceCopy(copy.toVersion(), requester);
+            case GetStatistics _ -> producer.produceStatistics();
+            case Cancel _ -> throw new IllegalArgumentException("A cancellation has no result");
+        };
+    }
+
+    private SiteReply createReply(
+            long requestId, PayloadProducer.Result result, ReplySender sender, LongConsumer byteCounter) {
+        Spool.Payload payload = result.payload();
+        ByteBuffer content = payload.content();
+        if (content != null && (payload.byteCount() == 0 || sender.getUnsentBytes() < MAX_UNSENT_INLINE_BYTES)) {
+            return new SiteReply.Inline(requestId, content.array());
+        }
+        spool.retain(result.key(), payload);
+        synchronized (spooledByteCounters) {
+            spooledByteCounters.put(requestId, byteCounter);
+            if (spooledByteCounters.size() > LinkProtocol.MAX_PENDING_REQUESTS) {
+                spooledByteCounters.pollFirstEntry();
+            }
+        }
+        return new SiteReply.Spooled(requestId, payload.attemptId(), payload.byteCount());
+    }
+
+    private LongConsumer getSpooledByteCounter(long requestId) {
+        synchronized (spooledByteCounters) {
+            return spooledByteCounters.computeIfAbsent(
+                    requestId, _ -> ledger.openTransfer(0, connection.getPeerName(), List.of()));
+        }
+    }
+
+    /** Statistics, and confirmations that can carry no rows, are control traffic. */
+    private LongConsumer openByteCounter(SiteRequest request) {
+        String hub = connection.getPeerName();
+        return switch (request) {
+            case Advance advance
+            when advance.fromVersion() != advance.toVersion()
+                    && !advance.changeColumns().isEmpty() ->
+                ledger.openTransfer(advance.toVersion(), hub, advance.queryIds());
+            case Fetch fetch -> ledger.openTransfer(fetch.key().toVersion(), hub, fetch.queryIds());
+            case CopyReferenceTables copy -> ledger.openTransfer(copy.toVersion(), hub, List.of());
+            default -> ledger::addControlBytes;
+        };
+    }
+
+    private final class SessionRequester implements PayloadProducer.Requester {
+        private final long requestId;
+
+        SessionRequester(long requestId) {
+            this.requestId = requestId;
+        }
+
+        @Override
+        public long getIncarnation() {
+            return incarnation;
+        }
+
+        @Override
+        public boolean isAbandoned() {
+            return !connection.isOpen() || !pendingRequestIds.contains(requestId);
+        }
+
+        @Override
+        public ProjectionChanges readProjection(ProjectionRequest request) {
+            return connection
+                    .call(LinkProtocol.READ_PROJECTION, request, PROJECTION_TIMEOUT)
+                    .join();
+        }
+    }
+}
