@@ -12,8 +12,8 @@ import io.netty.channel.ChannelOption;
 import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -38,7 +38,7 @@ public final class RpcClient implements RpcCaller, AutoCloseable {
     private final RpcHandlers handlers;
     private final SslContext tls;
     private final CompletableFuture<Boolean> firstAttempt = new CompletableFuture<>();
-    private final Set<CompletableFuture<RpcConnection>> waiters = ConcurrentHashMap.newKeySet();
+    private final Map<Object, CompletableFuture<RpcConnection>> waiters = new ConcurrentHashMap<>();
     private volatile @Nullable Channel channel;
     private volatile @Nullable RpcConnection connection;
     private volatile String lastFailure = "connecting";
@@ -74,12 +74,13 @@ public final class RpcClient implements RpcCaller, AutoCloseable {
     /** Returns the open connection, or the next one. Fails with CONNECTION_FAILURE after timeout. */
     public CompletableFuture<RpcConnection> awaitConnection(Duration timeout) {
         CompletableFuture<RpcConnection> waiter = new CompletableFuture<>();
-        waiters.add(waiter);
+        Object key = new Object();
+        waiters.put(key, waiter);
         findConnection().ifPresent(waiter::complete);
         return waiter.orTimeout(closed ? 0 : timeout.toMillis(), TimeUnit.MILLISECONDS)
                 .handleAsync(
                         (result, error) -> {
-                            waiters.remove(waiter);
+                            waiters.remove(key);
                             if (error != null) {
                                 throw createConnectionFailure();
                             }
@@ -134,7 +135,7 @@ public final class RpcClient implements RpcCaller, AutoCloseable {
     public void close() {
         closed = true;
         firstAttempt.complete(true);
-        waiters.forEach(waiter -> waiter.cancel(false));
+        waiters.values().forEach(waiter -> waiter.cancel(false));
         Channel current = channel;
         if (current != null) {
             var _ = current.close().awaitUninterruptibly();
@@ -176,7 +177,7 @@ public final class RpcClient implements RpcCaller, AutoCloseable {
         CompletableFuture<Void> published = initializer.getEstablished().thenAccept(established -> {
             connection = established;
             firstAttempt.complete(true);
-            waiters.forEach(waiter -> waiter.complete(established));
+            waiters.values().forEach(waiter -> waiter.complete(established));
         });
         ChannelFuture connected = EventLoops.createClientBootstrap(options.getEventLoopRole())
                 .option(
