@@ -1,0 +1,30 @@
+package dev.carpool.coordinator.log;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+
+/** A change to the {@link QueryTable}. Every command is idempotent, so an unknown outcome is retried. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "kind")
+@JsonSubTypes({
+    @JsonSubTypes.Type(Command.Submit.class),
+    @JsonSubTypes.Type(Command.Finish.class),
+    @JsonSubTypes.Type(Command.Cancel.class),
+    @JsonSubTypes.Type(Command.Expire.class),
+    @JsonSubTypes.Type(Command.Barrier.class)
+})
+public sealed interface Command {
+    /** Assigns the next query id, unless the user has already used the idempotency key. */
+    record Submit(Submission submission) implements Command {}
+
+    /** Sets a query's outcome. It has no effect unless it commits in leaderTerm, which fences a deposed leader. */
+    record Finish(long queryId, long leaderTerm, Outcome outcome) implements Command {}
+
+    /** Cancels a query that has no outcome yet. */
+    record Cancel(long queryId, long cancelledAtMs) implements Command {}
+
+    /** Removes the oldest finished queries, until expiredCount have been removed since the log began. */
+    record Expire(long expiredCount) implements Command {}
+
+    /** Changes nothing. A node that has applied it has applied everything that was acknowledged before it. */
+    record Barrier() implements Command {}
+}

@@ -1,0 +1,125 @@
+package dev.carpool.coordinator.log;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Group commit: the commands that arrive during one append form the next log entry. */
+final class CommandBatcher implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(CommandBatcher.class);
+    private static final int MAX_QUEUE_LENGTH = 100_000;
+    /** With one command of the maximum size on top, an entry stays below Ratis's limit of 4 MiB. */
+    private static final int TARGET_ENTRY_BYTES = 512 << 10;
+
+    private static final int MAX_COMMAND_BYTES = 3 << 20;
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(20);
+
+    private final BlockingQueue<PendingCommand> queue = new LinkedBlockingQueue<>(MAX_QUEUE_LENGTH);
+    private final RaftNode raft;
+    private final Thread thread;
+
+    private static final class PendingCommand {
+        final CompletableFuture<Long> index = new CompletableFuture<>();
+        final byte[] bytes;
+
+        PendingCommand(byte[] bytes) {
+            this.bytes = bytes;
+        }
+    }
+
+    CommandBatcher(RaftNode raft) {
+        this.raft = raft;
+        thread = Thread.ofPlatform().daemon().name("query-log-batcher").start(this::appendBatches);
+    }
+
+    /** Returns the log index at which the command committed. It is retried through leader changes until the timeout. */
+    CompletableFuture<Long> append(Command command, Duration timeout) {
+        PendingCommand pending = new PendingCommand(LogFormat.encodeCommand(command));
+        if (pending.bytes.length > MAX_COMMAND_BYTES) {
+            return CompletableFuture.failedFuture(new CarpoolException(
+                    ErrorCode.PROGRAM_LIMIT_EXCEEDED,
+                    "The query takes %d bytes in the log; the limit is %d"
+                            .formatted(pending.bytes.length, MAX_COMMAND_BYTES)));
+        }
+        if (!queue.offer(pending)) {
+            return CompletableFuture.failedFuture(new CarpoolException(
+                    ErrorCode.CANNOT_CONNECT_NOW, "%d commands are waiting for the query log".formatted(queue.size())));
+        }
+        return pending.index.orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    @Override
+    public void close() {
+        thread.interrupt();
+    }
+
+    private void appendBatches() {
+        List<PendingCommand> batch = new ArrayList<>();
+        try {
+            while (true) {
+                fillBatch(batch);
+                if (!batch.isEmpty() && !tryAppend(batch)) {
+                    Thread.sleep(RETRY_INTERVAL);
+                }
+            }
+        } catch (InterruptedException e) {
+            queue.drainTo(batch);
+            CarpoolException error = new CarpoolException(ErrorCode.CANNOT_CONNECT_NOW, "The coordinator is stopping");
+            batch.forEach(command -> command.index.completeExceptionally(error));
+        }
+    }
+
+    /** Replaces the committed and timed-out commands of the batch with queued ones. */
+    private void fillBatch(List<PendingCommand> batch) throws InterruptedException {
+        batch.removeIf(command -> command.index.isDone());
+        long byteCount =
+                batch.stream().mapToLong(command -> command.bytes.length).sum();
+        while (byteCount < TARGET_ENTRY_BYTES) {
+            PendingCommand next = batch.isEmpty() ? queue.take() : queue.poll();
+            if (next == null) {
+                return;
+            }
+            if (!next.index.isDone()) {
+                batch.add(next);
+                byteCount += next.bytes.length;
+            }
+        }
+    }
+
+    private boolean tryAppend(List<PendingCommand> batch) throws InterruptedException {
+        Optional<String> leader = raft.findLeader();
+        if (leader.isEmpty()) {
+            return false;
+        }
+        byte[] entry = LogFormat.encodeEntry(
+                batch.stream().map(command -> command.bytes).toList());
+        CompletableFuture<RaftNode.LogIndex> reply = raft.append(leader.get(), entry);
+        // A paused or partitioned leader never replies, so the wait ends as soon as this node stops following it.
+        while (raft.findLeader().equals(leader)) {
+            try {
+                long index = reply.get(RETRY_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)
+                        .index();
+                batch.forEach(command -> command.index.complete(index));
+                return true;
+            } catch (TimeoutException e) {
+                LOG.trace("Still waiting for {}", leader.get());
+            } catch (ExecutionException e) {
+                LOG.debug("Append through {} failed", leader.get(), e);
+                return false;
+            }
+        }
+        reply.cancel(false);
+        return false;
+    }
+}

@@ -1,0 +1,64 @@
+package dev.carpool.coordinator.log;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.Json;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+
+/** The stored form of log entries and snapshots: a version byte, then a sequence of CBOR values. */
+final class LogFormat {
+    private static final int VERSION = 1;
+    private static final ObjectMapper MAPPER = Json.configure(new CBORMapper())
+            .disable(JsonGenerator.Feature.AUTO_CLOSE_TARGET)
+            .disable(JsonParser.Feature.AUTO_CLOSE_SOURCE);
+
+    private LogFormat() {}
+
+    static byte[] encodeCommand(Command command) {
+        try {
+            return MAPPER.writerFor(Command.class).writeValueAsBytes(command);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    static byte[] encodeEntry(List<byte[]> encodedCommands) {
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        output.write(VERSION);
+        encodedCommands.forEach(output::writeBytes);
+        return output.toByteArray();
+    }
+
+    static List<Command> decodeEntry(InputStream input) throws IOException {
+        checkVersion(input);
+        return MAPPER.readerFor(Command.class).<Command>readValues(input).readAll();
+    }
+
+    static void writeSnapshot(QueryTable.Snapshot snapshot, OutputStream output) throws IOException {
+        output.write(VERSION);
+        MAPPER.writeValue(output, snapshot);
+    }
+
+    static QueryTable.Snapshot readSnapshot(InputStream input) throws IOException {
+        checkVersion(input);
+        return MAPPER.readValue(input, QueryTable.Snapshot.class);
+    }
+
+    private static void checkVersion(InputStream input) throws IOException {
+        int version = input.read();
+        if (version != VERSION) {
+            throw new CarpoolException(
+                    ErrorCode.DATA_CORRUPTED,
+                    "Unsupported query log format: expectedVersion=%d, actualVersion=%d".formatted(VERSION, version));
+        }
+    }
+}

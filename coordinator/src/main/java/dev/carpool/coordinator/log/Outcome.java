@@ -1,0 +1,43 @@
+package dev.carpool.coordinator.log;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.carpool.coordinator.schedule.QueryScheduler.QueryOutcome;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.query.ResultColumn;
+import java.util.List;
+
+/** The terminal state of a query. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "kind")
+@JsonSubTypes({
+    @JsonSubTypes.Type(Outcome.Succeeded.class),
+    @JsonSubTypes.Type(Outcome.Failed.class),
+    @JsonSubTypes.Type(Outcome.Cancelled.class)
+})
+public sealed interface Outcome {
+    /** Returns the Unix time at which the outcome was decided. */
+    long completedAtMs();
+
+    /** A complete answer. */
+    record Succeeded(long completedAtMs, List<ResultColumn> columns, QueryOutcome answer) implements Outcome {
+        private static final long MAX_FRESH_AGE_MS = 60_000;
+
+        public boolean isStale() {
+            return answer.stalenessMs() > MAX_FRESH_AGE_MS;
+        }
+    }
+
+    /** An explicit error. */
+    record Failed(long completedAtMs, ErrorCode code, String message) implements Outcome {
+        private static final int MAX_MESSAGE_LENGTH = 4096;
+
+        public Failed {
+            message = message.substring(0, Math.min(message.length(), MAX_MESSAGE_LENGTH));
+        }
+    }
+
+    /** A cancellation by a user. */
+    record Cancelled(long completedAtMs) implements Outcome {
+        public static final String MESSAGE = "canceling statement due to user request";
+    }
+}

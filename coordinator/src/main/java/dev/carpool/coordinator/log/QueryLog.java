@@ -1,0 +1,233 @@
+package dev.carpool.coordinator.log;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.config.NodeConfig;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The replicated log of submissions and outcomes, as one coordinator sees it. */
+public final class QueryLog implements AutoCloseable {
+    /** The time after which an append reports an unknown outcome. It spans several elections. */
+    public static final Duration APPEND_TIMEOUT = Duration.ofSeconds(8);
+
+    private static final Logger LOG = LoggerFactory.getLogger(QueryLog.class);
+    /** How long a node whose disk looks intact waits for its peers' positions before it trusts that disk. */
+    private static final Duration RECOVERY_GRACE_PERIOD = Duration.ofSeconds(2);
+
+    private final QueryTable table = new QueryTable();
+    private final Map<Long, Watch> watchesByQueryId = new ConcurrentHashMap<>();
+    private final NavigableMap<Long, CompletableFuture<Boolean>> waitersByIndex = new TreeMap<>();
+    private final Semaphore entrySignal = new Semaphore(0);
+    private final ProgressMarker marker;
+    private final RaftNode raft;
+    private final CommandBatcher batcher;
+    private final Thread recoveryThread =
+            Thread.ofPlatform().daemon().name("query-log-recovery").unstarted(this::catchUp);
+    private volatile boolean hasCaughtUp;
+    private long appliedIndex = -1;
+
+    /**
+     * The local state of an active query.
+     *
+     * @param appliedAtNanos when this node learned of the query. Timeouts count from it, so clock skew cannot shorten
+     *     them.
+     * @param completion completes on the thread that applies entries, once the query is no longer active
+     */
+    public record Watch(long appliedAtNanos, CompletableFuture<Boolean> completion) {}
+
+    private QueryLog(NodeConfig config) throws IOException {
+        long snapshotEntryCount = config.settings().getLong("raft.snapshot_entries", 20_000);
+        marker = new ProgressMarker(config.bootstrapMarker());
+        raft = new RaftNode(
+                config, new RatisStateMachine(table, new ApplyListener(), snapshotEntryCount), snapshotEntryCount);
+        batcher = new CommandBatcher(raft);
+    }
+
+    /** Opens the log in the node's data directory and starts catching up with the other coordinators. */
+    public static QueryLog start(NodeConfig config) {
+        try {
+            QueryLog log = new QueryLog(config);
+            try {
+                log.raft.start(log.marker);
+            } catch (IOException | RuntimeException e) {
+                log.close();
+                throw e;
+            }
+            log.recoveryThread.start();
+            return log;
+        } catch (IOException e) {
+            throw new CarpoolException(
+                    ErrorCode.IO_ERROR, "Cannot open the query log in %s: %s".formatted(config.dataDirectory(), e), e);
+        }
+    }
+
+    /** Returns this node's replica. It lags the leader's, except directly after an {@link #append}. */
+    public QueryTable getTable() {
+        return table;
+    }
+
+    /**
+     * Completes once the command is durable on a majority and this node has applied it. After CANNOT_CONNECT_NOW the
+     * command may still commit.
+     */
+    public CompletableFuture<?> append(Command command) {
+        return batcher.append(command, APPEND_TIMEOUT)
+                .thenCompose(this::awaitApplied)
+                .orTimeout(APPEND_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
+                .exceptionally(error -> {
+                    if (error instanceof TimeoutException || error.getCause() instanceof TimeoutException) {
+                        throw new CarpoolException(
+                                ErrorCode.CANNOT_CONNECT_NOW,
+                                "No majority of the coordinators confirmed the request within %d ms"
+                                        .formatted(APPEND_TIMEOUT.toMillis()));
+                    }
+                    throw CarpoolException.from(error);
+                });
+    }
+
+    /** Returns the watch of a query that is active in this replica. */
+    public Optional<Watch> findWatch(long queryId) {
+        // The table's monitor keeps the query from finishing before its watch exists.
+        synchronized (table) {
+            return table.findQuery(queryId)
+                    .filter(QueryRecord.Active.class::isInstance)
+                    .map(_ -> getOrCreateWatch(queryId));
+        }
+    }
+
+    /** Waits until an entry has been applied since the previous call. Only one thread may call it. */
+    public void awaitEntry(Duration timeout) throws InterruptedException {
+        if (entrySignal.tryAcquire(timeout.toNanos(), TimeUnit.NANOSECONDS)) {
+            entrySignal.drainPermits();
+        }
+    }
+
+    public Optional<String> findLeader() {
+        return raft.findLeader();
+    }
+
+    /** Returns the term if this node leads and has applied all entries of earlier terms. */
+    public OptionalLong findLeaderTerm() {
+        return raft.findLeaderTerm();
+    }
+
+    /** Returns whether this node has applied everything that was acknowledged before it started. */
+    public boolean hasCaughtUp() {
+        return hasCaughtUp;
+    }
+
+    public Optional<String> findUnavailableReason() {
+        if (!hasCaughtUp) {
+            return Optional.of(
+                    raft.isDiskOutdated()
+                            ? "The query log on disk is empty or old; waiting for the other coordinators"
+                            : "Catching up with the query log");
+        }
+        return findLeader().isEmpty() ? Optional.of("No leader is known") : Optional.empty();
+    }
+
+    @Override
+    public void close() {
+        recoveryThread.interrupt();
+        batcher.close();
+        try (marker) {
+            raft.close();
+        } catch (IOException e) {
+            LOG.warn("Cannot close the query log", e);
+        }
+    }
+
+    private void catchUp() {
+        long graceEndNanos = System.nanoTime() + RECOVERY_GRACE_PERIOD.toNanos();
+        CompletableFuture<?> barrier = append(new Command.Barrier());
+        try {
+            while (!barrier.isDone() || barrier.isCompletedExceptionally()) {
+                if (barrier.isCompletedExceptionally()) {
+                    barrier = append(new Command.Barrier());
+                }
+                raft.pollPeerPositions();
+                if (!raft.isDiskOutdated() && System.nanoTime() - graceEndNanos > 0) {
+                    raft.openGate();
+                }
+                Thread.sleep(50);
+            }
+            marker.startRecording(0);
+            raft.openGate();
+            hasCaughtUp = true;
+        } catch (InterruptedException e) {
+            LOG.debug("Stopped before catching up");
+        } catch (IOException e) {
+            LOG.error("Cannot write the bootstrap marker; this node stays unavailable", e);
+        }
+    }
+
+    private CompletableFuture<Boolean> awaitApplied(long index) {
+        synchronized (waitersByIndex) {
+            return index <= appliedIndex
+                    ? CompletableFuture.completedFuture(true)
+                    : waitersByIndex.computeIfAbsent(index, _ -> new CompletableFuture<>());
+        }
+    }
+
+    private Watch getOrCreateWatch(long queryId) {
+        return watchesByQueryId.computeIfAbsent(queryId, _ -> new Watch(System.nanoTime(), new CompletableFuture<>()));
+    }
+
+    private void completeWatch(long queryId) {
+        Watch watch = watchesByQueryId.remove(queryId);
+        if (watch != null) {
+            watch.completion().complete(true);
+        }
+    }
+
+    private final class ApplyListener implements RatisStateMachine.Listener {
+        @Override
+        public void onQueryChanged(QueryRecord query) {
+            if (query instanceof QueryRecord.Active) {
+                getOrCreateWatch(query.queryId());
+            } else {
+                completeWatch(query.queryId());
+            }
+        }
+
+        @Override
+        public void onSnapshotRestored() {
+            table.getActiveQueriesAfter(0).forEach(this::onQueryChanged);
+            for (long queryId : watchesByQueryId.keySet()) {
+                if (findWatch(queryId).isEmpty()) {
+                    completeWatch(queryId);
+                }
+            }
+        }
+
+        @Override
+        public void onIndexApplied(long index) {
+            marker.recordIndex(index);
+            entrySignal.release();
+            List<CompletableFuture<Boolean>> waiters;
+            synchronized (waitersByIndex) {
+                appliedIndex = index;
+                Collection<CompletableFuture<Boolean>> ready =
+                        waitersByIndex.headMap(index, true).values();
+                waiters = List.copyOf(ready);
+                ready.clear();
+            }
+            waiters.forEach(waiter -> waiter.complete(true));
+        }
+    }
+}

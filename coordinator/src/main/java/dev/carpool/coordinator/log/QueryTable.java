@@ -1,0 +1,134 @@
+package dev.carpool.coordinator.log;
+
+import dev.carpool.coordinator.log.QueryRecord.Active;
+import dev.carpool.coordinator.log.QueryRecord.Finished;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** The deterministic state machine of the query log. It reads no clock and does no I/O. */
+public final class QueryTable {
+    private final NavigableMap<Long, Active> activeQueries = new TreeMap<>();
+    /** In order of completion, which is the order of expiry. */
+    private final Map<Long, Finished> finishedQueries = new LinkedHashMap<>();
+
+    private final Map<UserKey, Long> queryIdsByKey = new HashMap<>();
+    private final Map<String, Integer> activeSlotsByUser = new HashMap<>();
+    private long nextQueryId = 1;
+    private long expiredCount;
+
+    private record UserKey(String userName, String idempotencyKey) {}
+
+    /** The whole state. */
+    record Snapshot(long nextQueryId, long expiredCount, List<Active> active, List<Finished> finished) {}
+
+    /** Applies a command that committed in the given term, and returns the record that it created, if any. */
+    synchronized Optional<QueryRecord> apply(Command command, long term) {
+        return switch (command) {
+            case Command.Submit(Submission submission) ->
+                findQueryId(submission.userName(), submission.idempotencyKey()).isPresent()
+                        ? Optional.empty()
+                        : Optional.of(addActive(new Active(nextQueryId++, submission)));
+            case Command.Finish finish ->
+                finish.leaderTerm() == term ? finishQuery(finish.queryId(), finish.outcome()) : Optional.empty();
+            case Command.Cancel cancel -> finishQuery(cancel.queryId(), new Outcome.Cancelled(cancel.cancelledAtMs()));
+            case Command.Expire expire -> {
+                expireQueries(expire.expiredCount());
+                yield Optional.empty();
+            }
+            case Command.Barrier _ -> Optional.empty();
+        };
+    }
+
+    public synchronized Optional<QueryRecord> findQuery(long queryId) {
+        QueryRecord active = activeQueries.get(queryId);
+        return Optional.ofNullable(active != null ? active : finishedQueries.get(queryId));
+    }
+
+    public synchronized Optional<Long> findQueryId(String userName, String idempotencyKey) {
+        return Optional.ofNullable(queryIdsByKey.get(new UserKey(userName, idempotencyKey)));
+    }
+
+    /** Returns the active queries whose id exceeds queryId, in order of id. */
+    public synchronized List<Active> getActiveQueriesAfter(long queryId) {
+        return List.copyOf(activeQueries.tailMap(queryId, false).values());
+    }
+
+    /** Returns the total {@link Submission#getSlotCount} of each user that has an active query. */
+    public synchronized Map<String, Integer> getActiveSlotsByUser() {
+        return new HashMap<>(activeSlotsByUser);
+    }
+
+    public synchronized int getActiveCount() {
+        return activeQueries.size();
+    }
+
+    /** Returns the number of finished queries that have not expired. */
+    public synchronized int getRetainedCount() {
+        return finishedQueries.size();
+    }
+
+    /** Returns the number of queries that have finished since the log began. */
+    public synchronized long getFinishedCount() {
+        return expiredCount + finishedQueries.size();
+    }
+
+    synchronized Snapshot createSnapshot() {
+        return new Snapshot(
+                nextQueryId, expiredCount, List.copyOf(activeQueries.values()), List.copyOf(finishedQueries.values()));
+    }
+
+    synchronized void restoreSnapshot(Snapshot snapshot) {
+        activeQueries.clear();
+        finishedQueries.clear();
+        queryIdsByKey.clear();
+        activeSlotsByUser.clear();
+        nextQueryId = snapshot.nextQueryId();
+        expiredCount = snapshot.expiredCount();
+        snapshot.active().forEach(this::addActive);
+        for (Finished query : snapshot.finished()) {
+            finishedQueries.put(query.queryId(), query);
+            queryIdsByKey.put(new UserKey(query.userName(), query.idempotencyKey()), query.queryId());
+        }
+    }
+
+    private Active addActive(Active query) {
+        Submission submission = query.submission();
+        activeQueries.put(query.queryId(), query);
+        queryIdsByKey.put(new UserKey(submission.userName(), submission.idempotencyKey()), query.queryId());
+        addSlots(submission.userName(), submission.getSlotCount());
+        return query;
+    }
+
+    private Optional<QueryRecord> finishQuery(long queryId, Outcome outcome) {
+        Active query = activeQueries.remove(queryId);
+        if (query == null) {
+            return Optional.empty();
+        }
+        Submission submission = query.submission();
+        addSlots(submission.userName(), -submission.getSlotCount());
+        Finished finished = new Finished(queryId, submission.userName(), submission.idempotencyKey(), outcome);
+        finishedQueries.put(queryId, finished);
+        return Optional.of(finished);
+    }
+
+    private void addSlots(String userName, int slotCount) {
+        if (activeSlotsByUser.merge(userName, slotCount, Integer::sum) == 0) {
+            activeSlotsByUser.remove(userName);
+        }
+    }
+
+    private void expireQueries(long targetExpiredCount) {
+        Iterator<Finished> iterator = finishedQueries.values().iterator();
+        for (; expiredCount < targetExpiredCount && iterator.hasNext(); expiredCount++) {
+            Finished query = iterator.next();
+            queryIdsByKey.remove(new UserKey(query.userName(), query.idempotencyKey()));
+            iterator.remove();
+        }
+    }
+}

@@ -1,0 +1,216 @@
+package dev.carpool.coordinator.log;
+
+import dev.carpool.coordinator.CoordinatorPeers;
+import dev.carpool.coordinator.log.RaftTransport.Payload;
+import dev.carpool.coordinator.log.RecoveryGate.PeerPosition;
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.config.NodeAddress;
+import dev.carpool.core.config.NodeConfig;
+import dev.carpool.transport.rpc.Empty;
+import dev.carpool.transport.rpc.Priority;
+import dev.carpool.transport.rpc.RpcMethod;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.StateMachine;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** This coordinator's Ratis server. It appends entries through whichever node leads. */
+final class RaftNode implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(RaftNode.class);
+    private static final RaftGroupId GROUP_ID =
+            RaftGroupId.valueOf(UUID.nameUUIDFromBytes("carpool-query-log".getBytes(StandardCharsets.UTF_8)));
+    private static final RpcMethod<Payload, LogIndex> APPEND =
+            new RpcMethod<>(68, "raft_forward", Payload.class, LogIndex.class, Priority.DELTA);
+    private static final RpcMethod<Empty, PeerPosition> GET_POSITION =
+            new RpcMethod<>(69, "raft_get_position", Empty.class, PeerPosition.class, Priority.CONTROL);
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
+
+    private final ClientId clientId = ClientId.randomId();
+    private final AtomicLong nextCallId = new AtomicLong();
+    private final CoordinatorPeers peers;
+    private final RecoveryGate gate;
+    private final RaftTransport transport;
+    private final RaftServer server;
+    private final RaftServer.Division division;
+    private volatile boolean isDiskOutdated;
+
+    /** The index at which an entry committed. */
+    record LogIndex(long index) {}
+
+    RaftNode(NodeConfig config, StateMachine stateMachine, long snapshotEntryCount) throws IOException {
+        peers = new CoordinatorPeers(config, NodeAddress::raftPort);
+        gate = new RecoveryGate(peers.getPeerNames().size());
+        transport = new RaftTransport(peers, gate, new InetSocketAddress(config.listenHost(), 0));
+        RaftProperties properties = createProperties(config, snapshotEntryCount);
+        List<RaftPeer> members = config.topology().coordinators().stream()
+                .map(node -> RaftPeer.newBuilder()
+                        .setId(node.name())
+                        .setAddress(node.host() + ":" + node.raftPort())
+                        .build())
+                .toList();
+        try {
+            server = RaftServer.newBuilder()
+                    .setServerId(RaftPeerId.valueOf(config.name()))
+                    .setGroup(RaftGroup.valueOf(GROUP_ID, members))
+                    .setParameters(transport.install(properties))
+                    .setProperties(properties)
+                    .setStateMachine(stateMachine)
+                    .setOption(RaftStorage.StartupOption.RECOVER)
+                    .build();
+            division = server.getDivision(GROUP_ID);
+        } catch (IOException | RuntimeException e) {
+            peers.close();
+            throw e;
+        }
+    }
+
+    /** Loads the log and joins the group, with the recovery gate closed. */
+    void start(ProgressMarker marker) throws IOException {
+        server.start();
+        isDiskOutdated = marker.isAheadOf(getPosition().lastEntryIndex());
+        if (isDiskOutdated) {
+            LOG.warn("The query log on disk is empty or old. This node does not vote or answer until it has caught up");
+        }
+        transport.registerHandlers(server);
+        peers.getHandlers().register(GET_POSITION, (request, call) -> getPosition());
+        peers.getHandlers().registerAsync(APPEND, (request, call) -> appendLocally(request.bytes()));
+    }
+
+    /** Asks the peers for their positions, if the recovery gate still needs them. */
+    void pollPeerPositions() {
+        if (gate.hasEnoughPositions()) {
+            return;
+        }
+        for (String peerName : peers.getPeerNames()) {
+            var _ = peers.call(peerName, GET_POSITION, Empty.INSTANCE, Duration.ofSeconds(1))
+                    .thenAccept(position -> gate.addPosition(peerName, position));
+        }
+    }
+
+    boolean isDiskOutdated() {
+        return isDiskOutdated;
+    }
+
+    /** Lets this node vote by Raft's ordinary rules. */
+    void openGate() {
+        gate.open();
+        isDiskOutdated = false;
+    }
+
+    Optional<String> findLeader() {
+        DivisionInfo info = division.getInfo();
+        return Optional.ofNullable(info.getLeaderId())
+                .filter(_ -> info.isAlive())
+                .map(RaftPeerId::toString);
+    }
+
+    /** Returns the term if this node leads and has applied all entries of earlier terms. */
+    OptionalLong findLeaderTerm() {
+        DivisionInfo info = division.getInfo();
+        long term = info.getCurrentTerm();
+        return info.isAlive() && info.isLeaderReady() && info.getCurrentTerm() == term
+                ? OptionalLong.of(term)
+                : OptionalLong.empty();
+    }
+
+    /** Sends an entry to the given leader. After a failure, the entry may or may not commit. */
+    CompletableFuture<LogIndex> append(String leaderName, byte[] entry) {
+        return leaderName.equals(server.getId().toString())
+                ? appendLocally(entry)
+                : peers.call(leaderName, APPEND, new Payload(entry), CALL_TIMEOUT);
+    }
+
+    @Override
+    public void close() throws IOException {
+        try (peers) {
+            server.close();
+        }
+    }
+
+    private CompletableFuture<LogIndex> appendLocally(byte[] entry) {
+        RaftClientRequest request = RaftClientRequest.newBuilder()
+                .setClientId(clientId)
+                .setServerId(server.getId())
+                .setGroupId(GROUP_ID)
+                .setCallId(nextCallId.incrementAndGet())
+                .setMessage(Message.valueOf(ByteString.copyFrom(entry)))
+                .setType(RaftClientRequest.writeRequestType())
+                .build();
+        try {
+            return server.submitClientRequestAsync(request).thenApply(reply -> {
+                if (!reply.isSuccess()) {
+                    throw new CarpoolException(ErrorCode.CANNOT_CONNECT_NOW, String.valueOf(reply.getException()));
+                }
+                transport.triggerHeartbeats();
+                return new LogIndex(reply.getLogIndex());
+            });
+        } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    private PeerPosition getPosition() {
+        TermIndex lastEntry = division.getRaftLog().getLastEntryTermIndex();
+        if (lastEntry == null) {
+            lastEntry = division.getStateMachine().getLastAppliedTermIndex();
+        }
+        return new PeerPosition(
+                division.getInfo().getCurrentTerm(), lastEntry.getTerm(), lastEntry.getIndex(), isDiskOutdated);
+    }
+
+    private static RaftProperties createProperties(NodeConfig config, long snapshotEntryCount) {
+        RaftProperties properties = new RaftProperties();
+        RaftServerConfigKeys.setStorageDir(
+                properties, List.of(config.dataDirectory().resolve("query-log").toFile()));
+        long timeoutMs = config.settings().getLong("raft.election_timeout_ms", 600);
+        RaftServerConfigKeys.Rpc.setTimeoutMin(properties, toDuration(timeoutMs));
+        RaftServerConfigKeys.Rpc.setTimeoutMax(properties, toDuration(timeoutMs * 3 / 2));
+        // By default a deposed leader starts no election for 10 s, and a pause of 60 s closes the server for good.
+        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, toDuration(timeoutMs * 3));
+        RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(3650, TimeUnit.DAYS));
+        // Metadata entries cost a second fsync per commit. A restarted node learns the commit index from the leader.
+        RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
+        RaftServerConfigKeys.Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("8MB"));
+        RaftServerConfigKeys.Log.setSegmentCacheNumMax(properties, 2);
+        RaftServerConfigKeys.Log.setPurgeUptoSnapshotIndex(properties, true);
+        RaftServerConfigKeys.Log.setPurgeGap(properties, 1);
+        RaftServerConfigKeys.Log.setPurgePreservationLogNum(properties, snapshotEntryCount / 10);
+        RaftServerConfigKeys.Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf("2MB"));
+        RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, true);
+        RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(properties, snapshotEntryCount);
+        RaftServerConfigKeys.Snapshot.setTriggerWhenStopEnabled(properties, false);
+        RaftServerConfigKeys.Snapshot.setRetentionFileNum(properties, 2);
+        return properties;
+    }
+
+    private static TimeDuration toDuration(long milliseconds) {
+        return TimeDuration.valueOf(milliseconds, TimeUnit.MILLISECONDS);
+    }
+}

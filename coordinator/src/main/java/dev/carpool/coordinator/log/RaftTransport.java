@@ -1,0 +1,243 @@
+package dev.carpool.coordinator.log;
+
+import dev.carpool.coordinator.CoordinatorPeers;
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.transport.rpc.Empty;
+import dev.carpool.transport.rpc.Priority;
+import dev.carpool.transport.rpc.RpcMethod;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.apache.ratis.RaftConfigKeys;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcFactory;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.apache.ratis.util.function.CheckedFunction;
+
+/**
+ * Carries Ratis's messages over Carpool's RPC. Unlike Ratis's own transports, it checks that a peer is a coordinator,
+ * and lets the {@link RecoveryGate} filter votes in both directions.
+ */
+final class RaftTransport implements RaftServerRpc, ServerFactory {
+    private static final RpcMethod<Payload, Payload> REQUEST_VOTE = defineMethod(64, "request_vote");
+    private static final RpcMethod<Payload, Payload> APPEND_ENTRIES = defineMethod(65, "append_entries");
+    private static final RpcMethod<Payload, Payload> INSTALL_SNAPSHOT = defineMethod(66, "install_snapshot");
+    private static final RpcMethod<Empty, Empty> PING =
+            new RpcMethod<>(67, "raft_ping", Empty.class, Empty.class, Priority.CONTROL);
+    private static final Duration VOTE_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration REPLICATION_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration PING_INTERVAL = Duration.ofMillis(200);
+
+    private final CoordinatorPeers peers;
+    private final RecoveryGate gate;
+    private final InetSocketAddress address;
+    private final Map<String, LogAppender> appendersByFollower = new ConcurrentHashMap<>();
+
+    /** A serialized protobuf message or log entry. */
+    @SuppressWarnings("ArrayRecordComponent") // The RPC layer sends byte[] components without encoding them.
+    record Payload(byte[] bytes) {}
+
+    /** The entry point that Ratis instantiates by class name. */
+    public static final class Type implements RpcType {
+        @Override
+        public String name() {
+            return Type.class.getName();
+        }
+
+        @Override
+        public RpcFactory newFactory(Parameters parameters) {
+            return parameters.get(name(), RaftTransport.class);
+        }
+    }
+
+    RaftTransport(CoordinatorPeers peers, RecoveryGate gate, InetSocketAddress address) {
+        this.peers = peers;
+        this.gate = gate;
+        this.address = address;
+    }
+
+    /** Makes a server that is built with these properties, and the returned parameters, use this transport. */
+    Parameters install(RaftProperties properties) {
+        RaftConfigKeys.Rpc.setType(properties, getRpcType());
+        Parameters parameters = new Parameters();
+        parameters.put(getRpcType().name(), this, RaftTransport.class);
+        return parameters;
+    }
+
+    /** Starts passing the peers' messages to a running server. */
+    void registerHandlers(RaftServer server) {
+        peers.getHandlers().register(PING, (request, call) -> Empty.INSTANCE);
+        register(REQUEST_VOTE, bytes -> {
+            RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(bytes);
+            checkVote(request);
+            // Ratis ignores the vote of a node whose last entry shows an empty log. The gate has made that vote safe,
+            // and the only intact node needs it to be elected.
+            return server.requestVote(request).toBuilder().clearLastEntry().build();
+        });
+        register(APPEND_ENTRIES, bytes -> {
+            AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(bytes);
+            checkLeader(request.getLeaderTerm());
+            return server.appendEntries(request);
+        });
+        register(INSTALL_SNAPSHOT, bytes -> {
+            InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(bytes);
+            checkLeader(request.getLeaderTerm());
+            return server.installSnapshot(request);
+        });
+    }
+
+    /** Tells the followers the commit index now, instead of at the next periodic heartbeat. */
+    void triggerHeartbeats() {
+        appendersByFollower.values().forEach(LogAppender::triggerHeartbeat);
+    }
+
+    @Override
+    public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+        checkVote(request);
+        return RequestVoteReplyProto.parseFrom(send(REQUEST_VOTE, request.getServerRequest(), request, VOTE_TIMEOUT));
+    }
+
+    @Override
+    public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
+        return AppendEntriesReplyProto.parseFrom(
+                send(APPEND_ENTRIES, request.getServerRequest(), request, REPLICATION_TIMEOUT));
+    }
+
+    @Override
+    public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
+        return InstallSnapshotReplyProto.parseFrom(
+                send(INSTALL_SNAPSHOT, request.getServerRequest(), request, REPLICATION_TIMEOUT));
+    }
+
+    @Override
+    public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+            throws IOException {
+        throw new IOException("Leadership transfer is not supported");
+    }
+
+    @Override
+    public LogAppender newLogAppender(RaftServer.Division server, LeaderState state, FollowerInfo follower) {
+        LogAppender appender = LogAppender.newLogAppenderDefault(server, state, follower);
+        appendersByFollower.put(follower.getId().toString(), appender);
+        return appender;
+    }
+
+    @Override
+    public RaftServerRpc newRaftServerRpc(RaftServer server) {
+        return this;
+    }
+
+    @Override
+    public RpcType getRpcType() {
+        return new Type();
+    }
+
+    @Override
+    public InetSocketAddress getInetSocketAddress() {
+        return address;
+    }
+
+    // CoordinatorPeers owns the connections and reconnects by itself, so these four methods have nothing to do.
+
+    @Override
+    public void start() {}
+
+    @Override
+    public void addRaftPeers(Collection<RaftPeer> raftPeers) {}
+
+    @Override
+    public void handleException(RaftPeerId serverId, Exception exception, boolean reconnect) {}
+
+    @Override
+    public void close() {}
+
+    private static RpcMethod<Payload, Payload> defineMethod(int id, String name) {
+        return new RpcMethod<>(id, "raft_" + name, Payload.class, Payload.class, Priority.DELTA);
+    }
+
+    private void register(
+            RpcMethod<Payload, Payload> method, CheckedFunction<byte[], MessageLite, IOException> handler) {
+        peers.getHandlers().register(method, (request, call) -> {
+            try {
+                return new Payload(handler.apply(request.bytes()).toByteArray());
+            } catch (IOException e) {
+                throw new CarpoolException(ErrorCode.CANNOT_CONNECT_NOW, e.toString(), e);
+            }
+        });
+    }
+
+    private void checkVote(RequestVoteRequestProto request) throws IOException {
+        TermIndex lastEntry = request.hasCandidateLastEntry()
+                ? TermIndex.valueOf(request.getCandidateLastEntry())
+                : TermIndex.INITIAL_VALUE;
+        if (!gate.allowsVote(request.getPreVote(), request.getCandidateTerm(), lastEntry)) {
+            throw new IOException("A recovering node cannot vote for candidateTerm=%d, candidateLastEntry=%s"
+                    .formatted(request.getCandidateTerm(), lastEntry));
+        }
+    }
+
+    private void checkLeader(long leaderTerm) throws IOException {
+        if (!gate.allowsLeader(leaderTerm)) {
+            throw new IOException("A recovering node cannot yet follow leaderTerm=" + leaderTerm);
+        }
+    }
+
+    private byte[] send(
+            RpcMethod<Payload, Payload> method, RaftRpcRequestProto header, MessageLite message, Duration timeout)
+            throws IOException {
+        String peerName = header.getReplyId().toStringUtf8();
+        CompletableFuture<Payload> reply = peers.call(peerName, method, new Payload(message.toByteArray()), timeout);
+        while (true) {
+            try {
+                return reply.get(PING_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)
+                        .bytes();
+            } catch (TimeoutException e) {
+                pingFollower(peerName);
+            } catch (ExecutionException e) {
+                throw new IOException(CarpoolException.from(e).getMessage());
+            } catch (InterruptedException e) {
+                reply.cancel(false);
+                Thread.currentThread().interrupt();
+                throw new InterruptedIOException("Interrupted while calling " + peerName);
+            }
+        }
+    }
+
+    /** No heartbeat is sent during an append, so without this a slow fsync at the followers would depose the leader. */
+    private void pingFollower(String peerName) {
+        LogAppender appender = appendersByFollower.get(peerName);
+        if (appender != null) {
+            var _ = peers.call(peerName, PING, Empty.INSTANCE, VOTE_TIMEOUT)
+                    .thenRun(appender.getFollower()::updateLastRpcResponseTime);
+        }
+    }
+}

@@ -1,0 +1,72 @@
+package dev.carpool.coordinator.log;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.apache.ratis.server.protocol.TermIndex;
+
+/**
+ * Keeps a coordinator that may have lost state from breaking Raft's election restriction.
+ *
+ * <p>A closed gate refuses all Raft messages until enough peers have reported their positions: so many that one of them
+ * shares every majority that this node once belonged to. It then passes only what a node at the highest reported
+ * position would accept. The gate opens when the node has caught up.
+ */
+final class RecoveryGate {
+    private final int peerCount;
+    private final Map<String, PeerPosition> positionsByPeer = new HashMap<>();
+    private boolean isOpen;
+
+    /**
+     * A node's Raft state.
+     *
+     * @param hasLostState whether the node knows that its disk is empty or old, and has not caught up yet
+     */
+    record PeerPosition(long currentTerm, long lastEntryTerm, long lastEntryIndex, boolean hasLostState) {
+        TermIndex getLastEntry() {
+            return TermIndex.valueOf(lastEntryTerm, lastEntryIndex);
+        }
+    }
+
+    RecoveryGate(int peerCount) {
+        this.peerCount = peerCount;
+    }
+
+    /** Records a peer's first report since this node started. Later reports could only raise the bound needlessly. */
+    synchronized void addPosition(String peerName, PeerPosition position) {
+        positionsByPeer.putIfAbsent(peerName, position);
+    }
+
+    synchronized void open() {
+        isOpen = true;
+    }
+
+    synchronized boolean isOpen() {
+        return isOpen;
+    }
+
+    synchronized boolean hasEnoughPositions() {
+        int nodeCount = peerCount + 1;
+        int majority = nodeCount / 2 + 1;
+        long intactCount = positionsByPeer.values().stream()
+                .filter(position -> !position.hasLostState())
+                .count();
+        return positionsByPeer.size() == peerCount || intactCount > nodeCount - majority;
+    }
+
+    /** Returns whether this node may vote for a candidate, which may be this node itself. */
+    synchronized boolean allowsVote(boolean isPreVote, long candidateTerm, TermIndex candidateLastEntry) {
+        return allowsAll(position -> candidateLastEntry.compareTo(position.getLastEntry()) >= 0
+                && (isPreVote || candidateTerm > position.currentTerm()));
+    }
+
+    /** Returns whether this node may accept entries from a leader: it may have promised not to in a forgotten vote. */
+    synchronized boolean allowsLeader(long leaderTerm) {
+        return allowsAll(position -> leaderTerm >= position.currentTerm());
+    }
+
+    private boolean allowsAll(Predicate<PeerPosition> condition) {
+        return isOpen
+                || (hasEnoughPositions() && positionsByPeer.values().stream().allMatch(condition));
+    }
+}

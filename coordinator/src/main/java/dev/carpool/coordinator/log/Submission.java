@@ -1,0 +1,32 @@
+package dev.carpool.coordinator.log;
+
+import dev.carpool.coordinator.schedule.QueryScheduler.ExplainMode;
+import dev.carpool.core.query.QueryContext;
+
+/**
+ * Everything that any leader needs to run a query.
+ *
+ * @param idempotencyKey unique for the user; generated if the client sent none, so that forwarding can be retried
+ * @param sql the statement without its EXPLAIN prefix
+ * @param pinnedVersion the exact snapshot version to read, or 0 for the newest
+ */
+public record Submission(
+        String userName,
+        String idempotencyKey,
+        String sql,
+        ExplainMode explainMode,
+        QueryContext context,
+        long minVersion,
+        long pinnedVersion,
+        long timeoutMs) {
+    private static final int CHARACTERS_PER_SLOT = 8192;
+
+    /** Returns the query's weight at admission: 1 for an ordinary query, more for one whose text needs more memory. */
+    public int getSlotCount() {
+        long length = sql.length();
+        for (QueryContext.Parameter parameter : context.parameters()) {
+            length += 32 + (parameter.text() == null ? 0 : parameter.text().length());
+        }
+        return 1 + (int) (length / CHARACTERS_PER_SLOT);
+    }
+}

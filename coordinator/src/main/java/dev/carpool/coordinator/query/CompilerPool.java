@@ -1,0 +1,42 @@
+package dev.carpool.coordinator.query;
+
+import dev.carpool.coordinator.log.Submission;
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.query.CompiledQuery;
+import dev.carpool.core.query.QueryContext;
+import dev.carpool.sql.QueryDescription;
+import dev.carpool.sql.SqlCompiler;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** Runs the compiler on one platform thread per core. Admission and the connection limit bound its queue. */
+final class CompilerPool implements AutoCloseable {
+    private static final long STACK_BYTES = 16 << 20;
+
+    private final SqlCompiler compiler;
+    private final ExecutorService executor = Executors.newFixedThreadPool(
+            Runtime.getRuntime().availableProcessors(),
+            Thread.ofPlatform()
+                    .daemon()
+                    .stackSize(STACK_BYTES)
+                    .name("compiler-", 0)
+                    .factory());
+
+    CompilerPool(Catalog catalog) {
+        compiler = new SqlCompiler(catalog);
+    }
+
+    CompletableFuture<CompiledQuery> compile(Submission submission) {
+        return CompletableFuture.supplyAsync(() -> compiler.compile(submission.sql(), submission.context()), executor);
+    }
+
+    CompletableFuture<QueryDescription> describe(String sql, QueryContext context) {
+        return CompletableFuture.supplyAsync(() -> compiler.describe(sql, context), executor);
+    }
+
+    @Override
+    public void close() {
+        executor.shutdown();
+    }
+}

@@ -1,0 +1,100 @@
+package dev.carpool.coordinator.query;
+
+import dev.carpool.coordinator.log.Command;
+import dev.carpool.coordinator.log.QueryLog;
+import dev.carpool.coordinator.schedule.QueryScheduler;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Follows this node's leadership: runs a {@link LeaderTerm} while it leads, and expires old queries. */
+final class QueryRunner implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(QueryRunner.class);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+
+    private final QueryLog log;
+    private final CompilerPool compiler;
+    private final LongFunction<QueryScheduler> schedulerFactory;
+    private final InstantSource clock;
+    private final ExpirySchedule expiry;
+    private final Thread thread;
+    private volatile @Nullable LeaderTerm leaderTerm;
+
+    QueryRunner(
+            QueryLog log,
+            CompilerPool compiler,
+            LongFunction<QueryScheduler> schedulerFactory,
+            InstantSource clock,
+            Duration retention) {
+        this.log = log;
+        this.compiler = compiler;
+        this.schedulerFactory = schedulerFactory;
+        this.clock = clock;
+        this.expiry = new ExpirySchedule(retention);
+        this.thread = Thread.ofPlatform().daemon().name("query-runner").start(this::followLeadership);
+    }
+
+    /** Returns the scheduler if this node leads. */
+    Optional<QueryScheduler> findScheduler() {
+        return Optional.ofNullable(leaderTerm).map(LeaderTerm::getScheduler);
+    }
+
+    @Override
+    public void close() {
+        thread.interrupt();
+    }
+
+    private void followLeadership() {
+        try {
+            while (true) {
+                log.awaitEntry(POLL_INTERVAL);
+                try {
+                    runStep();
+                } catch (RuntimeException e) {
+                    LOG.error("Cannot run the active queries; retrying", e);
+                }
+            }
+        } catch (InterruptedException e) {
+            endTerm();
+        }
+    }
+
+    private void runStep() {
+        OptionalLong term = log.findLeaderTerm();
+        OptionalLong expiredCount =
+                expiry.observe(System.nanoTime(), log.getTable().getFinishedCount());
+        if (term.isEmpty()) {
+            endTerm();
+            return;
+        }
+        LeaderTerm current = leaderTerm;
+        if (current == null || current.getTerm() != term.getAsLong()) {
+            endTerm();
+            LOG.info(
+                    "Leading in term {} with {} active queries",
+                    term.getAsLong(),
+                    log.getTable().getActiveCount());
+            current = new LeaderTerm(term.getAsLong(), schedulerFactory.apply(term.getAsLong()), log, compiler, clock);
+            leaderTerm = current;
+        }
+        current.startNewQueries();
+        if (expiredCount.isPresent()) {
+            // If this append fails, the next one covers it.
+            var _ = log.append(new Command.Expire(expiredCount.getAsLong()));
+        }
+    }
+
+    private void endTerm() {
+        LeaderTerm ended = leaderTerm;
+        leaderTerm = null;
+        if (ended != null) {
+            LOG.info("No longer leading in term {}", ended.getTerm());
+            ended.close();
+        }
+    }
+}

@@ -1,0 +1,249 @@
+package dev.carpool.coordinator.query;
+
+import dev.carpool.coordinator.CoordinatorPeers;
+import dev.carpool.coordinator.log.Command;
+import dev.carpool.coordinator.log.Outcome;
+import dev.carpool.coordinator.log.QueryLog;
+import dev.carpool.coordinator.log.QueryRecord;
+import dev.carpool.coordinator.log.QueryTable;
+import dev.carpool.coordinator.log.Submission;
+import dev.carpool.coordinator.schedule.QueryScheduler;
+import dev.carpool.coordinator.schedule.ResultReader;
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.config.NodeConfig;
+import dev.carpool.core.config.Settings;
+import dev.carpool.core.config.User;
+import dev.carpool.core.config.User.UserRole;
+import dev.carpool.core.query.QueryContext;
+import dev.carpool.sql.QueryDescription;
+import io.micrometer.core.instrument.Metrics;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongFunction;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What a client can do with queries, at any coordinator. The methods block, so call them on virtual threads. */
+public final class QueryService implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(QueryService.class);
+    private static final Duration BACKLOG_POLL_INTERVAL = Duration.ofMillis(250);
+
+    private final ScheduledExecutorService backlogPoller = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofVirtual().name("backlog-poller").factory());
+    private final QueryLog log;
+    private final ResultReader resultReader;
+    private final InstantSource clock;
+    private final CompilerPool compiler;
+    private final QueryRunner runner;
+    private final SchedulerReports reports;
+    private final AdmissionController admission;
+    private final Duration maxClockSkew;
+    private final long maxRetainedCount;
+
+    /** Starts running the log's queries whenever this node leads, on a scheduler from schedulerFactory for each term. */
+    public QueryService(
+            NodeConfig config,
+            QueryLog log,
+            CoordinatorPeers peers,
+            LongFunction<QueryScheduler> schedulerFactory,
+            ResultReader resultReader,
+            InstantSource clock) {
+        Settings settings = config.settings();
+        this.log = log;
+        this.resultReader = resultReader;
+        this.clock = clock;
+        maxClockSkew = Duration.ofSeconds(settings.getLong("query.max_clock_skew_s", 600));
+        maxRetainedCount = settings.getLong("query.max_retained", 1_000_000);
+        admission = new AdmissionController(settings, log.getTable()::getActiveSlotsByUser);
+        compiler = new CompilerPool(config.catalog());
+        Duration retention = Duration.ofSeconds(settings.getLong("query.retention_s", 3600));
+        runner = new QueryRunner(log, compiler, schedulerFactory, clock, retention);
+        reports = new SchedulerReports(config.name(), log, runner, peers);
+        Metrics.gauge("carpool.queries.active", log.getTable(), QueryTable::getActiveCount);
+        Metrics.gauge("carpool.queries.retained", log.getTable(), QueryTable::getRetainedCount);
+        var _ = backlogPoller.scheduleWithFixedDelay(
+                this::pollBacklog, 0, BACKLOG_POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    /** Returns the current value of {@code now()}. */
+    public long getNowMicros() {
+        return ChronoUnit.MICROS.between(Instant.EPOCH, clock.instant());
+    }
+
+    public SchedulerReports getReports() {
+        return reports;
+    }
+
+    /**
+     * Compiles a query, commits it to the log and returns its id. After CANNOT_CONNECT_NOW the query may exist; after
+     * any other error it does not.
+     */
+    public long submitQuery(User user, QueryRequest request) {
+        checkQueryPrivilege(user);
+        String key = request.idempotencyKey();
+        if (key == null) {
+            return admitQuery(user, request, UUID.randomUUID().toString());
+        }
+        Optional<Long> existing = log.hasCaughtUp() ? log.getTable().findQueryId(user.name(), key) : Optional.empty();
+        try {
+            return existing.orElseGet(() -> admitQuery(user, request, key));
+        } catch (OverloadException e) {
+            // The refusal states that the query does not exist, but this replica may lack an earlier attempt.
+            synchronizeWithLeader();
+            return log.getTable().findQueryId(user.name(), key).orElseThrow(() -> e);
+        }
+    }
+
+    /** Returns the columns and parameter types of a statement without running it. */
+    public QueryDescription describeQuery(String sql, QueryContext context) {
+        ExplainPrefix prefix = ExplainPrefix.parse(sql);
+        QueryDescription description = join(compiler.describe(prefix.query(), context));
+        return new QueryDescription(
+                ExplainPrefix.getResultColumns(prefix.mode(), description.columns()), description.parameterTypes());
+    }
+
+    /**
+     * Returns a query once it has finished, or its current state after maxWait. Throws UNDEFINED_OBJECT if the query
+     * does not exist, has expired or belongs to another user.
+     */
+    public QueryRecord awaitQuery(User user, long queryId, Duration maxWait) {
+        QueryRecord query = getQuery(user, queryId);
+        if (query instanceof QueryRecord.Finished) {
+            return query;
+        }
+        log.findWatch(queryId)
+                .ifPresent(watch -> watch.completion()
+                        .copy()
+                        .completeOnTimeout(false, maxWait.toNanos(), TimeUnit.NANOSECONDS)
+                        .join());
+        if (log.findLeader().isEmpty() && log.findWatch(queryId).isPresent()) {
+            // A node that is cut off would report the query as active for ever. This waits for a leader, or throws.
+            synchronizeWithLeader();
+        }
+        return getQuery(user, queryId);
+    }
+
+    /** Cancels a query unless it has finished, and returns its final state. */
+    public QueryRecord cancelQuery(User user, long queryId) {
+        if (getQuery(user, queryId) instanceof QueryRecord.Active) {
+            join(log.append(new Command.Cancel(queryId, clock.millis())));
+        }
+        return getQuery(user, queryId);
+    }
+
+    /** Returns the rows of one page of an answer. Values are in PostgreSQL's text format. */
+    public List<List<@Nullable String>> readPage(Outcome.Succeeded outcome, int pageIndex) {
+        return join(resultReader.readPage(outcome.answer().result(), pageIndex));
+    }
+
+    /** Throws INSUFFICIENT_PRIVILEGE unless the user's role may run queries. */
+    public static void checkQueryPrivilege(User user) {
+        if (user.role() == UserRole.SOURCE) {
+            throw new CarpoolException(
+                    ErrorCode.INSUFFICIENT_PRIVILEGE,
+                    "User %s has role SOURCE and cannot query".formatted(user.name()));
+        }
+    }
+
+    @Override
+    public void close() {
+        backlogPoller.shutdownNow();
+        runner.close();
+        compiler.close();
+    }
+
+    private long admitQuery(User user, QueryRequest request, String key) {
+        long latestVersion = getNowMicros() + TimeUnit.MICROSECONDS.convert(maxClockSkew);
+        if (request.minVersion() > latestVersion) {
+            throw new CarpoolException(
+                    ErrorCode.INVALID_PARAMETER_VALUE,
+                    "min_version=%d is more than %d s in the future"
+                            .formatted(request.minVersion(), maxClockSkew.toSeconds()));
+        }
+        ExplainPrefix prefix = ExplainPrefix.parse(request.sql());
+        Submission submission = new Submission(
+                user.name(),
+                key,
+                prefix.query(),
+                prefix.mode(),
+                request.context(),
+                request.minVersion(),
+                request.pinnedVersion(),
+                request.timeoutMs());
+        reserveSlots(submission);
+        try {
+            join(compiler.compile(submission));
+            join(log.append(new Command.Submit(submission)));
+        } finally {
+            admission.release(user.name(), submission.getSlotCount());
+        }
+        Metrics.counter("carpool.queries.admitted").increment();
+        return log.getTable()
+                .findQueryId(user.name(), key)
+                .orElseThrow(() -> new CarpoolException(
+                        ErrorCode.CANNOT_CONNECT_NOW, "The query with this idempotency_key has just expired"));
+    }
+
+    private void reserveSlots(Submission submission) {
+        try {
+            if (log.getTable().getRetainedCount() >= maxRetainedCount) {
+                throw new OverloadException(
+                        "The query log holds query.max_retained=%d finished queries".formatted(maxRetainedCount), 60);
+            }
+            admission.reserve(submission.userName(), submission.getSlotCount());
+        } catch (OverloadException e) {
+            Metrics.counter("carpool.queries.refused").increment();
+            throw e;
+        }
+    }
+
+    private QueryRecord getQuery(User user, long queryId) {
+        checkQueryPrivilege(user);
+        Predicate<QueryRecord> isVisible =
+                query -> user.role() == UserRole.OPERATOR || query.getUserName().equals(user.name());
+        if (!log.hasCaughtUp() || log.getTable().findQuery(queryId).isEmpty()) {
+            synchronizeWithLeader();
+        }
+        return log.getTable()
+                .findQuery(queryId)
+                .filter(isVisible)
+                .orElseThrow(() -> new CarpoolException(
+                        ErrorCode.UNDEFINED_OBJECT, "Query %d does not exist or has expired".formatted(queryId)));
+    }
+
+    /** Waits until this replica holds everything that any coordinator has acknowledged so far. */
+    private void synchronizeWithLeader() {
+        join(log.append(new Command.Barrier()));
+    }
+
+    private void pollBacklog() {
+        try {
+            long backlogMs =
+                    reports.getReport(SchedulerReports.Topic.BACKLOG_MS, 0).asLong();
+            admission.observeBacklog(Duration.ofMillis(backlogMs), System.nanoTime());
+        } catch (RuntimeException e) {
+            LOG.trace("The backlog is unknown", e);
+        }
+    }
+
+    private static <T> T join(CompletableFuture<T> future) {
+        try {
+            return future.join();
+        } catch (CompletionException e) {
+            throw CarpoolException.from(e);
+        }
+    }
+}

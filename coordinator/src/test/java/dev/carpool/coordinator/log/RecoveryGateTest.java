@@ -1,0 +1,43 @@
+package dev.carpool.coordinator.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.carpool.coordinator.log.RecoveryGate.PeerPosition;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.junit.jupiter.api.Test;
+
+class RecoveryGateTest {
+    @Test
+    void oneOfTwoPeersIsNotEnough() {
+        RecoveryGate gate = new RecoveryGate(2);
+        gate.addPosition("lagging", new PeerPosition(1, 1, 5, false));
+
+        assertThat(gate.allowsVote(true, 2, TermIndex.valueOf(1, 5))).isFalse();
+        assertThat(gate.allowsLeader(1)).isFalse();
+    }
+
+    @Test
+    void candidateAndLeaderMustReachTheHighestPosition() {
+        RecoveryGate gate = new RecoveryGate(2);
+        gate.addPosition("lagging", new PeerPosition(1, 1, 5, false));
+        gate.addPosition("current", new PeerPosition(3, 2, 9, false));
+
+        assertThat(gate.allowsVote(false, 4, TermIndex.valueOf(1, 5))).isFalse();
+        assertThat(gate.allowsVote(false, 3, TermIndex.valueOf(2, 9))).isFalse();
+        assertThat(gate.allowsVote(false, 4, TermIndex.valueOf(2, 9))).isTrue();
+        assertThat(gate.allowsLeader(2)).isFalse();
+        assertThat(gate.allowsLeader(3)).isTrue();
+    }
+
+    @Test
+    void peerThatLostStateDoesNotCountAmongFiveNodes() {
+        RecoveryGate gate = new RecoveryGate(4);
+        gate.addPosition("a", new PeerPosition(1, 1, 5, false));
+        gate.addPosition("b", new PeerPosition(1, 1, 5, false));
+        gate.addPosition("wiped", new PeerPosition(0, 0, -1, true));
+        assertThat(gate.hasEnoughPositions()).isFalse();
+
+        gate.addPosition("c", new PeerPosition(1, 1, 9, false));
+        assertThat(gate.hasEnoughPositions()).isTrue();
+    }
+}
