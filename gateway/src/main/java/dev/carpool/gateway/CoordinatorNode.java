@@ -1,0 +1,87 @@
+package dev.carpool.gateway;
+
+import dev.carpool.coordinator.CoordinatorPeers;
+import dev.carpool.coordinator.log.QueryLog;
+import dev.carpool.coordinator.query.QueryService;
+import dev.carpool.coordinator.schedule.HubCluster;
+import dev.carpool.coordinator.schedule.QueryScheduler;
+import dev.carpool.coordinator.schedule.ResultReader;
+import dev.carpool.core.config.NodeAddress;
+import dev.carpool.core.config.NodeConfig;
+import dev.carpool.gateway.http.QueryRoutes;
+import dev.carpool.gateway.http.StatusRoutes;
+import dev.carpool.gateway.postgres.PostgresServer;
+import dev.carpool.transport.http.HttpServer;
+import dev.carpool.transport.http.Routes;
+import java.time.InstantSource;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A running coordinator: the query log, the scheduler while it leads, and the client protocols. */
+public final class CoordinatorNode implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(CoordinatorNode.class);
+
+    private final Deque<AutoCloseable> components = new ArrayDeque<>();
+
+    private CoordinatorNode() {}
+
+    /** Returns once the node listens. {@code GET /health} tells when it can answer. */
+    public static CoordinatorNode start(NodeConfig config) {
+        return create(node -> {
+            HubCluster hubs = node.addComponent(new HubCluster(config));
+            node.startServices(config, hubs::startScheduler, hubs);
+        });
+    }
+
+    /** Starts a coordinator whose queries run on the given schedulers instead of on the topology's hubs. */
+    static CoordinatorNode start(
+            NodeConfig config, LongFunction<QueryScheduler> schedulerFactory, ResultReader resultReader) {
+        return create(node -> node.startServices(config, schedulerFactory, resultReader));
+    }
+
+    /** Stops the components in the reverse order of their start. */
+    @Override
+    public synchronized void close() {
+        while (!components.isEmpty()) {
+            AutoCloseable component = components.pop();
+            try {
+                component.close();
+            } catch (Exception e) {
+                LOG.warn("Cannot close {}", component, e);
+            }
+        }
+    }
+
+    private static CoordinatorNode create(Consumer<CoordinatorNode> starter) {
+        CoordinatorNode node = new CoordinatorNode();
+        try {
+            starter.accept(node);
+            return node;
+        } catch (RuntimeException e) {
+            node.close();
+            throw e;
+        }
+    }
+
+    private void startServices(
+            NodeConfig config, LongFunction<QueryScheduler> schedulerFactory, ResultReader resultReader) {
+        CoordinatorPeers peers = addComponent(new CoordinatorPeers(config, NodeAddress::rpcPort));
+        QueryLog log = addComponent(QueryLog.start(config));
+        QueryService service = addComponent(
+                new QueryService(config, log, peers, schedulerFactory, resultReader, InstantSource.system()));
+        addComponent(PostgresServer.start(config, service, peers));
+        Routes routes = new Routes().addHealth(log::findUnavailableReason).addMetrics();
+        new QueryRoutes(service, log).addTo(routes);
+        new StatusRoutes(config.name(), log, service.getReports()).addTo(routes);
+        addComponent(HttpServer.start(config, routes));
+    }
+
+    private <T extends AutoCloseable> T addComponent(T component) {
+        components.push(component);
+        return component;
+    }
+}

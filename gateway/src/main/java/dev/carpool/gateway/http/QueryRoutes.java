@@ -1,0 +1,127 @@
+package dev.carpool.gateway.http;
+
+import dev.carpool.coordinator.log.Outcome;
+import dev.carpool.coordinator.log.QueryLog;
+import dev.carpool.coordinator.log.QueryRecord;
+import dev.carpool.coordinator.query.OverloadException;
+import dev.carpool.coordinator.query.QueryRequest;
+import dev.carpool.coordinator.query.QueryService;
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.query.QueryContext;
+import dev.carpool.transport.http.Access;
+import dev.carpool.transport.http.HttpRequest;
+import dev.carpool.transport.http.HttpResponse;
+import dev.carpool.transport.http.Routes;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The {@code /v1/queries} resources. */
+public final class QueryRoutes {
+    private static final long MAX_WAIT_MS = 300_000;
+    private static final Pattern QUERY_ID = Pattern.compile("[1-9][0-9]{0,17}");
+
+    private final QueryService service;
+    private final QueryLog log;
+
+    record SubmitRequest(
+            @Nullable String sql,
+            @Nullable String idempotencyKey,
+            @Nullable Long timeoutMs,
+            @Nullable Long minVersion) {}
+
+    record SubmitResponse(String queryId) {}
+
+    public QueryRoutes(QueryService service, QueryLog log) {
+        this.service = service;
+        this.log = log;
+    }
+
+    public void addTo(Routes routes) {
+        routes.add("POST", "/v1/queries", Access.QUERY, this::submitQuery)
+                .add("GET", "/v1/queries/{query_id}", Access.QUERY, request -> respond(() -> getQuery(request)))
+                .add("DELETE", "/v1/queries/{query_id}", Access.QUERY, request -> respond(() -> cancelQuery(request)));
+    }
+
+    private HttpResponse submitQuery(HttpRequest request) {
+        SubmitRequest body = request.readJson(SubmitRequest.class);
+        if (body.sql() == null) {
+            throw new CarpoolException(ErrorCode.INVALID_PARAMETER_VALUE, "The request has no \"sql\" field");
+        }
+        QueryRequest query = new QueryRequest(
+                body.sql(),
+                new QueryContext(service.getNowMicros(), "UTC", List.of()),
+                body.idempotencyKey(),
+                Objects.requireNonNullElse(body.timeoutMs(), QueryRequest.DEFAULT_TIMEOUT_MS),
+                Objects.requireNonNullElse(body.minVersion(), 0L),
+                0);
+        try {
+            return HttpResponse.json(
+                    202, new SubmitResponse(Long.toString(service.submitQuery(request.getUser(), query))));
+        } catch (OverloadException e) {
+            return HttpResponse.error(429, e).withHeader("Retry-After", Long.toString(e.getRetryAfterSeconds()));
+        } catch (CarpoolException e) {
+            // The user is authorized, so even a privilege error from the compiler means that the SQL is invalid.
+            int status = switch (e.getCode()) {
+                case CANNOT_CONNECT_NOW -> 503;
+                case INTERNAL_ERROR -> throw e;
+                default -> 400;
+            };
+            return HttpResponse.error(status, e);
+        }
+    }
+
+    private QueryResponse getQuery(HttpRequest request) {
+        Duration maxWait = Duration.ofMillis(Math.clamp(request.getLongParameter("wait_ms", 0), 0, MAX_WAIT_MS));
+        long pageIndex = request.getLongParameter("page", 0);
+        return createResponse(service.awaitQuery(request.getUser(), parseQueryId(request), maxWait), pageIndex);
+    }
+
+    private QueryResponse cancelQuery(HttpRequest request) {
+        return createResponse(service.cancelQuery(request.getUser(), parseQueryId(request)), 0);
+    }
+
+    private QueryResponse createResponse(QueryRecord query, long pageIndex) {
+        if (!(query instanceof QueryRecord.Finished finished)) {
+            return QueryResponse.ofActive(query.queryId(), log.findLeader().isPresent());
+        }
+        return switch (finished.outcome()) {
+            case Outcome.Failed failure -> QueryResponse.ofFailure(query.queryId(), failure);
+            case Outcome.Cancelled cancellation -> QueryResponse.ofCancellation(query.queryId(), cancellation);
+            case Outcome.Succeeded success -> {
+                int pageCount = success.answer().result().pageCount();
+                if (pageIndex < 0 || pageIndex >= pageCount) {
+                    throw new CarpoolException(
+                            ErrorCode.INVALID_PARAMETER_VALUE,
+                            "page=%d is not 0 to %d".formatted(pageIndex, pageCount - 1));
+                }
+                int page = (int) pageIndex;
+                yield QueryResponse.ofPage(query.queryId(), success, page, service.readPage(success, page));
+            }
+        };
+    }
+
+    private static long parseQueryId(HttpRequest request) {
+        String text = request.getPathParameter("query_id");
+        if (!QUERY_ID.matcher(text).matches()) {
+            throw new CarpoolException(ErrorCode.UNDEFINED_OBJECT, "Query \"%s\" does not exist".formatted(text));
+        }
+        return Long.parseLong(text);
+    }
+
+    /** Returns the body with status 200, or 404 if the resource does not exist. */
+    static HttpResponse respond(Supplier<?> body) {
+        try {
+            return HttpResponse.json(200, body.get());
+        } catch (CarpoolException e) {
+            if (e.getCode() != ErrorCode.UNDEFINED_OBJECT) {
+                throw e;
+            }
+            return HttpResponse.error(404, e);
+        }
+    }
+}

@@ -1,0 +1,68 @@
+package dev.carpool.gateway.http;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.carpool.coordinator.log.QueryLog;
+import dev.carpool.coordinator.query.SchedulerReports;
+import dev.carpool.coordinator.query.SchedulerReports.Topic;
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.Json;
+import dev.carpool.transport.http.Access;
+import dev.carpool.transport.http.HttpResponse;
+import dev.carpool.transport.http.Routes;
+
+/** The {@code /v1/status} and {@code /v1/windows} resources. */
+public final class StatusRoutes {
+    private final String nodeName;
+    private final QueryLog log;
+    private final SchedulerReports reports;
+
+    public StatusRoutes(String nodeName, QueryLog log, SchedulerReports reports) {
+        this.nodeName = nodeName;
+        this.log = log;
+        this.reports = reports;
+    }
+
+    public void addTo(Routes routes) {
+        routes.add("GET", "/v1/status", Access.QUERY, _ -> HttpResponse.json(200, getStatus()))
+                .add(
+                        "GET",
+                        "/v1/windows",
+                        Access.QUERY,
+                        _ -> HttpResponse.json(200, reports.getReport(Topic.WINDOWS, 0)))
+                // A window's plan shows the predicates of every user's queries.
+                .add(
+                        "GET",
+                        "/v1/windows/{window_id}",
+                        Access.OPERATOR,
+                        request -> QueryRoutes.respond(() -> getWindowPlan(request.getPathParameter("window_id"))));
+    }
+
+    /** Answers during an election too, without the scheduler's fields. */
+    private ObjectNode getStatus() {
+        ObjectNode status = Json.MAPPER
+                .createObjectNode()
+                .put("leader", log.findLeader().orElse(null))
+                .put("node", nodeName)
+                .put("active_query_count", log.getTable().getActiveCount())
+                .put("finished_query_count", log.getTable().getFinishedCount());
+        try {
+            status.setAll((ObjectNode) reports.getReport(Topic.STATUS, 0));
+        } catch (CarpoolException e) {
+            status.put("unavailable_reason", e.getMessage());
+        }
+        return status;
+    }
+
+    private JsonNode getWindowPlan(String windowId) {
+        JsonNode plan = windowId.matches("[0-9]{1,18}")
+                ? reports.getReport(Topic.WINDOW_PLAN, Long.parseLong(windowId))
+                : Json.MAPPER.nullNode();
+        if (plan.isNull()) {
+            throw new CarpoolException(
+                    ErrorCode.UNDEFINED_OBJECT, "Window \"%s\" is not among the recent windows".formatted(windowId));
+        }
+        return plan;
+    }
+}

@@ -1,0 +1,102 @@
+package dev.carpool.gateway.postgres;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.SSLSocketFactory;
+
+/** The framing of the PostgreSQL protocol over a blocking socket. A write blocks while the client does not read. */
+final class MessageStream {
+    private static final int MAX_HANDSHAKE_MESSAGE_LENGTH = 10_000;
+    private static final int MAX_MESSAGE_LENGTH = 8 << 20;
+
+    private Socket socket;
+    private DataInputStream input;
+    private OutputStream output;
+    private int maxMessageLength = MAX_HANDSHAKE_MESSAGE_LENGTH;
+
+    MessageStream(Socket socket) throws IOException {
+        this.socket = socket;
+        input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
+        output = new BufferedOutputStream(socket.getOutputStream());
+    }
+
+    /** Switches to TLS. Any plaintext that is already buffered is dropped, so it is never taken as encrypted. */
+    void startTls(SSLSocketFactory factory) throws IOException {
+        socket = factory.createSocket(socket, null, true);
+        input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
+        output = new BufferedOutputStream(socket.getOutputStream());
+    }
+
+    boolean isEncrypted() {
+        return socket instanceof SSLSocket;
+    }
+
+    /** Lifts the limits on time and size that apply before authentication. */
+    void finishHandshake() throws IOException {
+        socket.setSoTimeout(0);
+        maxMessageLength = MAX_MESSAGE_LENGTH;
+    }
+
+    /** Reads one of the first messages of a connection, which have no type byte. */
+    FrontendMessage readStartupMessage() throws IOException {
+        return new FrontendMessage('\0', readBody());
+    }
+
+    FrontendMessage readMessage() throws IOException {
+        char type = (char) input.readUnsignedByte();
+        return new FrontendMessage(type, readBody());
+    }
+
+    /** Returns whether the client has closed the connection, without consuming input. */
+    boolean isClosedByPeer() {
+        try {
+            socket.setSoTimeout(1);
+            input.mark(1);
+            try {
+                return input.read() < 0;
+            } finally {
+                input.reset();
+                socket.setSoTimeout(0);
+            }
+        } catch (IOException e) {
+            return !(e instanceof SocketTimeoutException);
+        }
+    }
+
+    void write(BackendMessage message) throws IOException {
+        message.writeTo(output);
+    }
+
+    /** Sends the one-byte reply to a request for encryption. */
+    void sendByte(char reply) throws IOException {
+        output.write(reply);
+        flush();
+    }
+
+    void flush() throws IOException {
+        output.flush();
+    }
+
+    private byte[] readBody() throws IOException {
+        int length = input.readInt();
+        if (length < Integer.BYTES || length > maxMessageLength) {
+            throw new CarpoolException(
+                    ErrorCode.PROTOCOL_VIOLATION,
+                    "invalid message length %d; the limit is %d".formatted(length, maxMessageLength));
+        }
+        byte[] body = input.readNBytes(length - Integer.BYTES);
+        if (body.length < length - Integer.BYTES) {
+            throw new EOFException();
+        }
+        return body;
+    }
+}

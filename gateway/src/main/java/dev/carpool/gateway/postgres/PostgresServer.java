@@ -1,0 +1,182 @@
+package dev.carpool.gateway.postgres;
+
+import dev.carpool.coordinator.CoordinatorPeers;
+import dev.carpool.coordinator.query.QueryService;
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.config.NodeConfig;
+import dev.carpool.core.config.User;
+import dev.carpool.gateway.catalog.CatalogDatabase;
+import dev.carpool.gateway.session.Session;
+import dev.carpool.transport.security.Authenticator;
+import dev.carpool.transport.security.TlsContexts;
+import io.netty.handler.ssl.JdkSslContext;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import javax.net.ssl.SSLSocketFactory;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Accepts PostgreSQL clients, each on its own virtual thread, and takes them through TLS and authentication. */
+public final class PostgresServer implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(PostgresServer.class);
+    private static final int CANCEL_REQUEST = 80877102;
+    private static final int SSL_REQUEST = 80877103;
+    private static final int GSS_REQUEST = 80877104;
+    private static final int PROTOCOL_VERSION = 3 << 16;
+    private static final int HANDSHAKE_TIMEOUT_MS = 30_000;
+    /** Sockets beyond the session limit, which serve cancel requests and refusals. */
+    private static final int SPARE_SOCKET_COUNT = 1000;
+
+    private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
+    private final QueryService service;
+    private final CatalogDatabase catalog;
+    private final CancelRouter cancelRouter;
+    private final Authenticator authenticator;
+    private final SSLSocketFactory tlsFactory;
+    private final long maxConnectionCount;
+    private final ServerSocket listener;
+
+    private PostgresServer(NodeConfig config, QueryService service, CoordinatorPeers peers) throws IOException {
+        this.service = service;
+        catalog = new CatalogDatabase(config.catalog());
+        cancelRouter = new CancelRouter(peers);
+        authenticator = new Authenticator(config.users());
+        tlsFactory = ((JdkSslContext) TlsContexts.createServerContext(config.tls()))
+                .context()
+                .getSocketFactory();
+        maxConnectionCount = config.settings().getLong("postgres.max_connections", 5000);
+        listener = new ServerSocket();
+        listener.bind(new InetSocketAddress(config.listenHost(), config.postgresPort()), 4096);
+    }
+
+    public static PostgresServer start(NodeConfig config, QueryService service, CoordinatorPeers peers) {
+        try {
+            PostgresServer server = new PostgresServer(config, service, peers);
+            Thread.ofVirtual().name("postgres-listener").start(server::acceptConnections);
+            return server;
+        } catch (IOException e) {
+            throw new CarpoolException(
+                    ErrorCode.IO_ERROR,
+                    "Cannot listen on %s:%d: %s".formatted(config.listenHost(), config.postgresPort(), e.getMessage()),
+                    e);
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        try (catalog) {
+            listener.close();
+            for (Socket socket : sockets) {
+                socket.close();
+            }
+        }
+    }
+
+    private void acceptConnections() {
+        while (!listener.isClosed()) {
+            try {
+                Socket socket = listener.accept();
+                if (sockets.size() >= maxConnectionCount + SPARE_SOCKET_COUNT) {
+                    socket.close();
+                } else {
+                    sockets.add(socket);
+                    Thread.ofVirtual().name("postgres-connection").start(() -> serveConnection(socket));
+                }
+            } catch (IOException e) {
+                if (!listener.isClosed()) {
+                    LOG.warn("Cannot accept a PostgreSQL connection: {}", e.toString());
+                    // The usual cause is the limit on open files, which an immediate retry would hit again.
+                    LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(100));
+                }
+            }
+        }
+    }
+
+    private void serveConnection(Socket socket) {
+        try (socket) {
+            socket.setTcpNoDelay(true);
+            socket.setKeepAlive(true);
+            socket.setSoTimeout(HANDSHAKE_TIMEOUT_MS);
+            MessageStream stream = new MessageStream(socket);
+            try {
+                negotiateStartup(stream);
+            } catch (CarpoolException e) {
+                stream.write(BackendMessage.createError(e, true));
+                stream.flush();
+            }
+        } catch (IOException e) {
+            LOG.debug("A PostgreSQL connection ended: {}", e.toString());
+        } finally {
+            sockets.remove(socket);
+        }
+    }
+
+    private void negotiateStartup(MessageStream stream) throws IOException {
+        FrontendMessage message = stream.readStartupMessage();
+        int code = message.readInt();
+        if (code == GSS_REQUEST) {
+            stream.sendByte('N');
+            message = stream.readStartupMessage();
+            code = message.readInt();
+        }
+        if (code == SSL_REQUEST) {
+            stream.sendByte('S');
+            stream.startTls(tlsFactory);
+            message = stream.readStartupMessage();
+            code = message.readInt();
+        }
+        if (code == CANCEL_REQUEST) {
+            cancelRouter.cancelStatement(new CancelRouter.Key(message.readInt(), message.readInt()));
+            return;
+        }
+        if (code >> 16 != PROTOCOL_VERSION >> 16) {
+            throw new CarpoolException(
+                    ErrorCode.FEATURE_NOT_SUPPORTED,
+                    "unsupported frontend protocol %d.%d: the server supports 3.0"
+                            .formatted(code >>> 16, code & 0xFFFF));
+        }
+        StartupParameters parameters = StartupParameters.parse(message);
+        if (code != PROTOCOL_VERSION || !parameters.extensions().isEmpty()) {
+            BackendMessage negotiation = new BackendMessage('v')
+                    .addInt(PROTOCOL_VERSION)
+                    .addInt(parameters.extensions().size());
+            parameters.extensions().forEach(negotiation::addString);
+            stream.write(negotiation);
+        }
+        serveSession(stream, parameters);
+    }
+
+    private void serveSession(MessageStream stream, StartupParameters parameters) throws IOException {
+        if (!stream.isEncrypted() && !listener.getInetAddress().isLoopbackAddress()) {
+            throw new CarpoolException(
+                    ErrorCode.INVALID_AUTHORIZATION_SPECIFICATION,
+                    "this server requires TLS; connect with sslmode=require");
+        }
+        if (sockets.size() > maxConnectionCount) {
+            throw new CarpoolException(
+                    ErrorCode.TOO_MANY_CONNECTIONS, "too many clients: postgres.max_connections=" + maxConnectionCount);
+        }
+        User user = ScramExchange.authenticate(stream, authenticator, parameters.userName());
+        stream.write(new BackendMessage('R').addInt(0));
+        CancelRouter.Key key = cancelRouter.createKey();
+        Session session = new Session(
+                service,
+                catalog,
+                new Session.Client(user, key.processId(), parameters.settings(), stream::isClosedByPeer));
+        cancelRouter.addSession(key, session);
+        try {
+            stream.write(new BackendMessage('K').addInt(key.processId()).addInt(key.secret()));
+            stream.finishHandshake();
+            new QueryProtocol(stream, session).serveMessages();
+        } finally {
+            cancelRouter.removeSession(key);
+        }
+    }
+}

@@ -1,0 +1,245 @@
+package dev.carpool.gateway.postgres;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.gateway.session.NamedObjects;
+import dev.carpool.gateway.session.Notice;
+import dev.carpool.gateway.session.Portal;
+import dev.carpool.gateway.session.PreparedQuery;
+import dev.carpool.gateway.session.Result;
+import dev.carpool.gateway.session.Session;
+import dev.carpool.gateway.session.SessionStatement;
+import dev.carpool.gateway.session.StatementParser;
+import dev.carpool.gateway.types.Argument;
+import dev.carpool.gateway.types.BinaryFormat;
+import dev.carpool.gateway.types.Field;
+import dev.carpool.gateway.types.WireType;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The simple and extended query protocols, for one authenticated connection. */
+final class QueryProtocol {
+    private static final Logger LOG = LoggerFactory.getLogger(QueryProtocol.class);
+
+    private final MessageStream stream;
+    private final Session session;
+    private Map<String, String> reportedSettings = Map.of();
+    private boolean isSkippingUntilSync;
+
+    QueryProtocol(MessageStream stream, Session session) {
+        this.stream = stream;
+        this.session = session;
+    }
+
+    /** Serves messages until the client terminates. A thrown CarpoolException is fatal for the connection. */
+    void serveMessages() throws IOException {
+        sendReadyForQuery();
+        boolean isIdle = true;
+        for (FrontendMessage message = stream.readMessage(); message.getType() != 'X'; message = stream.readMessage()) {
+            char type = message.getType();
+            if ("QPBDECHS".indexOf(type) < 0) {
+                throw new CarpoolException(ErrorCode.PROTOCOL_VIOLATION, "invalid frontend message type " + (int) type);
+            }
+            if (isIdle) {
+                session.clearCancelRequest();
+            }
+            isIdle = type == 'S' || (type == 'Q' && !isSkippingUntilSync);
+            if (!isSkippingUntilSync) {
+                handleMessageOrReportError(message);
+            }
+            if (isIdle) {
+                isSkippingUntilSync = false;
+                session.commitImplicitTransaction();
+                sendReadyForQuery();
+            }
+        }
+    }
+
+    private void handleMessageOrReportError(FrontendMessage message) throws IOException {
+        try {
+            switch (message.getType()) {
+                case 'Q' -> handleQuery(message.readString());
+                case 'P' -> handleParse(message);
+                case 'B' -> handleBind(message);
+                case 'D' -> handleDescribe(message);
+                case 'E' -> handleExecute(message);
+                case 'C' -> handleClose(message);
+                case 'H' -> stream.flush();
+                default -> {} // The caller answers Sync.
+            }
+        } catch (RuntimeException e) {
+            CarpoolException error = CarpoolException.from(e);
+            if (error.getCode() == ErrorCode.INTERNAL_ERROR) {
+                LOG.warn("A statement failed", error);
+            }
+            session.abortTransaction();
+            isSkippingUntilSync = true;
+            stream.write(BackendMessage.createError(error, false));
+            stream.flush();
+        }
+    }
+
+    private void handleQuery(String sql) throws IOException {
+        session.getStatements().remove("");
+        session.getPortals().remove("");
+        for (SessionStatement statement : StatementParser.parseAll(sql)) {
+            Result result = session.executeStatement(statement, List.of());
+            if (result.fields() != null) {
+                stream.write(BackendMessage.createRowDescription(result.fields(), new BitSet()));
+            }
+            sendResult(statement, result, result.fields(), new BitSet(), 0);
+        }
+    }
+
+    private void handleParse(FrontendMessage message) throws IOException {
+        String name = message.readString();
+        String sql = message.readString();
+        List<@Nullable WireType> declaredTypes = new ArrayList<>();
+        for (int remaining = message.readUnsignedShort(); remaining > 0; remaining--) {
+            declaredTypes.add(WireType.fromOid(message.readInt()));
+        }
+        if (name.isEmpty()) {
+            session.getStatements().remove(name);
+        }
+        session.getStatements().add(name, session.prepareStatement(sql, declaredTypes));
+        stream.write(new BackendMessage('1'));
+    }
+
+    private void handleBind(FrontendMessage message) throws IOException {
+        String portalName = message.readString();
+        PreparedQuery prepared = session.getStatements().get(message.readString());
+        int parameterCount = prepared.parameterTypes().size();
+        BitSet binaryParameters = readFormats(message, parameterCount);
+        int argumentCount = message.readUnsignedShort();
+        if (argumentCount != parameterCount) {
+            throw new CarpoolException(
+                    ErrorCode.PROTOCOL_VIOLATION,
+                    "bind message supplies %d parameters, but the statement requires %d"
+                            .formatted(argumentCount, parameterCount));
+        }
+        List<Argument> arguments = new ArrayList<>();
+        for (int index = 0; index < parameterCount; index++) {
+            int length = message.readInt();
+            String text = null;
+            if (length != -1) {
+                ByteBuffer bytes = message.readBytes(length);
+                text = binaryParameters.get(index)
+                        ? BinaryFormat.decode(prepared.parameterTypes().get(index), bytes)
+                        : BinaryFormat.decodeText(bytes);
+            }
+            arguments.add(new Argument(text, prepared.declaredTypes().get(index)));
+        }
+        List<Field> fields = prepared.fields();
+        BitSet binaryColumns = readFormats(message, fields == null ? 0 : fields.size());
+        session.getPortals().add(portalName, new Portal(prepared.statement(), arguments, fields, binaryColumns));
+        stream.write(new BackendMessage('2'));
+    }
+
+    private void handleDescribe(FrontendMessage message) throws IOException {
+        if (readIsStatement(message)) {
+            PreparedQuery prepared = session.getStatements().get(message.readString());
+            BackendMessage parameters =
+                    new BackendMessage('t').addShort(prepared.parameterTypes().size());
+            prepared.parameterTypes().forEach(type -> parameters.addInt(type.getOid()));
+            stream.write(parameters);
+            stream.write(BackendMessage.createRowDescription(prepared.fields(), new BitSet()));
+        } else {
+            Portal portal = session.getPortals().get(message.readString());
+            stream.write(BackendMessage.createRowDescription(portal.getFields(), portal.getBinaryColumns()));
+        }
+    }
+
+    private void handleExecute(FrontendMessage message) throws IOException {
+        Portal portal = session.getPortals().get(message.readString());
+        int maxRowCount = message.readInt();
+        sendResult(
+                portal.getStatement(),
+                portal.getResult(session),
+                portal.getFields(),
+                portal.getBinaryColumns(),
+                maxRowCount);
+    }
+
+    private void handleClose(FrontendMessage message) throws IOException {
+        NamedObjects<?> objects = readIsStatement(message) ? session.getStatements() : session.getPortals();
+        objects.remove(message.readString());
+        stream.write(new BackendMessage('3'));
+    }
+
+    /** Sends up to maxRowCount rows, or all if it is not positive, in the types that the client was told. */
+    private void sendResult(
+            SessionStatement statement,
+            Result result,
+            @Nullable List<Field> fields,
+            BitSet binaryColumns,
+            int maxRowCount)
+            throws IOException {
+        long limit = maxRowCount > 0 ? maxRowCount : Long.MAX_VALUE;
+        long rowCount = 0;
+        for (; fields != null && rowCount < limit && result.rows().hasNext(); rowCount++) {
+            stream.write(BackendMessage.createDataRow(result.rows().next(), fields, binaryColumns));
+        }
+        for (Notice notice : result.notices()) {
+            stream.write(BackendMessage.createNotice(notice));
+        }
+        if (statement instanceof SessionStatement.Empty) {
+            stream.write(new BackendMessage('I'));
+        } else if (rowCount == limit && result.rows().hasNext()) {
+            stream.write(new BackendMessage('s'));
+        } else {
+            stream.write(new BackendMessage('C').addString(result.tag().apply(rowCount)));
+        }
+    }
+
+    private void sendReadyForQuery() throws IOException {
+        Map<String, String> settings = session.getReportedSettings();
+        for (Map.Entry<String, String> setting : settings.entrySet()) {
+            if (!setting.getValue().equals(reportedSettings.get(setting.getKey()))) {
+                stream.write(new BackendMessage('S').addString(setting.getKey()).addString(setting.getValue()));
+            }
+        }
+        reportedSettings = settings;
+        char status = switch (session.getStatus()) {
+            case IDLE -> 'I';
+            case IN_TRANSACTION -> 'T';
+            case FAILED -> 'E';
+        };
+        stream.write(new BackendMessage('Z').addByte(status));
+        stream.flush();
+    }
+
+    /** Reads whether a Describe or Close message names a statement or a portal. */
+    private static boolean readIsStatement(FrontendMessage message) {
+        char kind = message.readByte();
+        if (kind != 'S' && kind != 'P') {
+            throw new CarpoolException(ErrorCode.PROTOCOL_VIOLATION, "invalid message subtype " + (int) kind);
+        }
+        return kind == 'S';
+    }
+
+    /** Reads the format codes of valueCount values, and returns the indexes of the binary ones. */
+    private static BitSet readFormats(FrontendMessage message, int valueCount) {
+        int codeCount = message.readUnsignedShort();
+        if (codeCount > 1 && codeCount != valueCount) {
+            throw new CarpoolException(
+                    ErrorCode.PROTOCOL_VIOLATION,
+                    "bind message has %d formats for %d values".formatted(codeCount, valueCount));
+        }
+        BitSet binaryIndexes = new BitSet();
+        for (int index = 0; index < codeCount; index++) {
+            int code = message.readUnsignedShort();
+            if (code > 1) {
+                throw new CarpoolException(ErrorCode.INVALID_PARAMETER_VALUE, "unsupported format code: " + code);
+            }
+            binaryIndexes.set(index, codeCount == 1 ? valueCount : index + 1, code == 1);
+        }
+        return binaryIndexes;
+    }
+}

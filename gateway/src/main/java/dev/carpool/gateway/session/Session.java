@@ -1,0 +1,300 @@
+package dev.carpool.gateway.session;
+
+import dev.carpool.coordinator.query.QueryService;
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.config.User;
+import dev.carpool.gateway.catalog.CatalogDatabase;
+import dev.carpool.gateway.catalog.CatalogQuery;
+import dev.carpool.gateway.session.SessionStatement.Assign;
+import dev.carpool.gateway.session.SessionStatement.Begin;
+import dev.carpool.gateway.session.SessionStatement.Close;
+import dev.carpool.gateway.session.SessionStatement.Deallocate;
+import dev.carpool.gateway.session.SessionStatement.Declare;
+import dev.carpool.gateway.session.SessionStatement.DiscardAll;
+import dev.carpool.gateway.session.SessionStatement.Empty;
+import dev.carpool.gateway.session.SessionStatement.End;
+import dev.carpool.gateway.session.SessionStatement.Fetch;
+import dev.carpool.gateway.session.SessionStatement.NoOperation;
+import dev.carpool.gateway.session.SessionStatement.Query;
+import dev.carpool.gateway.session.SessionStatement.Release;
+import dev.carpool.gateway.session.SessionStatement.ResetAll;
+import dev.carpool.gateway.session.SessionStatement.RollbackTo;
+import dev.carpool.gateway.session.SessionStatement.Savepoint;
+import dev.carpool.gateway.session.SessionStatement.Show;
+import dev.carpool.gateway.session.SessionStatement.ShowAll;
+import dev.carpool.gateway.types.Argument;
+import dev.carpool.gateway.types.Field;
+import dev.carpool.gateway.types.WireType;
+import dev.carpool.sql.QueryDescription;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The SQL state of one PostgreSQL connection. Only {@link #requestCancel} may be called from another thread. */
+public final class Session {
+    private final NamedObjects<PreparedQuery> statements = NamedObjects.forStatements();
+    private final NamedObjects<Portal> portals = NamedObjects.forPortals();
+    private final QueryService service;
+    private final CatalogDatabase catalog;
+    private final Client client;
+    private final SessionSettings settings;
+    private final SessionTransaction transaction;
+    private final ClusterQueries clusterQueries;
+
+    /** The transaction status that ReadyForQuery reports. */
+    public enum Status {
+        IDLE,
+        IN_TRANSACTION,
+        FAILED
+    }
+
+    /**
+     * An authenticated client.
+     *
+     * @param startupSettings by lower-case name
+     * @param isGone returns whether the client has closed its connection
+     */
+    public record Client(User user, int processId, Map<String, String> startupSettings, BooleanSupplier isGone) {}
+
+    public Session(QueryService service, CatalogDatabase catalog, Client client) {
+        QueryService.checkQueryPrivilege(client.user());
+        this.service = service;
+        this.catalog = catalog;
+        this.client = client;
+        settings = new SessionSettings(client.user().name(), client.startupSettings());
+        transaction = new SessionTransaction(settings);
+        clusterQueries = new ClusterQueries(service, client.user(), settings, transaction, client.isGone());
+    }
+
+    public NamedObjects<PreparedQuery> getStatements() {
+        return statements;
+    }
+
+    public NamedObjects<Portal> getPortals() {
+        return portals;
+    }
+
+    public Status getStatus() {
+        return transaction.getStatus();
+    }
+
+    /** Returns the settings that ParameterStatus messages report. */
+    public Map<String, String> getReportedSettings() {
+        return settings.getValues(true);
+    }
+
+    /** Cancels the running statement. */
+    public void requestCancel() {
+        clusterQueries.setCancelRequested(true);
+    }
+
+    /** Forgets a cancel request that arrived while the session was idle. */
+    public void clearCancelRequest() {
+        clusterQueries.setCancelRequested(false);
+    }
+
+    /** Ends the implicit transaction, unless a transaction block is open. */
+    public void commitImplicitTransaction() {
+        if (getStatus() == Status.IDLE) {
+            endTransaction(true);
+        }
+    }
+
+    /** Aborts the current transaction after an error. */
+    public void abortTransaction() {
+        if (getStatus() == Status.IDLE) {
+            endTransaction(false);
+        } else {
+            transaction.markFailed();
+        }
+    }
+
+    /** Parses and describes one statement, without running it. */
+    public PreparedQuery prepareStatement(String sql, List<@Nullable WireType> declaredTypes) {
+        List<SessionStatement> parsed = StatementParser.parseAll(sql);
+        if (parsed.size() > 1) {
+            throw new CarpoolException(
+                    ErrorCode.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
+        }
+        SessionStatement statement = parsed.getFirst();
+        checkUsable(statement);
+        List<Argument> placeholders =
+                declaredTypes.stream().map(type -> new Argument(null, type)).toList();
+        Signature signature = switch (statement) {
+            case Query query -> describeQuery(query, placeholders);
+            case Declare declare ->
+                new Signature(describeQuery(declare.query(), placeholders).parameterTypes(), null);
+            case Show _, ShowAll _ ->
+                new Signature(List.of(), executeStatement(statement, List.of()).fields());
+            case Fetch fetch
+            when !fetch.isMove() ->
+                new Signature(List.of(), portals.get(fetch.name()).getFields());
+            default -> new Signature(List.of(), null);
+        };
+        List<@Nullable WireType> allDeclaredTypes = new ArrayList<>(declaredTypes);
+        List<WireType> parameterTypes = new ArrayList<>();
+        for (int index = 0;
+                index
+                        < Math.max(
+                                declaredTypes.size(), signature.parameterTypes().size());
+                index++) {
+            if (index >= declaredTypes.size()) {
+                allDeclaredTypes.add(null);
+            }
+            WireType inferred = index < signature.parameterTypes().size()
+                    ? signature.parameterTypes().get(index)
+                    : WireType.TEXT;
+            parameterTypes.add(Objects.requireNonNullElse(allDeclaredTypes.get(index), inferred));
+        }
+        return new PreparedQuery(statement, allDeclaredTypes, parameterTypes, signature.fields(), sql.length());
+    }
+
+    public Result executeStatement(SessionStatement statement, List<Argument> arguments) {
+        checkUsable(statement);
+        return switch (statement) {
+            case Empty _ -> Result.ofCommand("");
+            case NoOperation command -> Result.ofCommand(command.tag());
+            case Query query -> executeQuery(query, arguments);
+            case Assign assign -> runCommand(assign.tag(), () -> assignSettings(assign.values(), assign.isLocal()));
+            case ResetAll _ -> runCommand("RESET", settings::resetAll);
+            case Show(String name) ->
+                createShowResult(
+                        List.of(SessionSettings.getDisplayName(name)), Stream.of(List.of(settings.getValue(name))));
+            case ShowAll _ ->
+                createShowResult(
+                        List.of("name", "setting", "description"),
+                        settings.getValues(false).entrySet().stream()
+                                .map(entry -> List.of(entry.getKey(), entry.getValue(), "")));
+            case Begin begin ->
+                runCommand(begin.tag(), () -> {
+                    transaction.beginBlock(service.getNowMicros());
+                    assignSettings(begin.modes(), true);
+                });
+            case End end -> {
+                boolean isCommit = end.isCommit() && getStatus() != Status.FAILED;
+                yield runCommand(isCommit ? "COMMIT" : "ROLLBACK", () -> endTransaction(isCommit));
+            }
+            case Savepoint(String name) -> runCommand("SAVEPOINT", () -> transaction.addSavepoint(name));
+            case Release(String name) -> runCommand("RELEASE", () -> transaction.releaseSavepoint(name));
+            case RollbackTo(String name) -> runCommand("ROLLBACK", () -> transaction.rollBackToSavepoint(name));
+            case DiscardAll _ -> runCommand("DISCARD ALL", this::discardAll);
+            case Deallocate command ->
+                runCommand(
+                        command.name() == null ? "DEALLOCATE ALL" : "DEALLOCATE",
+                        () -> statements.removeOneOrAll(command.name()));
+            case Declare declare -> declareCursor(declare, arguments);
+            case Fetch fetch -> fetchRows(fetch);
+            case Close command ->
+                runCommand(
+                        command.name() == null ? "CLOSE CURSOR ALL" : "CLOSE CURSOR",
+                        () -> portals.removeOneOrAll(command.name()));
+        };
+    }
+
+    /** Throws if the transaction has failed and the statement does not end it. */
+    void checkUsable(SessionStatement statement) {
+        boolean isRecovery = statement instanceof End || statement instanceof RollbackTo || statement instanceof Empty;
+        if (getStatus() == Status.FAILED && !isRecovery) {
+            throw new CarpoolException(
+                    ErrorCode.IN_FAILED_SQL_TRANSACTION,
+                    "current transaction is aborted, commands ignored until end of transaction block");
+        }
+    }
+
+    private record Signature(
+            List<WireType> parameterTypes, @Nullable List<Field> fields) {}
+
+    private Signature describeQuery(Query query, List<Argument> placeholders) {
+        if (catalog.isCatalogQuery(query.sql())) {
+            CatalogQuery catalogQuery = createCatalogQuery(query, placeholders);
+            return new Signature(
+                    Collections.nCopies(catalogQuery.getParameterCount(), WireType.TEXT),
+                    catalog.describeQuery(catalogQuery));
+        }
+        QueryDescription description = clusterQueries.describeQuery(query.sql(), placeholders);
+        return new Signature(
+                description.parameterTypes().stream().map(WireType::of).toList(),
+                Field.fromColumns(description.columns()));
+    }
+
+    private Result executeQuery(Query query, List<Argument> arguments) {
+        if (!catalog.isCatalogQuery(query.sql())) {
+            return clusterQueries.executeQuery(query.sql(), arguments);
+        }
+        CatalogDatabase.Answer answer = catalog.executeQuery(createCatalogQuery(query, arguments));
+        return Result.ofSelect(answer.fields(), answer.rows().iterator(), List.of());
+    }
+
+    private CatalogQuery createCatalogQuery(Query query, List<Argument> arguments) {
+        return new CatalogQuery(
+                query.sql(), arguments, client.user().name(), client.processId(), settings.getValues(false));
+    }
+
+    private void assignSettings(Map<String, Optional<String>> values, boolean isLocal) {
+        values.forEach((name, value) -> {
+            if (name.equals("transaction_isolation")) {
+                transaction.checkIsolationLevelChange(value.orElse(""));
+            }
+            settings.assignValue(name, value, isLocal || name.startsWith("transaction_"));
+        });
+    }
+
+    private void endTransaction(boolean isCommit) {
+        transaction.endTransaction(isCommit);
+        portals.removeIf(portal -> !portal.isHoldable());
+    }
+
+    private void discardAll() {
+        if (getStatus() != Status.IDLE) {
+            throw new CarpoolException(
+                    ErrorCode.ACTIVE_SQL_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
+        }
+        settings.resetAll();
+        statements.removeOneOrAll(null);
+        portals.removeOneOrAll(null);
+    }
+
+    private Result declareCursor(Declare declare, List<Argument> arguments) {
+        if (!declare.isHoldable()) {
+            transaction.checkInBlock("DECLARE CURSOR");
+        }
+        Result result = executeQuery(declare.query(), arguments);
+        portals.add(declare.name(), Portal.ofCursor(declare, result));
+        return new Result(null, Collections.emptyIterator(), _ -> "DECLARE CURSOR", result.notices());
+    }
+
+    private Result fetchRows(Fetch fetch) {
+        Portal portal = portals.get(fetch.name());
+        if (!(portal.getStatement() instanceof Query)) {
+            throw new CarpoolException(
+                    ErrorCode.INVALID_CURSOR_NAME, "portal \"%s\" is not a query".formatted(fetch.name()));
+        }
+        Result cursor = portal.getResult(this);
+        Stream<List<@Nullable String>> rows = LongStream.iterate(
+                        0, index -> index < fetch.rowCount() && cursor.rows().hasNext(), index -> index + 1)
+                .mapToObj(_ -> cursor.rows().next());
+        return fetch.isMove()
+                ? Result.ofCommand("MOVE " + rows.count())
+                : new Result(cursor.fields(), rows.iterator(), rowCount -> "FETCH " + rowCount, cursor.notices());
+    }
+
+    private static Result createShowResult(List<String> columnNames, Stream<List<String>> rows) {
+        List<Field> fields =
+                columnNames.stream().map(name -> new Field(name, WireType.TEXT)).toList();
+        return new Result(
+                fields, rows.<List<@Nullable String>>map(ArrayList::new).iterator(), _ -> "SHOW", List.of());
+    }
+
+    private static Result runCommand(String tag, Runnable command) {
+        command.run();
+        return Result.ofCommand(tag);
+    }
+}

@@ -1,0 +1,140 @@
+package dev.carpool.gateway.session;
+
+import dev.carpool.coordinator.query.QueryRequest;
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** The run-time parameters of one session. As in PostgreSQL, changes are transactional. Names are in lower case. */
+final class SessionSettings {
+    private static final int MAX_VALUE_COUNT = 200;
+    private static final int MAX_TEXT_LENGTH = 4096;
+
+    /** The values that RESET returns to: those of the startup message, and the read-only ones. */
+    private final Map<String, String> baseValues = new HashMap<>();
+
+    private State committed = new State(Map.of(), Map.of());
+    private State current = committed;
+
+    /** The values from SET, and from SET LOCAL. */
+    record State(Map<String, String> sessionValues, Map<String, String> localValues) {}
+
+    SessionSettings(String userName, Map<String, String> startupValues) {
+        startupValues.forEach((name, value) -> baseValues.put(name, normalizeValue(name, value)));
+        baseValues.put("session_authorization", userName);
+    }
+
+    /** Returns the name as PostgreSQL spells it. */
+    static String getDisplayName(String name) {
+        return getDefinition(name).name();
+    }
+
+    String getValue(String name) {
+        String value = current.localValues()
+                .getOrDefault(name, current.sessionValues().getOrDefault(name, baseValues.get(name)));
+        if (value != null) {
+            return value;
+        }
+        SettingDefinition definition = SettingDefinition.ALL.get(name);
+        if (definition == null) {
+            throw createUnknownSettingError(name);
+        }
+        return name.equals("transaction_isolation")
+                ? getValue("default_transaction_isolation")
+                : definition.defaultValue();
+    }
+
+    /** Returns the values by display name, of all settings or only of those that the protocol reports. */
+    Map<String, String> getValues(boolean isReportedOnly) {
+        Map<String, String> values = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        Stream.of(SettingDefinition.ALL, baseValues, current.sessionValues(), current.localValues())
+                .flatMap(map -> map.keySet().stream())
+                .filter(name -> !isReportedOnly || getDefinition(name).isReported())
+                .forEach(name -> values.put(getDisplayName(name), getValue(name)));
+        return values;
+    }
+
+    /** Sets a value, or resets it if value is empty. */
+    void assignValue(String name, Optional<String> value, boolean isLocal) {
+        Map<String, String> sessionValues = new HashMap<>(current.sessionValues());
+        Map<String, String> localValues = new HashMap<>(current.localValues());
+        String text = value.map(given -> normalizeValue(name, given))
+                .orElseGet(
+                        () -> baseValues.getOrDefault(name, getDefinition(name).defaultValue()));
+        localValues.remove(name);
+        (isLocal ? localValues : sessionValues).put(name, text);
+        if (sessionValues.size() + localValues.size() > MAX_VALUE_COUNT) {
+            throw new CarpoolException(
+                    ErrorCode.PROGRAM_LIMIT_EXCEEDED,
+                    "a session can set at most %d parameters".formatted(MAX_VALUE_COUNT));
+        }
+        current = new State(sessionValues, localValues);
+    }
+
+    /** Sets a read-only value. It survives a rollback. */
+    void setReadOnlyValue(String name, String value) {
+        baseValues.put(name, value);
+    }
+
+    void resetAll() {
+        Map<String, String> transactionModes = new HashMap<>(current.localValues());
+        transactionModes.keySet().removeIf(name -> !name.startsWith("transaction_"));
+        current = new State(Map.of(), transactionModes);
+    }
+
+    State getState() {
+        return current;
+    }
+
+    void restoreState(State state) {
+        current = state;
+    }
+
+    void endTransaction(boolean isCommit) {
+        committed = isCommit ? new State(current.sessionValues(), Map.of()) : committed;
+        current = committed;
+    }
+
+    long getTimeoutMs() {
+        long timeoutMs = SettingDefinition.parseMilliseconds(getValue("statement_timeout"));
+        return timeoutMs == 0 ? QueryRequest.MAX_TIMEOUT_MS : Math.min(timeoutMs, QueryRequest.MAX_TIMEOUT_MS);
+    }
+
+    private static String normalizeValue(String name, String value) {
+        SettingDefinition definition = getDefinition(name);
+        Function<String, Optional<String>> normalizer = definition.normalizer();
+        if (normalizer == null) {
+            throw new CarpoolException(
+                    ErrorCode.CANT_CHANGE_RUNTIME_PARAM, "parameter \"%s\" cannot be changed".formatted(name));
+        }
+        return Optional.of(value)
+                .filter(_ -> name.length() + value.length() <= MAX_TEXT_LENGTH)
+                .flatMap(normalizer)
+                .orElseThrow(() -> new CarpoolException(
+                        ErrorCode.INVALID_PARAMETER_VALUE,
+                        "invalid or unsupported value for parameter \"%s\": \"%s\""
+                                .formatted(definition.name(), value)));
+    }
+
+    private static SettingDefinition getDefinition(String name) {
+        SettingDefinition definition = SettingDefinition.ALL.get(name);
+        if (definition != null) {
+            return definition;
+        }
+        boolean isCustom = name.contains(".") && !name.startsWith("carpool.");
+        if (isCustom || name.startsWith("enable_")) {
+            return SettingDefinition.defineIgnored(name, "");
+        }
+        throw createUnknownSettingError(name);
+    }
+
+    private static CarpoolException createUnknownSettingError(String name) {
+        return new CarpoolException(
+                ErrorCode.UNDEFINED_OBJECT, "unrecognized configuration parameter \"%s\"".formatted(name));
+    }
+}

@@ -1,0 +1,152 @@
+package dev.carpool.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.ratis.util.FileUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CoordinatorFailureTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void newLeaderRunsUnfinishedQueriesAndKeepsFinishedAnswers() throws IOException {
+        try (TestingCoordinators cluster = new TestingCoordinators(directory, 3, Map.of())) {
+            int leader = cluster.getLeaderIndex(0);
+            String finishedId = cluster.submitQuery(leader, Map.of("sql", "SELECT 1"));
+            JsonNode answer = cluster.awaitQuery(leader, finishedId).body();
+            cluster.scheduler.isHolding = true;
+            String activeId = cluster.submitQuery(leader, Map.of("sql", "SELECT 2"));
+            TestingCoordinators.waitUntil("the query runs", () -> !cluster.scheduler.heldExecutions.isEmpty());
+
+            cluster.scheduler.isHolding = false;
+            cluster.stopNode(leader);
+
+            int survivor = (leader + 1) % 3;
+            assertThat(cluster.awaitQuery(survivor, activeId)
+                            .body()
+                            .at("/rows/0/0")
+                            .asText())
+                    .isEqualTo("2");
+            assertThat(cluster.awaitQuery(survivor, finishedId).body()).isEqualTo(answer);
+        }
+    }
+
+    @Test
+    void majorityResumesAfterEveryNodeStopped() throws IOException {
+        try (TestingCoordinators cluster =
+                new TestingCoordinators(directory, 3, Map.of("raft.snapshot_entries", "10"))) {
+            List<String> queryIds = runQueries(cluster, 0, 20);
+            IntStream.range(0, 3).forEach(cluster::stopNode);
+            IntStream.range(1, 3).forEach(cluster::startNode);
+            cluster.awaitHealthy(1);
+
+            assertAnswers(cluster, 1, queryIds);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"10", "20000"})
+    void wipedFollowerCatchesUpFromSnapshotOrLog(String snapshotEntries) throws IOException {
+        try (TestingCoordinators cluster =
+                new TestingCoordinators(directory, 3, Map.of("raft.snapshot_entries", snapshotEntries))) {
+            int follower = (cluster.getLeaderIndex(0) + 1) % 3;
+            // The log is purged in whole segments, and these queries fill one.
+            for (int index = 0; index < 10; index++) {
+                cluster.awaitQuery(0, cluster.submitQuery(0, Map.of("sql", "SELECT 1 --" + "x".repeat(1_000_000))));
+            }
+            List<String> queryIds = runQueries(cluster, 0, 20);
+            cluster.stopNode(follower);
+            FileUtils.deleteFully(cluster.getConfig(follower).dataDirectory());
+            cluster.startNode(follower);
+            cluster.awaitHealthy(follower);
+
+            assertAnswers(cluster, follower, queryIds);
+        }
+    }
+
+    /** The only two copies of a query are on a node that is down and on a node that loses them. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void nodeWithEmptyOrOldDiskDoesNotElectLaggingNode(boolean isEmpty) throws Exception {
+        try (TestingCoordinators cluster = new TestingCoordinators(directory, 3, Map.of())) {
+            int leader = cluster.getLeaderIndex(0);
+            int restored = (leader + 1) % 3;
+            int lagging = (leader + 2) % 3;
+            Path dataDirectory = cluster.getConfig(restored).dataDirectory();
+            Path backup = directory.resolve("backup");
+            copyDirectory(dataDirectory, backup);
+            cluster.stopNode(lagging);
+            List<String> queryIds = runQueries(cluster, restored, 3);
+            cluster.stopNode(leader);
+            cluster.stopNode(restored);
+            FileUtils.deleteFully(dataDirectory);
+            if (!isEmpty) {
+                Files.move(backup, dataDirectory);
+            }
+
+            cluster.startNode(restored);
+            cluster.startNode(lagging);
+            // Longer than the grace period of an intact node plus several election timeouts.
+            Thread.sleep(Duration.ofSeconds(5));
+            assertThat(List.of(cluster.getLeaderIndex(restored), cluster.getLeaderIndex(lagging)))
+                    .containsOnly(-1);
+            assertThat(cluster.send(restored, "ann", "GET", "/health", "").status())
+                    .isEqualTo(503);
+
+            cluster.startNode(leader);
+            cluster.awaitHealthy(restored);
+            assertAnswers(cluster, restored, queryIds);
+        }
+    }
+
+    @Test
+    void finishedQueriesExpire() throws IOException {
+        try (TestingCoordinators cluster = new TestingCoordinators(directory, 1, Map.of("query.retention_s", "1"))) {
+            String queryId = cluster.submitQuery(0, Map.of("sql", "SELECT 1"));
+
+            TestingCoordinators.waitUntil(
+                    "the query has expired",
+                    () -> cluster.awaitQuery(0, queryId).status() == 404);
+            assertThat(cluster.submitQuery(0, Map.of("sql", "SELECT 1"))).isNotEqualTo(queryId);
+        }
+    }
+
+    private static List<String> runQueries(TestingCoordinators cluster, int nodeIndex, int queryCount) {
+        List<String> queryIds = IntStream.range(0, queryCount)
+                .mapToObj(index -> cluster.submitQuery(nodeIndex, Map.of("sql", "SELECT " + index)))
+                .toList();
+        assertAnswers(cluster, nodeIndex, queryIds);
+        return queryIds;
+    }
+
+    private static void assertAnswers(TestingCoordinators cluster, int nodeIndex, List<String> queryIds) {
+        for (int index = 0; index < queryIds.size(); index++) {
+            assertThat(cluster.awaitQuery(nodeIndex, queryIds.get(index))
+                            .body()
+                            .at("/rows/0/0")
+                            .asText())
+                    .isEqualTo(Integer.toString(index));
+        }
+    }
+
+    private static void copyDirectory(Path source, Path target) throws IOException {
+        try (Stream<Path> paths = Files.walk(source)) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, target.resolve(source.relativize(path)));
+            }
+        }
+    }
+}

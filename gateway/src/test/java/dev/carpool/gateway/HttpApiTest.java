@@ -1,0 +1,185 @@
+package dev.carpool.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.carpool.gateway.TestingCoordinators.Response;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class HttpApiTest {
+    private static TestingCoordinators cluster;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path directory) throws IOException {
+        cluster = new TestingCoordinators(directory, 3, Map.of("admission.max_active_queries", "10"));
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+    }
+
+    @AfterEach
+    void resetScheduler() {
+        cluster.scheduler.isHolding = false;
+        cluster.scheduler.stalenessMs = 0;
+        cluster.scheduler.heldExecutions.clear();
+    }
+
+    @Test
+    void pagesOfAnAnswerComeFromAnyCoordinator() {
+        String queryId = cluster.submitQuery(
+                0, Map.of("sql", "SELECT id, price FROM items ORDER BY id", "min_version", 5_000_000));
+        JsonNode page = cluster.awaitQuery(1, queryId).body();
+
+        assertThat(page.get("state").asText()).isEqualTo("succeeded");
+        assertThat(page.get("snapshot_version").asLong()).isEqualTo(5_000_000);
+        assertThat(page.get("columns").toString()).isEqualTo("""
+                [{"name":"id","type":"integer"},{"name":"price","type":"numeric"}]""");
+        assertThat(page.at("/rows/0").toString()).isEqualTo("[\"1\",\"1.25\"]");
+        assertThat(page.get("row_count").asInt()).isEqualTo(TestingScheduler.ITEM_COUNT);
+        assertThat(page.get("lagging_sites")).isEmpty();
+        List<Integer> ids = new ArrayList<>();
+        page.get("rows").forEach(row -> ids.add(row.get(0).asInt()));
+        while (!page.get("next_url").isNull()) {
+            page = cluster.send(2, "ann", "GET", page.get("next_url").asText(), "")
+                    .body();
+            page.get("rows").forEach(row -> ids.add(row.get(0).asInt()));
+        }
+        assertThat(ids)
+                .isEqualTo(IntStream.rangeClosed(1, TestingScheduler.ITEM_COUNT)
+                        .boxed()
+                        .toList());
+    }
+
+    @Test
+    void acknowledgedQueryIsNeverUnknown() {
+        for (int round = 0; round < 30; round++) {
+            Map<String, String> body = Map.of("sql", "SELECT 1", "idempotency_key", "key-" + round);
+            String queryId = cluster.submitQuery(round % 3, body);
+
+            assertThat(cluster.awaitQuery((round + 1) % 3, queryId).status()).isEqualTo(200);
+            assertThat(cluster.submitQuery((round + 2) % 3, body)).isEqualTo(queryId);
+        }
+    }
+
+    @Test
+    void staleAnswerNamesTheLaggingSites() {
+        cluster.scheduler.stalenessMs = 60_001;
+        JsonNode answer = cluster.awaitQuery(0, cluster.submitQuery(0, Map.of("sql", "SELECT 1")))
+                .body();
+
+        assertThat(answer.get("stale").asBoolean()).isTrue();
+        assertThat(answer.get("lagging_sites").toString()).isEqualTo("[7]");
+    }
+
+    @Test
+    void explainReturnsThePlanColumn() {
+        JsonNode answer = cluster.awaitQuery(0, cluster.submitQuery(0, Map.of("sql", "EXPLAIN ANALYZE SELECT 1, 2")))
+                .body();
+
+        assertThat(answer.at("/columns/0/name").asText()).isEqualTo("QUERY PLAN");
+        assertThat(answer.get("rows").toString()).isEqualTo("[[\"ANALYZE\"]]");
+    }
+
+    @Test
+    void invalidRequestsGet400WithSqlState() {
+        Map.<Map<String, ?>, String>of(
+                        Map.of("sql", "SELEC 1"), "42601",
+                        Map.of("sql", "SELECT * FROM missing"), "42P01",
+                        Map.of("sql", "SELECT 1" + " ".repeat(1 << 20)), "54000",
+                        Map.of("sql", "SELECT 1", "min_version", Long.MAX_VALUE), "22023",
+                        Map.of("sql", "SELECT 1", "timeout_ms", -1), "22023",
+                        Map.of(), "22023")
+                .forEach((body, code) -> assertThat(cluster.post(0, "ann", body))
+                        .extracting(Response::status, Response::getErrorCode)
+                        .containsExactly(400, code));
+    }
+
+    @Test
+    void queryIsVisibleToItsUserAndOperatorsOnly() {
+        String path = "/v1/queries/" + cluster.submitQuery(0, Map.of("sql", "SELECT 1"));
+
+        assertThat(cluster.send(1, "bob", "GET", path, "").status()).isEqualTo(404);
+        assertThat(cluster.send(1, "bob", "DELETE", path, "").status()).isEqualTo(404);
+        assertThat(cluster.send(1, "operator", "GET", path + "?wait_ms=60000", "")
+                        .status())
+                .isEqualTo(200);
+        assertThat(cluster.post(1, "till", Map.of("sql", "SELECT 1")).status()).isEqualTo(403);
+        assertThat(cluster.awaitQuery(1, "999999").status()).isEqualTo(404);
+        assertThat(cluster.awaitQuery(1, "x").status()).isEqualTo(404);
+    }
+
+    @Test
+    void cancellationReachesTheScheduler() {
+        cluster.scheduler.isHolding = true;
+        String queryId = cluster.submitQuery(0, Map.of("sql", "SELECT 1"));
+        TestingCoordinators.waitUntil("the query runs", () -> !cluster.scheduler.heldExecutions.isEmpty());
+
+        assertThat(cluster.send(1, "ann", "DELETE", "/v1/queries/" + queryId, "")
+                        .body()
+                        .get("state")
+                        .asText())
+                .isEqualTo("cancelled");
+        TestingCoordinators.waitUntil(
+                "the execution is cancelled", cluster.scheduler.heldExecutions.getFirst()::isCancelled);
+    }
+
+    @Test
+    void queryFailsAfterItsTimeout() {
+        cluster.scheduler.isHolding = true;
+        Response response = cluster.awaitQuery(0, cluster.submitQuery(0, Map.of("sql", "SELECT 1", "timeout_ms", 1)));
+
+        assertThat(response.body().get("state").asText()).isEqualTo("failed");
+        assertThat(response.getErrorCode()).isEqualTo("57014");
+    }
+
+    @Test
+    void overloadRefusesTheHeavyUserButNotItsRetries() {
+        cluster.scheduler.isHolding = true;
+        List<String> queryIds = new ArrayList<>();
+        for (int index = 0; index < 8; index++) {
+            queryIds.add(cluster.submitQuery(0, Map.of("sql", "SELECT 1", "idempotency_key", "heavy-" + index)));
+        }
+
+        Response refusal = cluster.post(0, "ann", Map.of("sql", "SELECT 1", "idempotency_key", "one-more"));
+        assertThat(refusal.status()).isEqualTo(429);
+        assertThat(refusal.retryAfter()).contains("1");
+        assertThat(cluster.submitQuery(1, Map.of("sql", "SELECT 1", "idempotency_key", "heavy-7")))
+                .isEqualTo(queryIds.getLast());
+        Response other = cluster.post(0, "bob", Map.of("sql", "SELECT 1"));
+        assertThat(other.status()).isEqualTo(202);
+
+        queryIds.add(other.body().get("query_id").asText());
+        queryIds.forEach(queryId -> cluster.send(0, "operator", "DELETE", "/v1/queries/" + queryId, ""));
+    }
+
+    @Test
+    void everyCoordinatorReportsTheLeadersState() {
+        for (int index = 0; index < 3; index++) {
+            assertThat(cluster.send(index, "ann", "GET", "/v1/status", "")
+                            .body()
+                            .get("term")
+                            .asLong())
+                    .isPositive();
+            assertThat(cluster.send(index, "ann", "GET", "/v1/windows", "")
+                            .body()
+                            .at("/0/window_id")
+                            .asInt())
+                    .isEqualTo(1);
+            assertThat(cluster.send(index, "operator", "GET", "/v1/windows/2", "")
+                            .status())
+                    .isEqualTo(404);
+        }
+    }
+}

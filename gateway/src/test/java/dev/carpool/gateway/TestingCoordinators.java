@@ -1,0 +1,208 @@
+package dev.carpool.gateway;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.carpool.core.Json;
+import dev.carpool.core.config.NodeAddress;
+import dev.carpool.core.config.NodeConfig;
+import dev.carpool.core.config.Role;
+import dev.carpool.core.config.Settings;
+import dev.carpool.core.config.Topology;
+import dev.carpool.core.config.User;
+import dev.carpool.core.config.User.UserRole;
+import dev.carpool.transport.security.CertificateAuthority;
+import dev.carpool.transport.security.Credentials;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/** Real coordinators in this process, on loopback. A user's name is also its token and its password. */
+final class TestingCoordinators implements AutoCloseable {
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+    final TestingScheduler scheduler = new TestingScheduler();
+
+    private final HttpClient httpClient =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private final List<NodeConfig> configs = new ArrayList<>();
+    private final Map<Integer, CoordinatorNode> nodesByIndex = new HashMap<>();
+
+    record Response(int status, JsonNode body, Optional<String> retryAfter) {
+        String getErrorCode() {
+            return body.at("/error/code").asText();
+        }
+    }
+
+    /** Returns once every node is healthy. */
+    TestingCoordinators(Path directory, int nodeCount, Map<String, String> settings) throws IOException {
+        Iterator<Integer> ports = findFreePorts(4 * nodeCount).iterator();
+        List<NodeAddress> addresses = IntStream.range(0, nodeCount)
+                .mapToObj(index ->
+                        new NodeAddress("coordinator-" + index, "127.0.0.1", ports.next(), ports.next(), "main"))
+                .toList();
+        CertificateAuthority authority = CertificateAuthority.loadOrCreate(directory.resolve("authority"));
+        List<User> users = Map.of(
+                        "ann",
+                        UserRole.ANALYST,
+                        "bob",
+                        UserRole.ANALYST,
+                        "operator",
+                        UserRole.OPERATOR,
+                        "till",
+                        UserRole.SOURCE)
+                .entrySet()
+                .stream()
+                .map(user -> Credentials.createUser(user.getKey(), user.getValue(), 1, user.getKey(), user.getKey()))
+                .toList();
+        for (NodeAddress address : addresses) {
+            Path home = directory.resolve(address.name());
+            configs.add(new NodeConfig(
+                    address.name(),
+                    Role.COORDINATOR,
+                    0,
+                    "127.0.0.1",
+                    ports.next(),
+                    ports.next(),
+                    home.resolve("data"),
+                    null,
+                    home.resolve("marker"),
+                    authority.issue(address.name(), List.of("127.0.0.1"), home.resolve("tls")),
+                    users,
+                    TestingScheduler.CATALOG,
+                    new Topology(addresses, List.of(), List.of(), 1000),
+                    new Settings(settings)));
+        }
+        IntStream.range(0, nodeCount).forEach(this::startNode);
+        IntStream.range(0, nodeCount).forEach(this::awaitHealthy);
+    }
+
+    static void waitUntil(String description, BooleanSupplier condition) {
+        long startNanos = System.nanoTime();
+        while (!condition.getAsBoolean()) {
+            if (System.nanoTime() - startNanos > TIMEOUT.toNanos()) {
+                throw new AssertionError("Timed out waiting until " + description);
+            }
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(20));
+        }
+    }
+
+    NodeConfig getConfig(int index) {
+        return configs.get(index);
+    }
+
+    void startNode(int index) {
+        nodesByIndex.put(index, CoordinatorNode.start(configs.get(index), scheduler::startScheduler, scheduler));
+    }
+
+    void stopNode(int index) {
+        nodesByIndex.remove(index).close();
+    }
+
+    void awaitHealthy(int index) {
+        waitUntil(
+                "node " + index + " is healthy",
+                () -> send(index, "ann", "GET", "/health", "").status() == 200);
+    }
+
+    /** Returns the index of the leader that a node knows, or -1. */
+    int getLeaderIndex(int index) {
+        JsonNode leader = send(index, "ann", "GET", "/v1/status", "").body().get("leader");
+        return leader.isNull() ? -1 : Integer.parseInt(leader.asText().substring("coordinator-".length()));
+    }
+
+    Response post(int index, String user, Map<String, ?> body) {
+        return send(
+                index,
+                user,
+                "POST",
+                "/v1/queries",
+                Json.MAPPER.valueToTree(body).toString());
+    }
+
+    /** Returns the id of a query that was acknowledged. */
+    String submitQuery(int index, Map<String, ?> body) {
+        Response response = post(index, "ann", body);
+        if (response.status() != 202) {
+            throw new AssertionError("Expected status 202: " + response);
+        }
+        return response.body().get("query_id").asText();
+    }
+
+    Response awaitQuery(int index, String queryId) {
+        return send(index, "ann", "GET", "/v1/queries/" + queryId + "?wait_ms=" + TIMEOUT.toMillis(), "");
+    }
+
+    Response send(int index, String user, String method, String path, String body) {
+        HttpRequest request = HttpRequest.newBuilder(
+                        URI.create("http://127.0.0.1:" + configs.get(index).httpPort() + path))
+                .header("Authorization", "Bearer " + user)
+                .method(method, HttpRequest.BodyPublishers.ofString(body))
+                .build();
+        HttpResponse<String> response = httpClient
+                .sendAsync(request, HttpResponse.BodyHandlers.ofString())
+                .join();
+        try {
+            return new Response(
+                    response.statusCode(),
+                    Json.MAPPER.readTree(response.body()),
+                    response.headers().firstValue("Retry-After"));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Connects with pgjdbc. options is a URL query string, which may override the user and password. */
+    Connection connect(int index, String options) throws SQLException {
+        return DriverManager.getConnection(
+                "jdbc:postgresql://127.0.0.1:%d/carpool?%s"
+                        .formatted(configs.get(index).postgresPort(), options),
+                "ann",
+                "ann");
+    }
+
+    @Override
+    public void close() {
+        nodesByIndex.values().forEach(CoordinatorNode::close);
+        scheduler.close();
+        httpClient.shutdownNow();
+    }
+
+    /** Looks below the ephemeral range, so that no outgoing connection takes the port of a stopped node. */
+    private static List<Integer> findFreePorts(int count) {
+        return new Random()
+                .ints(10_000, 20_000)
+                .distinct()
+                .filter(TestingCoordinators::isFree)
+                .limit(count)
+                .boxed()
+                .toList();
+    }
+
+    private static boolean isFree(int port) {
+        try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+            return socket.isBound();
+        } catch (IOException e) {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,135 @@
+package dev.carpool.gateway;
+
+import dev.carpool.coordinator.schedule.QueryScheduler;
+import dev.carpool.coordinator.schedule.ResultHandle;
+import dev.carpool.coordinator.schedule.ResultReader;
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.ColumnSchema;
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.core.query.CompiledQuery;
+import dev.carpool.sql.function.PostgresFunctions;
+import dev.carpool.storage.Database;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Stands in for the hubs of all coordinators. It runs residual queries on the table {@code items (id, name, price)}. */
+final class TestingScheduler implements ResultReader, AutoCloseable {
+    static final int ITEM_COUNT = 250;
+    static final int PAGE_SIZE = 100;
+    static final Catalog CATALOG = new Catalog(List.of(new TableSchema(
+            "items",
+            List.of(
+                    new ColumnSchema("id", SqlType.INTEGER, false),
+                    new ColumnSchema("name", SqlType.TEXT, true),
+                    new ColumnSchema("price", SqlType.numeric(8, 2), false)),
+            List.of("id"),
+            null)));
+
+    final AtomicInteger pageReadCount = new AtomicInteger();
+    /** The executions that started while isHolding was set. They never finish. */
+    final List<CompletableFuture<?>> heldExecutions = new CopyOnWriteArrayList<>();
+
+    volatile boolean isHolding;
+    volatile long stalenessMs;
+
+    private final Database database = Database.openInMemory();
+    private final ExecutorService executor = Executors.newFixedThreadPool(2);
+    private final Map<String, List<List<String>>> rowsByResultId = new ConcurrentHashMap<>();
+    private final AtomicLong version = new AtomicLong(1000);
+
+    TestingScheduler() {
+        database.run(PostgresFunctions::install);
+        database.execute("CREATE TABLE items AS SELECT i::INTEGER AS id, 'item ' || i AS name,"
+                + " (i * 1.25)::DECIMAL(8, 2) AS price FROM generate_series(1, " + ITEM_COUNT + ") t(i)");
+    }
+
+    QueryScheduler startScheduler(long term) {
+        return new QueryScheduler() {
+            @Override
+            public CompletableFuture<QueryOutcome> execute(ScheduledQuery query) {
+                if (!isHolding) {
+                    return CompletableFuture.supplyAsync(() -> executeQuery(query), executor);
+                }
+                CompletableFuture<QueryOutcome> execution = new CompletableFuture<>();
+                heldExecutions.add(execution);
+                return execution;
+            }
+
+            @Override
+            public Duration getBacklog() {
+                return Duration.ZERO;
+            }
+
+            @Override
+            public List<?> getWindows() {
+                return List.of(Map.of("window_id", 1));
+            }
+
+            @Override
+            public Optional<?> findWindowPlan(long windowId) {
+                return Optional.empty();
+            }
+
+            @Override
+            public Map<String, ?> getStatus() {
+                return Map.of("term", term);
+            }
+
+            @Override
+            public void close() {}
+        };
+    }
+
+    @Override
+    public CompletableFuture<List<List<String>>> readPage(ResultHandle result, int pageIndex) {
+        pageReadCount.incrementAndGet();
+        List<List<String>> rows = rowsByResultId.get(result.resultId());
+        return CompletableFuture.completedFuture(
+                rows.subList(pageIndex * PAGE_SIZE, Math.min(rows.size(), (pageIndex + 1) * PAGE_SIZE)));
+    }
+
+    @Override
+    public void close() {
+        executor.close();
+        database.close();
+    }
+
+    private QueryScheduler.QueryOutcome executeQuery(QueryScheduler.ScheduledQuery query) {
+        long snapshotVersion = query.pinnedVersion() != 0
+                ? query.pinnedVersion()
+                : Math.max(query.minVersion(), version.incrementAndGet());
+        String sql = query.explainMode() == QueryScheduler.ExplainMode.NONE
+                ? query.compiled()
+                        .residualSql()
+                        .replace(CompiledQuery.SNAPSHOT_VERSION_TOKEN, Long.toString(snapshotVersion))
+                : "SELECT '" + query.explainMode() + "'";
+        List<List<String>> rows = database.query(sql, row -> {
+            String[] values = new String[row.getMetaData().getColumnCount()];
+            for (int index = 0; index < values.length; index++) {
+                values[index] = row.getString(index + 1);
+            }
+            return Arrays.asList(values);
+        });
+        String resultId = UUID.randomUUID().toString();
+        rowsByResultId.put(resultId, rows);
+        int pageCount = Math.max(1, Math.ceilDiv(rows.size(), PAGE_SIZE));
+        return new QueryScheduler.QueryOutcome(
+                snapshotVersion,
+                stalenessMs,
+                IntRanges.of(7),
+                new ResultHandle(resultId, List.of(), rows.size(), pageCount, 0));
+    }
+}
