@@ -1,0 +1,152 @@
+package dev.carpool.storage.load;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.SqlText;
+import dev.carpool.core.catalog.ColumnSchema;
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.storage.Database;
+import dev.carpool.storage.DuckDbErrors;
+import dev.carpool.storage.value.RowParser;
+import dev.carpool.storage.value.ValueParser;
+import dev.carpool.storage.version.StagingTable;
+import dev.carpool.storage.version.StoreOptions;
+import dev.carpool.storage.version.TableLoader;
+import dev.carpool.storage.version.VersionedTable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.duckdb.DuckDBConnection;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Loads a site's tables from the files {@code <table>.parquet} or {@code <table>.csv} of a directory. */
+public final class FileImporter implements TableLoader {
+    /** The column of an imported relation that holds a row's line or row number in its file. */
+    static final ColumnSchema LOCATION = new ColumnSchema("$location", SqlType.BIGINT, false);
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(FileImporter.class);
+    private static final List<String> EXTENSIONS = List.of(".parquet", ".csv");
+
+    private final Path directory;
+    private final StoreOptions options;
+
+    public FileImporter(Path directory, StoreOptions options) {
+        this.directory = directory;
+        this.options = options;
+    }
+
+    @Override
+    public void load(DuckDBConnection connection, VersionedTable table) throws SQLException {
+        Path file = findFiles().get(table.getSchema().name());
+        if (file == null) {
+            return;
+        }
+        long startNanos = System.nanoTime();
+        RowParser parser = new RowParser(table.getSchema(), options.siteId(), ValueParser.LOSSLESS);
+        boolean isCsv = file.toString().toLowerCase(Locale.ROOT).endsWith(".csv");
+        try {
+            StagingTable staging = new StagingTable(
+                    connection,
+                    Stream.concat(table.getSchema().columns().stream(), Stream.of(LOCATION))
+                            .toList());
+            String relationSql = isCsv
+                    ? new CsvReader(file, parser).read(staging)
+                    : new ParquetReader(connection, file, parser, options.siteId()).read(staging);
+            table.insertInitialRows(connection, relationSql);
+            checkUniqueKeys(connection, table, relationSql, isCsv ? "lines" : "rows");
+            staging.drop();
+        } catch (SQLException e) {
+            throw addFileName(DuckDbErrors.translate(e), file);
+        } catch (IOException e) {
+            throw addFileName(new CarpoolException(ErrorCode.IO_ERROR, e.toString(), e), file);
+        } catch (CarpoolException e) {
+            throw addFileName(e, file);
+        }
+        LOGGER.info("Imported {} in {} ms", file, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+    }
+
+    /** Refuses a data file that belongs to no table, since ignoring it would silently leave rows out. */
+    private Map<String, Path> findFiles() {
+        Map<String, Path> filesByTable = new HashMap<>();
+        try (Stream<Path> files = Files.list(directory)) {
+            for (Path file : files.sorted().toList()) {
+                String name = file.getFileName().toString().toLowerCase(Locale.ROOT);
+                Optional<String> table = findTable(name, EXTENSIONS);
+                if (table.isPresent()) {
+                    Path other = filesByTable.put(table.get(), file);
+                    if (other != null) {
+                        throw createFileError(file, "%s holds the same table".formatted(other));
+                    }
+                } else if (isDataFile(name)) {
+                    throw createFileError(
+                            file,
+                            "its name is not <table>.parquet or <table>.csv for one of the site's tables %s"
+                                    .formatted(options.getTables().stream()
+                                            .map(TableSchema::name)
+                                            .toList()));
+                }
+            }
+        } catch (IOException e) {
+            throw new CarpoolException(
+                    ErrorCode.IO_ERROR, "Cannot list import directory %s: %s".formatted(directory, e), e);
+        }
+        return filesByTable;
+    }
+
+    private boolean isDataFile(String fileName) {
+        return !fileName.startsWith(".")
+                && (EXTENSIONS.stream().anyMatch(fileName::contains)
+                        || findTable(fileName, List.of("", ".tsv", ".xlsx", ".xls", ".json"))
+                                .isPresent());
+    }
+
+    private Optional<String> findTable(String fileName, List<String> extensions) {
+        return options.getTables().stream()
+                .map(TableSchema::name)
+                .filter(table ->
+                        extensions.stream().anyMatch(extension -> fileName.equalsIgnoreCase(table + extension)))
+                .findFirst();
+    }
+
+    private static void checkUniqueKeys(Connection connection, VersionedTable table, String relationSql, String unit)
+            throws SQLException {
+        Optional<List<String>> key = table.findDuplicateKey(connection);
+        if (key.isPresent()) {
+            List<String> locations = Database.query(
+                    connection,
+                    "SELECT %s FROM %s t WHERE %s ORDER BY 1 LIMIT 2"
+                            .formatted(
+                                    SqlText.quoteIdentifier(LOCATION.name()),
+                                    relationSql,
+                                    table.getKeyConditionSql("t", key.get())),
+                    row -> row.getString(1));
+            throw new CarpoolException(
+                    ErrorCode.UNIQUE_VIOLATION,
+                    "%s %s: duplicate key (%s)=(%s)"
+                            .formatted(
+                                    unit,
+                                    String.join(" and ", locations),
+                                    String.join(", ", table.getSchema().primaryKey()),
+                                    String.join(", ", key.get())));
+        }
+    }
+
+    private static CarpoolException createFileError(Path file, String message) {
+        return addFileName(new CarpoolException(ErrorCode.CONFIG_FILE_ERROR, message), file);
+    }
+
+    private static CarpoolException addFileName(CarpoolException error, Path file) {
+        return new CarpoolException(error.getCode(), "Cannot import %s: %s".formatted(file, error.getMessage()), error);
+    }
+}
