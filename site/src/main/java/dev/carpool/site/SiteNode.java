@@ -1,0 +1,101 @@
+package dev.carpool.site;
+
+import dev.carpool.core.config.NodeConfig;
+import dev.carpool.core.config.Settings;
+import dev.carpool.site.source.EmbeddedSource;
+import dev.carpool.site.source.SiteSource;
+import dev.carpool.site.transfer.HubLinks;
+import dev.carpool.sql.function.PostgresFunctions;
+import dev.carpool.storage.Database;
+import dev.carpool.storage.version.VersionedStore;
+import dev.carpool.transport.http.HttpServer;
+import dev.carpool.transport.http.Routes;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A site process: its source, its versioned store, its links to the hubs, and its HTTP API. */
+public final class SiteNode implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SiteNode.class);
+    private static final long PURGE_INTERVAL_MINUTES = 10;
+
+    /** Closed from first to last, the reverse of the order in which they were opened. */
+    private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+
+    private int httpPort;
+
+    private SiteNode() {}
+
+    /** Returns once the site listens. The embedded source has finished its import by then. */
+    public static SiteNode start(NodeConfig config) {
+        SiteNode node = new SiteNode();
+        try {
+            node.openResources(config);
+            return node;
+        } catch (RuntimeException e) {
+            node.close();
+            throw e;
+        }
+    }
+
+    public int getHttpPort() {
+        return httpPort;
+    }
+
+    @Override
+    public synchronized void close() {
+        while (!resources.isEmpty()) {
+            try {
+                resources.pop().close();
+            } catch (Exception e) {
+                LOGGER.warn("Cannot close a resource of the site", e);
+            }
+        }
+    }
+
+    private void openResources(NodeConfig config) {
+        Routes routes = new Routes().addMetrics();
+        Database database = register(Database.open(getDatabaseOptions(config)));
+        database.run(PostgresFunctions::install);
+        SiteSource source = register(EmbeddedSource.open(config, database));
+        VersionedStore store = source.getStore();
+        source.addRoutes(routes);
+        HubLinks links = register(HubLinks.start(config, database, store));
+        links.addRoutes(routes);
+        routes.addHealth(() -> source.findUnavailableReason().or(links::findUnavailableReason));
+
+        ScheduledExecutorService purger = Executors.newSingleThreadScheduledExecutor(
+                Thread.ofPlatform().name("history-purge").daemon().factory());
+        register(purger);
+        var _ = purger.scheduleWithFixedDelay(
+                () -> purgeHistory(store), PURGE_INTERVAL_MINUTES, PURGE_INTERVAL_MINUTES, TimeUnit.MINUTES);
+        httpPort = register(HttpServer.start(config, routes)).getPort();
+    }
+
+    private <T extends AutoCloseable> T register(T resource) {
+        resources.push(resource);
+        return resource;
+    }
+
+    private static Database.Options getDatabaseOptions(NodeConfig config) {
+        Settings settings = config.settings();
+        int defaultThreadCount = Math.min(2, Runtime.getRuntime().availableProcessors());
+        return new Database.Options(
+                config.dataDirectory().resolve("site.duckdb"),
+                Math.toIntExact(settings.getLong("site.thread_count", defaultThreadCount)),
+                settings.getLong("site.memory_limit_mib", 2048),
+                config.dataDirectory().resolve("spill"));
+    }
+
+    private static void purgeHistory(VersionedStore store) {
+        try {
+            store.purgeHistory();
+        } catch (RuntimeException e) {
+            LOGGER.warn("Cannot purge the history; retrying in {} minutes", PURGE_INTERVAL_MINUTES, e);
+        }
+    }
+}

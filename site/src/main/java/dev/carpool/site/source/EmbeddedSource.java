@@ -1,0 +1,141 @@
+package dev.carpool.site.source;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.config.NodeConfig;
+import dev.carpool.storage.Database;
+import dev.carpool.storage.load.FileImporter;
+import dev.carpool.storage.version.StoreOptions;
+import dev.carpool.storage.version.TableLoader;
+import dev.carpool.storage.version.Transaction;
+import dev.carpool.storage.version.VersionedStore;
+import dev.carpool.transport.http.Access;
+import dev.carpool.transport.http.HttpRequest;
+import dev.carpool.transport.http.HttpResponse;
+import dev.carpool.transport.http.Routes;
+import io.micrometer.core.instrument.Metrics;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The default source: an import of Parquet or CSV files, then transactions over HTTP. */
+public final class EmbeddedSource implements SiteSource {
+    /** The most commits that can share one fsync. Idle threads end. */
+    private static final int MAX_THREAD_COUNT = 16;
+
+    private static final int MAX_QUEUED_REQUEST_COUNT = 1024;
+
+    /** A parsed transaction takes about ten times the size of its body. */
+    private static final int MAX_PARSED_BODY_BYTES = 4 << 20;
+
+    private final VersionedStore store;
+    private final TableLoader loader;
+    private final TransactionParser parser;
+    private final Semaphore parsedBodyBytes = new Semaphore(MAX_PARSED_BODY_BYTES, true);
+    private final ThreadPoolExecutor executor = new ThreadPoolExecutor(
+            MAX_THREAD_COUNT,
+            MAX_THREAD_COUNT,
+            10,
+            TimeUnit.SECONDS,
+            new ArrayBlockingQueue<>(MAX_QUEUED_REQUEST_COUNT),
+            Thread.ofPlatform().name("commit-", 0).daemon().factory());
+
+    record CommitResponse(long commitVersion) {}
+
+    record RecoveryRequest(@Nullable String mode) {}
+
+    record RecoveryResponse(long incarnation) {}
+
+    private EmbeddedSource(VersionedStore store, TableLoader loader, TransactionParser parser) {
+        this.store = store;
+        this.loader = loader;
+        this.parser = parser;
+        executor.allowCoreThreadTimeOut(true);
+    }
+
+    /** Opens the store, and imports the site's files into it if it is new. */
+    public static EmbeddedSource open(NodeConfig config, Database database) {
+        StoreOptions options = StoreOptions.of(config);
+        Path importDirectory = config.importDirectory();
+        TableLoader loader = importDirectory == null ? TableLoader.EMPTY : new FileImporter(importDirectory, options);
+        return new EmbeddedSource(
+                VersionedStore.open(database, options, loader),
+                loader,
+                new TransactionParser(config.catalog(), config.siteId()));
+    }
+
+    @Override
+    public VersionedStore getStore() {
+        return store;
+    }
+
+    @Override
+    public Optional<String> findUnavailableReason() {
+        return store.findUnavailableReason();
+    }
+
+    @Override
+    public void addRoutes(Routes routes) {
+        routes.add("POST", "/v1/transactions", Access.WRITE, request -> callOnPool(() -> commitTransaction(request)));
+        routes.add("POST", "/v1/recovery", Access.OPERATOR, request -> callOnPool(() -> recoverStore(request)));
+    }
+
+    @Override
+    public void close() {
+        executor.close();
+        store.close();
+    }
+
+    private CommitResponse commitTransaction(HttpRequest request) {
+        int permitCount = Math.min(request.getBody().length, MAX_PARSED_BODY_BYTES);
+        parsedBodyBytes.acquireUninterruptibly(permitCount);
+        try {
+            long startNanos = System.nanoTime();
+            Transaction transaction = parser.parse(request.readJson(TransactionParser.Request.class));
+            long version = store.commit(transaction);
+            Metrics.timer("carpool.site.commit").record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
+            return new CommitResponse(version);
+        } finally {
+            parsedBodyBytes.release(permitCount);
+        }
+    }
+
+    private RecoveryResponse recoverStore(HttpRequest request) {
+        String mode = request.readJson(RecoveryRequest.class).mode();
+        switch (mode) {
+            case "import" -> store.recover(loader);
+            case "accept" -> store.recover(null);
+            case null, default ->
+                throw new CarpoolException(
+                        ErrorCode.INVALID_PARAMETER_VALUE, "mode=%s is not import or accept".formatted(mode));
+        }
+        return new RecoveryResponse(store.getIncarnation());
+    }
+
+    /** Keeps fsync and DuckDB off the virtual threads' carriers, of which a small site has one. */
+    private HttpResponse callOnPool(Supplier<Object> action) {
+        try {
+            return HttpResponse.json(
+                    200, CompletableFuture.supplyAsync(action, executor).join());
+        } catch (RejectedExecutionException e) {
+            throw new CarpoolException(
+                    ErrorCode.INSUFFICIENT_RESOURCES,
+                    "The site already has %d transactions waiting".formatted(MAX_QUEUED_REQUEST_COUNT),
+                    e);
+        } catch (CompletionException e) {
+            CarpoolException error = CarpoolException.from(e);
+            if (error.getCode() == ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE) {
+                return HttpResponse.error(409, error);
+            }
+            throw error;
+        }
+    }
+}

@@ -1,0 +1,121 @@
+package dev.carpool.site.source;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.ColumnSchema;
+import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.core.config.SiteLink;
+import dev.carpool.storage.value.RowParser;
+import dev.carpool.storage.value.ValueParser;
+import dev.carpool.storage.version.Change;
+import dev.carpool.storage.version.Transaction;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Validates the body of {@code POST /v1/transactions} against the catalog. */
+final class TransactionParser {
+    static final int MAX_CHANGE_COUNT = 100_000;
+    static final int MAX_KEY_LENGTH = 1024;
+
+    private final Catalog catalog;
+    private final int siteId;
+
+    record Request(
+            @Nullable String idempotencyKey,
+            long minVersion,
+            @Nullable List<@Nullable RequestedChange> changes) {}
+
+    record RequestedChange(
+            @Nullable String table,
+            @Nullable String operation,
+            @Nullable Map<String, @Nullable Object> row) {}
+
+    TransactionParser(Catalog catalog, int siteId) {
+        this.catalog = catalog;
+        this.siteId = siteId;
+    }
+
+    Transaction parse(Request request) {
+        List<@Nullable RequestedChange> requestedChanges = require(request.changes(), "changes");
+        String key = request.idempotencyKey();
+        if (key != null && key.isEmpty()) {
+            throw new CarpoolException(ErrorCode.INVALID_PARAMETER_VALUE, "idempotency_key is empty");
+        }
+        checkLimit("characters in idempotency_key", key == null ? 0 : key.length(), MAX_KEY_LENGTH);
+        checkLimit("changes", requestedChanges.size(), MAX_CHANGE_COUNT);
+        List<Change> changes = new ArrayList<>(requestedChanges.size());
+        for (RequestedChange change : requestedChanges) {
+            try {
+                changes.add(parseChange(require(change, "the change")));
+            } catch (CarpoolException e) {
+                throw new CarpoolException(e.getCode(), "changes[%d]: %s".formatted(changes.size(), e.getMessage()), e);
+            }
+        }
+        return new Transaction(key, request.minVersion(), changes);
+    }
+
+    private Change parseChange(RequestedChange change) {
+        TableSchema table = catalog.getTable(require(change.table(), "table"));
+        if (table.isReference() != (siteId == SiteLink.REFERENCE_SITE_ID)) {
+            throw new CarpoolException(
+                    ErrorCode.CHECK_VIOLATION,
+                    "%s table \"%s\" cannot be written at site %d"
+                            .formatted(table.isReference() ? "reference" : "site", table.name(), siteId));
+        }
+        List<@Nullable String> texts = getTexts(table, require(change.row(), "row"));
+        RowParser parser = new RowParser(table, siteId, ValueParser.ASSIGNMENT);
+        String operation = require(change.operation(), "operation");
+        return switch (operation) {
+            case "upsert" -> new Change(table.name(), Change.Operation.UPSERT, parser.parseRow(texts));
+            case "delete" -> {
+                if (table.primaryKey().isEmpty()) {
+                    throw new CarpoolException(
+                            ErrorCode.FEATURE_NOT_SUPPORTED,
+                            "cannot delete from table \"%s\", which has no primary key".formatted(table.name()));
+                }
+                yield new Change(table.name(), Change.Operation.DELETE, parser.parseKey(texts));
+            }
+            default ->
+                throw new CarpoolException(
+                        ErrorCode.INVALID_PARAMETER_VALUE,
+                        "operation %s is not upsert or delete".formatted(ValueParser.quote(operation)));
+        };
+    }
+
+    private static List<@Nullable String> getTexts(TableSchema table, Map<String, @Nullable Object> row) {
+        List<@Nullable String> texts = new ArrayList<>(table.columns().size());
+        int knownCount = 0;
+        for (ColumnSchema column : table.columns()) {
+            Object value = row.get(column.name());
+            if (value instanceof Map || value instanceof List) {
+                throw new CarpoolException(
+                        ErrorCode.DATATYPE_MISMATCH, "column \"%s\": expected a JSON scalar".formatted(column.name()));
+            }
+            knownCount += row.containsKey(column.name()) ? 1 : 0;
+            texts.add(value == null ? null : value.toString());
+        }
+        if (knownCount < row.size()) {
+            // Throws UNDEFINED_COLUMN for the first unknown name.
+            row.keySet().forEach(table::getColumn);
+        }
+        return texts;
+    }
+
+    private static <T> T require(@Nullable T value, String name) {
+        if (value == null) {
+            throw new CarpoolException(ErrorCode.INVALID_PARAMETER_VALUE, name + " is missing");
+        }
+        return value;
+    }
+
+    private static void checkLimit(String unit, int count, int limit) {
+        if (count > limit) {
+            throw new CarpoolException(
+                    ErrorCode.PROGRAM_LIMIT_EXCEEDED,
+                    "The transaction has %d %s, but the limit is %d".formatted(count, unit, limit));
+        }
+    }
+}

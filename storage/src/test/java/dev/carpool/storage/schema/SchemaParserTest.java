@@ -1,0 +1,94 @@
+package dev.carpool.storage.schema;
+
+import static dev.carpool.storage.TestingErrors.assertFails;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.ColumnSchema;
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.core.config.Settings;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SchemaParserTest {
+    @Test
+    void readsConstraintsCommentsAndQuotedNames() {
+        Catalog catalog = SchemaParser.parse("""
+                /* outer /* nested; */ comment */
+                CREATE TABLE IF NOT EXISTS shop."Order ""Lines" (
+                    Store SMALLINT REFERENCES stores (id) ON DELETE SET NULL, -- it's the site
+                    id bigserial,
+                    note character varying(20) DEFAULT 'a, (b; not null' CHECK (note IS NOT NULL),
+                    code char(3) COLLATE "C" NOT NULL,
+                    price numeric DEFAULT 1.5,
+                    at timestamp(3) with time zone,
+                    ratio double precision,
+                    CONSTRAINT pk PRIMARY KEY (store, id), UNIQUE (code), CHECK (price > 0)
+                ) WITH (fillfactor = 70);
+                CREATE UNIQUE INDEX i ON shop."Order ""Lines" (code)
+                """, Set.of(), new Settings(Map.of("site_column.Order \"Lines", "store")));
+        assertThat(catalog.tables())
+                .containsExactly(new TableSchema(
+                        "Order \"Lines",
+                        List.of(
+                                new ColumnSchema("store", SqlType.SMALLINT, false),
+                                new ColumnSchema("id", SqlType.BIGINT, false),
+                                new ColumnSchema("note", new SqlType(SqlType.Kind.VARCHAR, 20, 0), true),
+                                new ColumnSchema("code", SqlType.character(3), false),
+                                new ColumnSchema("price", SqlType.numeric(0, SqlType.VARIABLE_SCALE), true),
+                                new ColumnSchema("at", SqlType.of(SqlType.Kind.TIMESTAMPTZ), true),
+                                new ColumnSchema("ratio", SqlType.DOUBLE, true)),
+                        List.of("store", "id"),
+                        "store"));
+    }
+
+    @Test
+    void readsPgDumpOutput() {
+        Catalog catalog = SchemaParser.parse("""
+                \\restrict abc
+                SET statement_timeout = 0;
+                SELECT pg_catalog.set_config('search_path', '', false);
+                CREATE FUNCTION public.f() RETURNS void AS $_$ begin; create table x (a int); end $_$;
+                CREATE TABLE public.regions (id integer NOT NULL, size numeric(8,2)) PARTITION BY RANGE (id);
+                CREATE TABLE public.regions_1 (id integer NOT NULL, size numeric(8,2));
+                ALTER TABLE public.regions OWNER TO postgres;
+                ALTER TABLE ONLY public.regions ATTACH PARTITION public.regions_1 FOR VALUES FROM (1) TO (9);
+                ALTER TABLE ONLY public.regions ALTER COLUMN id SET DEFAULT nextval('public.s'::regclass);
+                ALTER TABLE ONLY public.regions
+                    ADD CONSTRAINT regions_pkey PRIMARY KEY (id);
+                COMMENT ON TABLE public.regions IS E'it\\'s; text';
+                """, Set.of("regions"), Settings.EMPTY);
+        assertThat(catalog.tables())
+                .containsExactly(new TableSchema(
+                        "regions",
+                        List.of(
+                                new ColumnSchema("id", SqlType.INTEGER, false),
+                                new ColumnSchema("size", SqlType.numeric(8, 2), true)),
+                        List.of("id"),
+                        null));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            CREATE TABLE t (site_id int, a jsonb)              | FEATURE_NOT_SUPPORTED | column "t.a" has the unsupported type jsonb
+            CREATE TABLE t (site_id int, a int[])              | FEATURE_NOT_SUPPORTED | int[]
+            CREATE TABLE t (site_id int, a numeric(50,2))      | FEATURE_NOT_SUPPORTED | numeric(50, 2)
+            CREATE TABLE t (site_id int, "$version" int)       | FEATURE_NOT_SUPPORTED | reserved
+            CREATE TABLE t (site_id int a int)                 | SYNTAX_ERROR          | Schema line 1: expected a constraint
+            CREATE TABLE t (site_id int                        | SYNTAX_ERROR          | end of file
+            CREATE TABLE t (site_id int) CREATE TABLE u (a int) | SYNTAX_ERROR         | expected ";"
+            CRATE TABLE t (site_id int)                        | SYNTAX_ERROR          | "crate"
+            CREATE TABLE t (site_id int, a int, "A" int)       | SYNTAX_ERROR          | declared twice
+            CREATE TABLE t (site_id int, PRIMARY KEY (b))      | UNDEFINED_COLUMN      | "b"
+            CREATE TABLE t (a int)                             | CONFIG_FILE_ERROR     | --set site_column.t=COLUMN
+            """)
+    void namesCauseOfError(String ddl, ErrorCode expectedCode, String expectedMessage) {
+        assertFails(expectedCode, expectedMessage, () -> SchemaParser.parse(ddl, Set.of(), Settings.EMPTY));
+    }
+}

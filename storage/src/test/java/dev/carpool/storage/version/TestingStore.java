@@ -1,0 +1,96 @@
+package dev.carpool.storage.version;
+
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.config.Settings;
+import dev.carpool.storage.Database;
+import dev.carpool.storage.schema.SchemaParser;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+
+/** A store of site 7 in a directory, with a manual clock. */
+final class TestingStore implements AutoCloseable {
+    static final Catalog CATALOG = SchemaParser.parse("""
+            CREATE TABLE sales (site_id int, receipt_id bigint, line int, day date NOT NULL, amount numeric(8,2),
+                                PRIMARY KEY (site_id, receipt_id, line));
+            CREATE TABLE notes (site_id int, code numeric PRIMARY KEY, note text, other text);
+            """, Set.of(), Settings.EMPTY);
+
+    final AtomicReference<Instant> now = new AtomicReference<>(Instant.parse("2030-01-01T00:00:00Z"));
+    final Path dataDirectory;
+    final Path markerFile;
+    Database database;
+    VersionedStore store;
+
+    private final TableLoader loader;
+
+    TestingStore(Path directory, TableLoader loader) {
+        this.dataDirectory = directory.resolve("data");
+        this.markerFile = directory.resolve("marker");
+        this.loader = loader;
+        open();
+    }
+
+    void open() {
+        database = Database.open(new Database.Options(dataDirectory.resolve("site.duckdb"), 2, 256, null));
+        Settings settings = new Settings(Map.of("site.idempotency_key_count", "100"));
+        try {
+            store = VersionedStore.open(
+                    database,
+                    StoreOptions.of(dataDirectory, markerFile, 7, CATALOG, settings)
+                            .withClock(now::get),
+                    loader);
+        } catch (RuntimeException e) {
+            database.close();
+            throw e;
+        }
+    }
+
+    void restart() {
+        close();
+        open();
+    }
+
+    void advanceClock(Duration duration) {
+        now.updateAndGet(instant -> instant.plus(duration));
+    }
+
+    long getWallVersion() {
+        return now.get().toEpochMilli() * 1000;
+    }
+
+    long commit(Change... changes) {
+        return store.commit(new Transaction(null, 0, List.of(changes)));
+    }
+
+    /** Closes a version and returns a table's rows at it. */
+    List<String> readRows(String table, long version) {
+        store.closeVersion(version);
+        try (StoreReader reader = store.openReader(version)) {
+            return queryRows(reader.getSnapshotSql(table, version));
+        }
+    }
+
+    List<String> queryRows(String relationSql) {
+        return database.query("SELECT concat_ws('|', *COLUMNS(*)) FROM " + relationSql, row -> row.getString(1));
+    }
+
+    static Change upsertSale(long receiptId, int line, String day, String amount) {
+        return new Change("sales", Change.Operation.UPSERT, List.of("7", "" + receiptId, "" + line, day, amount));
+    }
+
+    static Change deleteSale(long receiptId, int line) {
+        return new Change("sales", Change.Operation.DELETE, Arrays.asList("7", "" + receiptId, "" + line, null, null));
+    }
+
+    @Override
+    public void close() {
+        store.close();
+        database.close();
+    }
+}
