@@ -166,7 +166,13 @@ class PlannerTest {
         long fullBytes = 0;
         Planner none = new Planner(CATALOG, SharingMode.NONE);
         Planner full = new Planner(CATALOG, SharingMode.FULL);
-        for (Slice fragment : createFragments(new Random(2), 3000)) {
+        Random random = new Random(2);
+        List<Slice> dashboards = createFragments(random, 100);
+        for (int index = 0; index < 12_000; index++) {
+            Slice fragment = index % 2 == 0 ? dashboards.get(random.nextInt(100)) : createRandomFragment(random, 16);
+            if (!fragment.definition().isAdditive()) {
+                continue;
+            }
             noneBytes += getBytes(plan(none, smallStores, fragment));
             fullBytes += getBytes(plan(full, smallStores, fragment));
             assertThat((double) fullBytes).isLessThan(noneBytes * 1.05);

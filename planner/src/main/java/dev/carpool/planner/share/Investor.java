@@ -115,10 +115,10 @@ final class Investor {
          * Returns the wide cover to fetch for a request, if one is worth its cost.
          *
          * @param holdings the retained aggregates that can compute the request, which may be extended
-         * @param isAffordable tests the bytes that the purchase would transfer now
+         * @param budgetBytes if the best purchase costs more, the budget is saved for it and not spent on a worse one
          */
         Optional<Group> findPurchase(
-                Need need, Request request, List<Holding> holdings, java.util.function.DoublePredicate isAffordable) {
+                Need need, Request request, List<Holding> holdings, WaitLimit waitLimit, double budgetBytes) {
             List<AggregateDefinition> definitions = new ArrayList<>();
             holdings.stream()
                     .map(holding -> holding.definition)
@@ -149,7 +149,7 @@ final class Investor {
                     double bytes = holding == null
                             ? costModel.getBytes(cover)
                             : holding.getMissingBytes(cover.sites(), cover.dates());
-                    if (isAffordable.test(bytes)
+                    if (waitLimit.allows(request, bytes)
                             && Rollup.fromCells(definition, request.fragment.definition(), catalog)
                                     .isPresent()) {
                         best = new Group(cover, List.of(request), bytes);
@@ -157,10 +157,11 @@ final class Investor {
                     }
                 }
             }
-            if (best != null) {
-                getServedAccounts(best.cover().definition()).forEach(account -> account.settle(request.days));
+            if (best == null || best.bytes() > budgetBytes) {
+                return Optional.empty();
             }
-            return Optional.ofNullable(best);
+            getServedAccounts(best.cover().definition()).forEach(account -> account.settle(request.days));
+            return Optional.of(best);
         }
 
         private boolean isDated(AggregateDefinition definition) {

@@ -167,11 +167,7 @@ public final class SharingSearch {
         if (cheapest.bytes() > 0 && need != null) {
             Optional<Group> purchase = markets.computeIfAbsent(
                             need.family(), family -> investor.openMarket(family, isExpired))
-                    .findPurchase(
-                            need,
-                            request,
-                            holdings,
-                            bytes -> bytes - reservedBytes <= creditBytes && waitLimit.allows(request, bytes));
+                    .findPurchase(need, request, holdings, waitLimit, creditBytes + reservedBytes);
             if (purchase.isPresent()) {
                 return purchase.get();
             }

@@ -1,0 +1,165 @@
+package dev.carpool.cli.cluster;
+
+import dev.carpool.cli.cluster.ClusterSpec.Machine;
+import dev.carpool.cli.cluster.ClusterSpec.Site;
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.config.NodeAddress;
+import dev.carpool.core.config.NodeConfig;
+import dev.carpool.core.config.Role;
+import dev.carpool.core.config.Settings;
+import dev.carpool.core.config.SiteLink;
+import dev.carpool.core.config.TlsFiles;
+import dev.carpool.core.config.Topology;
+import dev.carpool.core.config.User;
+import dev.carpool.storage.schema.SchemaParser;
+import dev.carpool.transport.security.CertificateAuthority;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/** A cluster's files: cluster.json, users.json, the certificate authority, and one directory for each node. */
+public final class ClusterDirectory {
+    static final String LOOPBACK = "127.0.0.1";
+
+    private final Path directory;
+
+    public ClusterDirectory(Path directory) {
+        this.directory = directory.toAbsolutePath().normalize();
+    }
+
+    Path resolve(String name) {
+        return directory.resolve(name);
+    }
+
+    Path getClusterFile() {
+        return resolve("cluster.json");
+    }
+
+    Path getNodeDirectory(String name) {
+        return resolve("nodes").resolve(name);
+    }
+
+    Path getNodeFile(String name) {
+        return getNodeDirectory(name).resolve("node.json");
+    }
+
+    public void write(ClusterSpec spec) throws IOException {
+        write(spec, (_, hubHost) -> hubHost);
+    }
+
+    /** {@code getDialedHost} maps a site id and a hub's host to the address at which that site reaches the hub. */
+    void write(ClusterSpec spec, BiFunction<Integer, String, String> getDialedHost) throws IOException {
+        Settings settings = new Settings(spec.settings());
+        SettingKeys.validate(settings, spec);
+        Catalog catalog =
+                SchemaParser.parse(Files.readString(spec.schema()), Set.copyOf(spec.referenceTables()), settings);
+        Topology topology = TopologyBuilder.build(spec);
+        Files.setPosixFilePermissions(
+                Files.createDirectories(resolve("nodes")), PosixFilePermissions.fromString("rwx------"));
+        NodeWriter writer = new NodeWriter(catalog, settings, UserFile.update(resolve("users.json"), spec.users()));
+        for (int index = 0; index < spec.coordinators().size(); index++) {
+            Machine machine = spec.coordinators().get(index);
+            writer.write(
+                    topology.coordinators().get(index).name(),
+                    Role.COORDINATOR,
+                    machine.host(),
+                    machine.port(),
+                    null,
+                    topology);
+        }
+        for (int index = 0; index < spec.hubs().size(); index++) {
+            Machine machine = spec.hubs().get(index);
+            writer.write(topology.hubs().get(index).name(), Role.HUB, machine.host(), machine.port(), null, topology);
+        }
+        for (Site site : spec.sites()) {
+            Topology siteView = new Topology(
+                    topology.coordinators(),
+                    topology.hubs().stream()
+                            .map(hub -> new NodeAddress(
+                                    hub.name(),
+                                    getDialedHost.apply(site.siteId(), hub.host()),
+                                    hub.rpcPort(),
+                                    0,
+                                    hub.region()))
+                            .toList(),
+                    topology.sites().stream()
+                            .filter(link -> link.siteId() == site.siteId())
+                            .toList(),
+                    topology.backboneMbit());
+            writer.write(SiteLink.getNodeName(site.siteId()), Role.SITE, site.host(), site.port(), site, siteView);
+        }
+        JsonFiles.write(getClusterFile(), new ClusterFile(writer.operator.token(), writer.httpsCaFile, writer.nodes));
+    }
+
+    private final class NodeWriter {
+        private final CertificateAuthority authority = CertificateAuthority.loadOrCreate(resolve("authority"));
+        private final List<ClusterFile.Node> nodes = new ArrayList<>();
+        private final Catalog catalog;
+        private final Settings settings;
+        private final List<User> users;
+        private final UserFile.Entry operator;
+        private @Nullable Path httpsCaFile;
+
+        NodeWriter(Catalog catalog, Settings settings, UserFile userFile) {
+            this.catalog = catalog;
+            this.settings = settings;
+            users = userFile.users().stream().map(UserFile.Entry::verifiers).toList();
+            operator = userFile.users().getFirst();
+        }
+
+        void write(String name, Role role, String host, int port, @Nullable Site site, Topology topology)
+                throws IOException {
+            Path nodeDirectory = getNodeDirectory(name);
+            TlsFiles tls = authority.issue(name, List.of(host), nodeDirectory.resolve("tls"));
+            boolean isLoopback = host.equals(LOOPBACK);
+            int postgresPort = role == Role.COORDINATOR ? port + 3 : 0;
+            // A source URL holds a password, so only its own site receives it.
+            Map<String, String> nodeSettings = new TreeMap<>(settings.values());
+            nodeSettings
+                    .keySet()
+                    .removeIf(key ->
+                            key.startsWith("source.") && (site == null || !key.equals("source." + site.siteId())));
+            NodeFile.write(
+                    getNodeFile(name),
+                    new NodeConfig(
+                            name,
+                            role,
+                            site == null ? 0 : site.siteId(),
+                            isLoopback ? LOOPBACK : "0.0.0.0",
+                            port,
+                            postgresPort,
+                            Path.of("data"),
+                            site == null ? null : site.importDirectory(),
+                            Path.of("bootstrap.marker"),
+                            new TlsFiles(
+                                    nodeDirectory.relativize(tls.caFile()),
+                                    nodeDirectory.relativize(tls.certificateFile()),
+                                    nodeDirectory.relativize(tls.keyFile())),
+                            users,
+                            catalog,
+                            topology,
+                            new Settings(nodeSettings)));
+            httpsCaFile = isLoopback ? httpsCaFile : tls.caFile();
+            nodes.add(new ClusterFile.Node(
+                    name,
+                    role.name().toLowerCase(Locale.ROOT),
+                    site == null ? null : site.siteId(),
+                    null,
+                    nodeDirectory.resolve("data"),
+                    "%s://%s:%d".formatted(isLoopback ? "http" : "https", host, port),
+                    postgresPort == 0
+                            ? null
+                            : "postgresql://%s:%s@%s:%d/carpool"
+                                    .formatted(UserFile.OPERATOR_NAME, operator.password(), host, postgresPort)));
+        }
+    }
+}

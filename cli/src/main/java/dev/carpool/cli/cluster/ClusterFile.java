@@ -1,0 +1,41 @@
+package dev.carpool.cli.cluster;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.config.Role;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** cluster.json: the addresses and the operator's credentials, for clients. */
+public record ClusterFile(String token, @Nullable Path caFile, List<Node> nodes) {
+    /** One node. A cluster of many machines has no process ids. */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    public record Node(
+            String name,
+            String role,
+            @Nullable Integer siteId,
+            @Nullable Long pid,
+            Path dataDirectory,
+            String httpUrl,
+            @Nullable String postgresUrl) {
+        Node withPid(long newPid) {
+            return new Node(name, role, siteId, newPid, dataDirectory, httpUrl, postgresUrl);
+        }
+    }
+
+    public Node getNode(String name) {
+        return nodes.stream()
+                .filter(node -> node.name().equals(name))
+                .findFirst()
+                .orElseThrow(() ->
+                        new CarpoolException(ErrorCode.UNDEFINED_OBJECT, "The cluster has no node named " + name));
+    }
+
+    public List<Node> getNodes(Role role) {
+        return nodes.stream()
+                .filter(node -> node.role().equalsIgnoreCase(role.name()))
+                .toList();
+    }
+}

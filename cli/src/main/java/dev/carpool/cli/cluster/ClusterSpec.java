@@ -1,0 +1,113 @@
+package dev.carpool.cli.cluster;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.config.User.UserRole;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A topology file: everything that an operator decides about a cluster. docs/deployment.md describes the fields.
+ *
+ * @param schema relative to the topology file
+ * @param sites includes site 0
+ */
+public record ClusterSpec(
+        Path schema,
+        List<String> referenceTables,
+        List<Machine> coordinators,
+        List<Machine> hubs,
+        List<Site> sites,
+        List<Account> users,
+        Map<String, String> settings,
+        double backboneMbit) {
+    static final String DEFAULT_REGION = "default";
+
+    public ClusterSpec {
+        require(schema != null, "schema is missing");
+        require(coordinators != null && !coordinators.isEmpty(), "the cluster needs at least one coordinator");
+        require(hubs != null && !hubs.isEmpty(), "the cluster needs at least one hub");
+        require(sites != null && sites.stream().anyMatch(site -> site.siteId() == 0), "sites must include site_id=0");
+        require(sites.stream().map(Site::siteId).distinct().count() == sites.size(), "a site_id occurs twice");
+        referenceTables = Objects.requireNonNullElse(referenceTables, List.of());
+        users = Objects.requireNonNullElse(users, List.of());
+        settings = Objects.requireNonNullElse(settings, Map.of());
+        backboneMbit = backboneMbit > 0 ? backboneMbit : 10_000;
+    }
+
+    /**
+     * A coordinator or a hub. It uses the ports from {@code port} on: HTTP, RPC and, for a coordinator, Raft and
+     * PostgreSQL.
+     *
+     * @param name defaults to the role and the position in the list, such as hub-2
+     */
+    public record Machine(@Nullable String name, String host, int port, String region) {
+        public Machine {
+            require(host != null, "a coordinator or hub has no host");
+            require(
+                    name == null || name.matches("(hub|coordinator)-[a-z0-9-]+"),
+                    "name=" + name + " does not start with hub- or coordinator-");
+            port = port > 0 ? port : 7400;
+            region = Objects.requireNonNullElse(region, DEFAULT_REGION);
+        }
+    }
+
+    /**
+     * A site, which serves HTTP on {@code port}.
+     *
+     * @param importDirectory a path on the site's machine
+     */
+    public record Site(
+            int siteId,
+            String host,
+            int port,
+            String region,
+            double bandwidthMbit,
+            double roundTripMs,
+            @Nullable Path importDirectory) {
+        public Site {
+            require(siteId >= 0, "site_id=" + siteId + " is negative");
+            require(host != null, "site_id=" + siteId + " has no host");
+            port = port > 0 ? port : 7410;
+            region = Objects.requireNonNullElse(region, DEFAULT_REGION);
+            bandwidthMbit = bandwidthMbit > 0 ? bandwidthMbit : 100;
+        }
+    }
+
+    /** A user besides the operator. siteId is the site that a source writes to. */
+    public record Account(String name, String role, int siteId) {
+        public Account {
+            require(
+                    name != null && name.matches("[\\w.-]+"),
+                    "user name=" + name + " has characters other than letters, digits and _.-");
+            require(
+                    Set.of("analyst", "source", "operator").contains(String.valueOf(role)),
+                    "user role=" + role + " is not analyst, source or operator");
+        }
+
+        UserRole getUserRole() {
+            return UserRole.valueOf(role.toUpperCase(Locale.ROOT));
+        }
+    }
+
+    public static ClusterSpec read(Path file) throws IOException {
+        ClusterSpec spec = JsonFiles.read(file, ClusterSpec.class);
+        return spec.with(file.toAbsolutePath().resolveSibling(spec.schema), spec.settings);
+    }
+
+    ClusterSpec with(Path newSchema, Map<String, String> newSettings) {
+        return new ClusterSpec(newSchema, referenceTables, coordinators, hubs, sites, users, newSettings, backboneMbit);
+    }
+
+    static void require(boolean condition, String message) {
+        if (!condition) {
+            throw new CarpoolException(ErrorCode.CONFIG_FILE_ERROR, message);
+        }
+    }
+}

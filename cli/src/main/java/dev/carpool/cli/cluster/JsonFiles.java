@@ -1,0 +1,44 @@
+package dev.carpool.cli.cluster;
+
+import com.fasterxml.jackson.core.JacksonException;
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+
+/** Configuration files: private to their owner, and replaced atomically. */
+public final class JsonFiles {
+    private JsonFiles() {}
+
+    public static <T> T read(Path file, Class<T> type) throws IOException {
+        try {
+            return Json.MAPPER.readValue(Files.readAllBytes(file), type);
+        } catch (JacksonException e) {
+            String line =
+                    e.getLocation() == null ? "" : ", line " + e.getLocation().getLineNr();
+            String cause =
+                    e.getCause() instanceof CarpoolException invalid ? invalid.getMessage() : e.getOriginalMessage();
+            throw new CarpoolException(ErrorCode.CONFIG_FILE_ERROR, file + line + ": " + cause, e);
+        }
+    }
+
+    public static void write(Path file, Object value) throws IOException {
+        // createTempFile gives mode 0600.
+        Path temporaryFile = Files.createTempFile(
+                Files.createDirectories(file.toAbsolutePath().getParent()), null, null);
+        Json.MAPPER.writerWithDefaultPrettyPrinter().writeValue(temporaryFile.toFile(), value);
+        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    static void checkFormatVersion(int actualVersion, int expectedVersion) {
+        if (actualVersion != expectedVersion) {
+            throw new CarpoolException(
+                    ErrorCode.CONFIG_FILE_ERROR,
+                    "format_version=%d is not supported; this release reads %d"
+                            .formatted(actualVersion, expectedVersion));
+        }
+    }
+}

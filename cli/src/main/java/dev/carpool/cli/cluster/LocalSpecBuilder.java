@@ -1,0 +1,118 @@
+package dev.carpool.cli.cluster;
+
+import dev.carpool.cli.cluster.ClusterSpec.Machine;
+import dev.carpool.cli.cluster.ClusterSpec.Site;
+import dev.carpool.cli.wan.LinkProfile;
+import dev.carpool.core.config.SiteLink;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Derives the specification of a cluster on this machine from a data directory. */
+final class LocalSpecBuilder {
+    private static final Pattern SITE_DIRECTORY = Pattern.compile("site_(\\d{1,9})");
+    private static final Pattern TABLE_FILE = Pattern.compile("(?i)([^.].*)\\.(parquet|csv)");
+    private static final Pattern SOURCE_SETTING = Pattern.compile("source\\.(\\d{1,9})");
+    private static final int SITES_PER_HUB = 32;
+
+    private LocalSpecBuilder() {}
+
+    static ClusterSpec build(LocalClusterOptions options, Path schemaFile, Path ownerFile) throws IOException {
+        Map<Integer, Path> importDirectories = findSiteDirectories(options.dataDirectory());
+        SortedSet<Integer> siteIds = new TreeSet<>(importDirectories.keySet());
+        siteIds.add(SiteLink.REFERENCE_SITE_ID);
+        options.settings().keySet().stream()
+                .map(SOURCE_SETTING::matcher)
+                .filter(Matcher::matches)
+                .forEach(match -> siteIds.add(Integer.parseInt(match.group(1))));
+        ClusterSpec.require(
+                siteIds.size() > 1,
+                "The cluster has no site: --data needs a site_<id> directory with an id above 0, or --set source.<id>=URL");
+        int coordinatorCount = Objects.requireNonNullElse(options.coordinatorCount(), 3);
+        int hubCount = Objects.requireNonNullElse(options.hubCount(), Math.clamp(siteIds.size() / SITES_PER_HUB, 2, 8));
+        ClusterSpec.require(
+                coordinatorCount >= 1 && coordinatorCount <= 7,
+                "--coordinators=" + coordinatorCount + " is not from 1 to 7");
+        ClusterSpec.require(hubCount >= 1 && hubCount <= 256, "--hubs=" + hubCount + " is not from 1 to 256");
+
+        int port = PortAllocator.reserve(4 * coordinatorCount + 2 * hubCount + siteIds.size(), ownerFile);
+        List<Machine> coordinators = new ArrayList<>();
+        for (; coordinators.size() < coordinatorCount; port += 4) {
+            coordinators.add(new Machine(null, ClusterDirectory.LOOPBACK, port, ClusterSpec.DEFAULT_REGION));
+        }
+        List<Machine> hubs = new ArrayList<>();
+        for (; hubs.size() < hubCount; port += 2) {
+            hubs.add(new Machine(null, ClusterDirectory.LOOPBACK, port, ClusterSpec.DEFAULT_REGION));
+        }
+        List<Site> sites = new ArrayList<>();
+        for (int siteId : siteIds) {
+            LinkProfile link = options.wanProfile() == null
+                    ? LinkProfile.UNSHAPED
+                    : LinkProfile.parse(options.wanProfile(), siteId);
+            sites.add(new Site(
+                    siteId,
+                    ClusterDirectory.LOOPBACK,
+                    port++,
+                    ClusterSpec.DEFAULT_REGION,
+                    link.bandwidthMbit(),
+                    link.roundTripMs(),
+                    importDirectories.get(siteId)));
+        }
+        return new ClusterSpec(
+                schemaFile,
+                findReferenceTables(options, importDirectories),
+                coordinators,
+                hubs,
+                sites,
+                List.of(),
+                options.settings(),
+                0);
+    }
+
+    private static Map<Integer, Path> findSiteDirectories(@Nullable Path dataDirectory) throws IOException {
+        Map<Integer, Path> directories = new TreeMap<>();
+        if (dataDirectory != null) {
+            ClusterSpec.require(Files.isDirectory(dataDirectory), "--data=" + dataDirectory + " is not a directory");
+            for (Matcher match : matchEntries(dataDirectory, SITE_DIRECTORY)) {
+                Path previous = directories.put(
+                        Integer.parseInt(match.group(1)),
+                        dataDirectory.toAbsolutePath().resolve(match.group()));
+                ClusterSpec.require(previous == null, previous + " and " + match.group() + " name the same site");
+            }
+        }
+        return directories;
+    }
+
+    /** Returns the tables that have a file under site_0, and those that the reference_tables setting names. */
+    private static List<String> findReferenceTables(LocalClusterOptions options, Map<Integer, Path> importDirectories)
+            throws IOException {
+        SortedSet<String> tables = new TreeSet<>();
+        Path directory = importDirectories.get(SiteLink.REFERENCE_SITE_ID);
+        if (directory != null) {
+            matchEntries(directory, TABLE_FILE).forEach(match -> tables.add(match.group(1)));
+        }
+        Optional.ofNullable(options.settings().get("reference_tables"))
+                .ifPresent(names -> tables.addAll(List.of(names.strip().split("\\s*,\\s*"))));
+        return List.copyOf(tables);
+    }
+
+    private static List<Matcher> matchEntries(Path directory, Pattern pattern) throws IOException {
+        try (Stream<Path> entries = Files.list(directory)) {
+            return entries.map(entry -> pattern.matcher(entry.getFileName().toString()))
+                    .filter(Matcher::matches)
+                    .toList();
+        }
+    }
+}

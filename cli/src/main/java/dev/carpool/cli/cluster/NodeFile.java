@@ -1,0 +1,52 @@
+package dev.carpool.cli.cluster;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.carpool.core.Json;
+import dev.carpool.core.config.NodeConfig;
+import dev.carpool.core.config.TlsFiles;
+import java.io.IOException;
+import java.nio.file.Path;
+
+/** node.json: a {@link NodeConfig} and a format version. Relative paths start at the file's directory. */
+public final class NodeFile {
+    private static final int FORMAT_VERSION = 1;
+
+    private NodeFile() {}
+
+    static void write(Path file, NodeConfig config) throws IOException {
+        ObjectNode fields = Json.MAPPER.valueToTree(config);
+        JsonFiles.write(
+                file,
+                Json.MAPPER
+                        .createObjectNode()
+                        .put("format_version", FORMAT_VERSION)
+                        .setAll(fields));
+    }
+
+    public static NodeConfig read(Path file) throws IOException {
+        ObjectNode fields = JsonFiles.read(file, ObjectNode.class);
+        JsonFiles.checkFormatVersion(fields.path("format_version").asInt(), FORMAT_VERSION);
+        fields.remove("format_version");
+        NodeConfig config = Json.MAPPER.treeToValue(fields, NodeConfig.class);
+        Path absoluteFile = file.toAbsolutePath();
+        Path importDirectory = config.importDirectory();
+        return new NodeConfig(
+                config.name(),
+                config.role(),
+                config.siteId(),
+                config.listenHost(),
+                config.httpPort(),
+                config.postgresPort(),
+                absoluteFile.resolveSibling(config.dataDirectory()),
+                importDirectory == null ? null : absoluteFile.resolveSibling(importDirectory),
+                absoluteFile.resolveSibling(config.bootstrapMarker()),
+                new TlsFiles(
+                        absoluteFile.resolveSibling(config.tls().caFile()),
+                        absoluteFile.resolveSibling(config.tls().certificateFile()),
+                        absoluteFile.resolveSibling(config.tls().keyFile())),
+                config.users(),
+                config.catalog(),
+                config.topology(),
+                config.settings());
+    }
+}
