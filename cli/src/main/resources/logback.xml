@@ -12,6 +12,8 @@
     </encoder>
   </appender>
   <logger name="dev.carpool" level="${CARPOOL_LOG_LEVEL:-INFO}"/>
+  <!-- Ratis logs a stack trace for every attempt to reach a stopped follower. -->
+  <logger name="org.apache.ratis.server.leader" level="ERROR"/>
   <root level="WARN">
     <appender-ref ref="stderr"/>
   </root>
