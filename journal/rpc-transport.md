@@ -40,3 +40,4 @@ An idle site link pings at most 80 times an hour, which computes to 6.2 kB at th
 - A sender's ping queues behind its own data, so the receiver of a long message sends unsolicited pongs.
 - The failure detector counts timer ticks. With a clock, a resumed process could close healthy connections before it reads their pending input.
 - Cancellation does not interrupt handlers, because an interrupt closes any `FileChannel` in use.
+- 1,000 concurrent long polls took 16 s, and the server was the wrong suspect: it serves 3,000 raw sockets in 0.4 s. The default executor of `java.net.http.HttpClient` started about 1,000 threads, which contended in lambda linkage. With 4 threads the same run takes 2.6 s.

@@ -25,6 +25,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -121,7 +123,8 @@ final class HttpServerTest {
             return HttpResponse.json(200, "done");
         });
         try (HttpServer server = startServer("127.0.0.1");
-                HttpClient client = HttpClient.newHttpClient()) {
+                ExecutorService executor = Executors.newFixedThreadPool(2);
+                HttpClient client = HttpClient.newBuilder().executor(executor).build()) {
             var request = java.net.http.HttpRequest.newBuilder(
                             URI.create("http://127.0.0.1:" + server.getPort() + "/poll"))
                     .build();
