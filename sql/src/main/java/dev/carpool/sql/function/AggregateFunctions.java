@@ -1,12 +1,20 @@
 package dev.carpool.sql.function;
 
+import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.sql.plan.Relation.AggregateCall;
 import dev.carpool.sql.plan.Relation.SortKey;
+import dev.carpool.sql.value.Interval;
+import dev.carpool.sql.value.Types;
+import dev.carpool.sql.value.Values;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Renders the primitive aggregates of a bound query. */
 public final class AggregateFunctions {
@@ -14,6 +22,32 @@ public final class AggregateFunctions {
     private static final Set<String> NAN_FOR_NULL = Set.of("corr", "regr_slope", "regr_intercept", "regr_r2");
 
     private AggregateFunctions() {}
+
+    /** DuckDB cannot call aggregates written in Java, so these functions sum the list that string_agg collects. */
+    static void register(FunctionRegistry registry) {
+        registry.define(
+                "$sum_numerics(text, bool) numeric",
+                call -> streamList(call, Types.NUMERIC)
+                        .map(BigDecimal.class::cast)
+                        .reduce(BigDecimal.ZERO, BigDecimal::add));
+        registry.define(
+                "$sum_squares(text, bool) numeric",
+                call -> streamList(call, Types.NUMERIC)
+                        .map(value -> ((BigDecimal) value).pow(2))
+                        .reduce(BigDecimal.ZERO, BigDecimal::add));
+        registry.define(
+                "$sum_intervals(text, bool) interval",
+                call -> streamList(call, Types.INTERVAL)
+                        .map(Interval.class::cast)
+                        .reduce(Interval.ZERO, Interval::plus));
+    }
+
+    /** The arguments are a comma-separated list, and whether to remove duplicates. */
+    private static Stream<Object> streamList(Arguments call, SqlType type) {
+        Stream<Object> values =
+                Pattern.compile(",").splitAsStream(call.getText(0)).map(text -> Values.parseStored(text, type));
+        return call.getBoolean(1) ? values.filter(new TreeSet<>(Values::compare)::add) : values;
+    }
 
     /** Returns DuckDB SQL of the type of the call's output. */
     public static String toSql(AggregateCall call, Function<Expression, String> expressionSql) {

@@ -47,6 +47,14 @@ final class ArrayFunctions {
                                             call.getArray(0).size()));
                 })
                 .neverFails();
+        registry.define("$remove_repeats(anyarray) anyarray", call -> {
+                    List<?> elements = call.getArray(0);
+                    return IntStream.range(0, elements.size())
+                            .filter(index -> index == 0 || !isSame(elements.get(index - 1), elements.get(index)))
+                            .mapToObj(elements::get)
+                            .toList();
+                })
+                .neverFails();
         registry.define("cardinality(anyarray) int4", call ->
                         (long) call.getArray(0).size())
                 .neverFails();

@@ -38,7 +38,7 @@ public final class BindingSession {
         return CURRENT.isBound() ? CURRENT.get().zone : ZoneOffset.UTC;
     }
 
-    static boolean isUtc() {
+    public static boolean isUtc() {
         return getZone().equals(ZoneOffset.UTC);
     }
 

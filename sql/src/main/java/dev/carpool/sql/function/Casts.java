@@ -2,6 +2,7 @@ package dev.carpool.sql.function;
 
 import static dev.carpool.core.ErrorCode.CANNOT_COERCE;
 import static dev.carpool.core.ErrorCode.DATATYPE_MISMATCH;
+import static dev.carpool.core.ErrorCode.INVALID_PARAMETER_VALUE;
 import static dev.carpool.sql.function.ExpressionFactory.call;
 import static dev.carpool.sql.function.ExpressionFactory.cast;
 import static dev.carpool.sql.function.ExpressionFactory.literal;
@@ -33,6 +34,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.LongUnaryOperator;
 
 /** Explicit and implicit type conversions. */
 public final class Casts {
@@ -48,6 +50,10 @@ public final class Casts {
         registry.define(
                 "cast(any) text",
                 call -> convertValue(call.get(0), call.types().getFirst(), call.resultType(), call.zone()));
+        registry.define(
+                        "$round_seconds(anyelement, int8) anyelement",
+                        call -> roundSeconds(call.get(0), call.getLong(1)))
+                .neverFails();
         registry.define("$output(any) text", call -> call.getOutput(0)).neverFails();
         registry.define("$sort_key(any) text", call -> Comparisons.computeSortKey(call.get(0)))
                 .neverFails();
@@ -91,6 +97,35 @@ public final class Casts {
             throw fail(CANNOT_COERCE, "cannot cast type %s to %s", source.getPostgresName(), target.getPostgresName());
         }
         return applyModifiers(convertKind(value, Types.removeModifiers(target)), target);
+    }
+
+    /** Converts as a user's CAST does: a string gets exactly the target type. */
+    public static Expression convertExplicitly(Expression value, SqlType target) {
+        return Types.isString(target) ? cast(value, target) : convert(value, target);
+    }
+
+    /** Applies the precision modifier of a time, timestamp or interval type. */
+    public static Expression roundSeconds(Expression value, long fractionDigits) {
+        if (fractionDigits < 0) {
+            throw fail(INVALID_PARAMETER_VALUE, "precision %d must not be negative", fractionDigits);
+        }
+        return fractionDigits >= 6
+                ? value
+                : call("$round_seconds", value, literal(Math.powExact(10L, (int) (6 - fractionDigits))));
+    }
+
+    private static Object roundSeconds(Object value, long unitMicros) {
+        LongUnaryOperator round =
+                micros -> Long.signum(micros) * ((Math.abs(micros) + unitMicros / 2) / unitMicros * unitMicros);
+        return switch (value) {
+            case Interval interval ->
+                new Interval(interval.months(), interval.days(), round.applyAsLong(interval.micros()));
+            case LocalTime time -> LocalTime.ofNanoOfDay(round.applyAsLong(DateTimes.toMicros(time)) * 1000);
+            default ->
+                DateTimes.POSTGRES_EPOCH.plus(
+                        round.applyAsLong(ChronoUnit.MICROS.between(DateTimes.POSTGRES_EPOCH, (LocalDateTime) value)),
+                        ChronoUnit.MICROS);
+        };
     }
 
     private static Expression parseLiteral(Literal literal, SqlType target) {

@@ -13,6 +13,7 @@ import dev.carpool.core.catalog.SqlType.Kind;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Call;
 import dev.carpool.core.expression.Expression.Literal;
+import dev.carpool.sql.plan.Relation.SortKey;
 import dev.carpool.sql.value.DateTimes;
 import dev.carpool.sql.value.Interval;
 import dev.carpool.sql.value.Numerics;
@@ -58,12 +59,20 @@ public final class Comparisons {
         return needsKey(exact.type()) ? toTextKey(exact) : exact;
     }
 
+    /** Applies {@link #toKey} to the sort keys, and drops the constant ones. */
+    public static List<SortKey> toKeys(List<SortKey> keys) {
+        return keys.stream()
+                .map(key -> new SortKey(toKey(key.value()), key.isDescending(), key.isNullsFirst()))
+                .filter(key -> !(key.value() instanceof Literal))
+                .toList();
+    }
+
     static Expression toTextKey(Expression value) {
         return call("$sort_key", value);
     }
 
     /** Returns keys of one type for values of a common type. */
-    static List<Expression> toCommonKeys(List<Expression> values) {
+    public static List<Expression> toCommonKeys(List<Expression> values) {
         SqlType common = Types.removeModifiers(values.getFirst().type());
         SqlType type = common.kind() == Kind.NUMERIC
                 ? Conditionals.findCommonExactType(values).orElse(common)

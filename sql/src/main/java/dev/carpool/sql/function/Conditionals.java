@@ -42,6 +42,28 @@ public final class Conditionals {
         return values.stream().map(value -> Casts.convert(value, common)).toList();
     }
 
+    /** Converts the values to one exact type, which for numerics of several scales is the variable-scale one. */
+    public static List<Expression> convertToOneType(String construct, List<Expression> values) {
+        List<Expression> converted = convertToCommonType(construct, values);
+        SqlType common = getSharedType(converted);
+        SqlType type = common.kind() == Kind.NUMERIC && haveOneScale(converted)
+                ? findCommonExactType(converted).orElse(common)
+                : common;
+        return converted.stream().map(value -> cast(value, type)).toList();
+    }
+
+    /** Returns the common type of converted values, without modifiers unless all are the same character(n). */
+    private static SqlType getSharedType(List<Expression> values) {
+        List<SqlType> types = values.stream()
+                .filter(value -> !Literals.isNull(value))
+                .map(Expression::type)
+                .distinct()
+                .toList();
+        return types.size() == 1 && types.getFirst().isBlankPadded()
+                ? types.getFirst()
+                : Types.removeModifiers(values.getFirst().type());
+    }
+
     /** Returns the exact type that holds the {@link MixedScale#getValue} of all numerics, if there is one. */
     public static Optional<SqlType> findCommonExactType(List<Expression> values) {
         int integerDigits = 1;
@@ -82,7 +104,7 @@ public final class Conditionals {
             List<Expression> values,
             Function<List<Expression>, Expression> valueChooser,
             Function<List<Expression>, Expression> scaleChooser) {
-        SqlType common = Types.removeModifiers(values.getFirst().type());
+        SqlType common = getSharedType(values);
         Optional<SqlType> exactType = common.kind() == Kind.NUMERIC ? findCommonExactType(values) : Optional.empty();
         if (exactType.isEmpty()) {
             return valueChooser.apply(

@@ -269,8 +269,7 @@ final class DateTimeFunctions {
                                         + call.getLong(5) * Interval.MICROS_PER_MINUTE,
                                 toMicros(call.getDouble(6)))));
         registry.define("to_timestamp(float8) timestamptz", call -> {
-            // PostgreSQL rounds relative to its own epoch.
-            LocalDateTime origin = LocalDateTime.of(2000, 1, 1, 0, 0);
+            LocalDateTime origin = DateTimes.POSTGRES_EPOCH;
             return origin.plus(
                     toMicros(call.getDouble(0) - (double) origin.toEpochSecond(ZoneOffset.UTC)), ChronoUnit.MICROS);
         });

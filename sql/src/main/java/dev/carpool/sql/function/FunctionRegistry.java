@@ -29,6 +29,8 @@ final class FunctionRegistry {
         DateTimeOperators.register(this);
         DateTimeFunctions.register(this);
         ArrayFunctions.register(this);
+        TableFunctions.register(this);
+        AggregateFunctions.register(this);
     }
 
     ScalarFunction define(String declaration, ScalarFunction.Implementation implementation) {

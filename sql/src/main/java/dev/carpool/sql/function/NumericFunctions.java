@@ -15,7 +15,6 @@ import dev.carpool.sql.value.Types;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -66,11 +65,7 @@ final class NumericFunctions {
         registry.define(
                 "$fit(numeric, int4, int4) numeric",
                 call -> Numerics.fit(call.getNumeric(0), call.getInt(1), call.getInt(2)));
-        registry.define(
-                "$sum_list(text) numeric",
-                call -> Arrays.stream(call.getText(0).split(",", -1))
-                        .map(BigDecimal::new)
-                        .reduce(BigDecimal.ZERO, BigDecimal::add));
+
         registry.define(
                 "$variance(int8, numeric, numeric, bool, bool) numeric",
                 call -> Numerics.computeVariance(

@@ -23,6 +23,9 @@ import java.util.stream.Collectors;
 public final class DateTimes {
     public static final LocalDateTime EPOCH = LocalDateTime.of(1970, 1, 1, 0, 0);
 
+    /** The origin of PostgreSQL's timestamps, which decides how they round. */
+    public static final LocalDateTime POSTGRES_EPOCH = LocalDateTime.of(2000, 1, 1, 0, 0);
+
     private static final int MAX_YEAR = 9999;
     private static final Pattern OFFSET = Pattern.compile("([-+]?)(\\d{1,2})(?::?(\\d{2}))?(?::(\\d{2}))?");
     private static final Pattern POSIX_ZONE = Pattern.compile("(?:[a-z]*|<[^>]*>)([-+]?\\d[\\d:]*)");

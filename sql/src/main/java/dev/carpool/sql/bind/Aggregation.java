@@ -1,0 +1,198 @@
+package dev.carpool.sql.bind;
+
+import static dev.carpool.core.ErrorCode.GROUPING_ERROR;
+import static dev.carpool.core.ErrorCode.SYNTAX_ERROR;
+import static dev.carpool.core.ErrorCode.WRONG_OBJECT_TYPE;
+import static dev.carpool.sql.value.SqlErrors.fail;
+import static dev.carpool.sql.value.SqlErrors.unsupported;
+
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.core.expression.Expression.Literal;
+import dev.carpool.sql.function.AggregateExpander;
+import dev.carpool.sql.function.Casts;
+import dev.carpool.sql.function.TableFunctions;
+import dev.carpool.sql.parser.Node;
+import dev.carpool.sql.plan.Relation;
+import dev.carpool.sql.plan.Relation.AggregateCall;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** The GROUP BY of one SELECT. It maps the expressions of later clauses to grouping keys and aggregates. */
+final class Aggregation {
+    private static final int MAX_GROUPING_ARGUMENTS = 31;
+
+    private final QueryBinder queries;
+    private final Scope inputScope;
+    private final Stage inputStage = new Stage(false);
+    private final ExpressionBinder inputBinder;
+    private final GroupBuilder builder;
+    private final Map<Node, Expression> inputValuesByNode = new HashMap<>();
+    private final Map<Expression, Integer> keyIndexes = new HashMap<>();
+    private final List<Set<Integer>> groupingSets = new ArrayList<>();
+
+    Aggregation(QueryBinder queries, Scope inputScope, List<List<Node>> sets, boolean removesDuplicateSets) {
+        this.queries = queries;
+        this.inputScope = inputScope;
+        this.inputBinder =
+                new ExpressionBinder(queries, inputScope, inputStage, "GROUP BY or the arguments of an aggregate");
+        this.builder = new GroupBuilder(queries.getContext());
+        for (List<Node> set : sets) {
+            Set<Integer> indexes = new TreeSet<>();
+            queries.getContext().countSteps(set.size());
+            set.forEach(node -> indexes.add(addKey(
+                    inputValuesByNode.computeIfAbsent(node, _ -> Casts.resolveUnknown(inputBinder.bind(node))))));
+            if (!removesDuplicateSets || !groupingSets.contains(indexes)) {
+                groupingSets.add(indexes);
+            }
+        }
+    }
+
+    private int addKey(Expression value) {
+        return keyIndexes.computeIfAbsent(value, builder::addKey);
+    }
+
+    /** Returns a binder for a clause that is evaluated after grouping. */
+    ExpressionBinder createBinder(Stage stage, String clause) {
+        return new ExpressionBinder(queries, inputScope.mapFields(this::mapField), stage, clause).withAggregation(this);
+    }
+
+    Relation attachTo(Relation input) {
+        return builder.build(
+                inputStage.attachTo(input),
+                groupingSets.stream().map(List::copyOf).toList());
+    }
+
+    /** Returns the grouped value of a compound expression that is a grouping key. */
+    Optional<Expression> findKey(Node node) {
+        boolean isCompound = node instanceof Node.Subquery
+                || (!node.getChildren().isEmpty()
+                        && !(node instanceof Node.Construct construct && construct.form() == Node.Form.ROW));
+        if (!isCompound
+                || keyIndexes.keySet().stream()
+                        .allMatch(key -> key instanceof Column
+                                && inputScope.getFields().stream()
+                                        .anyMatch(field -> field.value().equals(key)))) {
+            return Optional.empty();
+        }
+        return findInputValue(node).filter(value -> !(value instanceof Literal)).flatMap(this::findGroupedValue);
+    }
+
+    /** Binds before grouping if that has no side effects. Aggregates and subqueries match only as written. */
+    private Optional<Expression> findInputValue(Node node) {
+        Expression value = inputValuesByNode.get(node);
+        return Optional.ofNullable(
+                value == null && isPlain(node) ? Casts.resolveUnknown(inputBinder.bind(node)) : value);
+    }
+
+    private boolean isPlain(Node node) {
+        boolean isSpecial = switch (node) {
+            case Node.Subquery _, Node.Quantified _ -> true;
+            case Node.FunctionCall call ->
+                call.window() != null
+                        || call.name().equals("grouping")
+                        || AggregateExpander.isAggregate(call.name())
+                        || TableFunctions.isTableFunction(call.name());
+            default -> false;
+        };
+        return !isSpecial
+                && queries.getContext()
+                        .runNested(() -> node.getChildren().stream().allMatch(this::isPlain));
+    }
+
+    private Optional<Expression> findGroupedValue(Expression value) {
+        return Optional.ofNullable(keyIndexes.get(value)).map(index -> builder.restoreValue(value, index));
+    }
+
+    private Expression mapField(Field field) {
+        if (!keyIndexes.containsKey(field.value()) && isDeterminedByKeys(field)) {
+            int index = addKey(field.value());
+            groupingSets.forEach(set -> set.add(index));
+        }
+        return mapValue(field.value(), field);
+    }
+
+    private boolean isDeterminedByKeys(Field field) {
+        return !field.primaryKey().isEmpty()
+                && field.primaryKey().stream()
+                        .map(keyIndexes::get)
+                        .allMatch(
+                                index -> index != null && groupingSets.stream().allMatch(set -> set.contains(index)));
+    }
+
+    /** The value of a merged USING column can be an expression over other columns. */
+    private Expression mapValue(Expression value, Field field) {
+        return findGroupedValue(value).orElseGet(() -> {
+            if (value instanceof Column) {
+                throw fail(
+                        GROUPING_ERROR,
+                        "column \"%s\" must appear in the GROUP BY clause or be used in an aggregate function",
+                        field.getQualifiedName());
+            }
+            return value.mapChildren(child -> mapValue(child, field));
+        });
+    }
+
+    Expression bindAggregate(Node.FunctionCall call) {
+        int localCount = inputScope.getResolvedFields().size();
+        int outerCount = inputScope.getOuterReferenceCount();
+        Expression result = expand(call, inputBinder, builder::addCall);
+        if (inputScope.getResolvedFields().size() == localCount && inputScope.getOuterReferenceCount() > outerCount) {
+            throw unsupported("an aggregate in a subquery over only the columns of an outer query");
+        }
+        return result;
+    }
+
+    /** Binds a call of an aggregate function, as a plain aggregate or over a window. */
+    static Expression expand(Node.FunctionCall call, ExpressionBinder binder, AggregateExpander.Sink sink) {
+        String name = call.name();
+        if (call.isWithinGroup() != AggregateExpander.isOrderedSet(name)) {
+            throw fail(
+                    WRONG_OBJECT_TYPE,
+                    call.isWithinGroup()
+                            ? "%s is not an ordered-set aggregate, so it cannot have WITHIN GROUP"
+                            : "WITHIN GROUP is required for ordered-set aggregate %s",
+                    name);
+        }
+        AggregateExpander expander = new AggregateExpander(
+                sink,
+                call.isDistinct(),
+                binder.bindPredicate(call.filter(), "FILTER"),
+                binder.bindSortKeys(call.orderBy()));
+        if (name.equals("count") && call.isStar()) {
+            return expander.countRows(List.of());
+        }
+        if (name.equals("count") && call.arguments().size() == 1) {
+            Node argument = call.arguments().getFirst();
+            if (ExpressionBinder.isRow(argument)) {
+                return expander.countRows(binder.bindRow(argument));
+            }
+            if (argument instanceof Node.Star) {
+                throw unsupported("a whole-row reference");
+            }
+        }
+        return expander.expand(name, call.arguments().stream().map(binder::bind).toList());
+    }
+
+    Expression bindGrouping(List<Node> arguments) {
+        if (arguments.isEmpty() || arguments.size() > MAX_GROUPING_ARGUMENTS) {
+            throw fail(SYNTAX_ERROR, "GROUPING must have 1 to %d arguments", MAX_GROUPING_ARGUMENTS);
+        }
+        List<Expression> keys = arguments.stream()
+                .<Expression>map(argument -> findInputValue(argument)
+                        .map(keyIndexes::get)
+                        .map(builder::getKeyColumn)
+                        .orElseThrow(() -> fail(
+                                GROUPING_ERROR,
+                                "arguments to GROUPING must be grouping expressions of the associated query level")))
+                .toList();
+        return builder.addCall(
+                new AggregateCall(new Column("grouping", SqlType.INTEGER), "grouping", keys, false, null, List.of()));
+    }
+}

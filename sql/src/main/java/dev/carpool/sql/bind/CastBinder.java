@@ -1,0 +1,107 @@
+package dev.carpool.sql.bind;
+
+import static dev.carpool.core.ErrorCode.INVALID_PARAMETER_VALUE;
+import static dev.carpool.core.ErrorCode.SYNTAX_ERROR;
+import static dev.carpool.core.ErrorCode.UNDEFINED_OBJECT;
+import static dev.carpool.sql.function.ExpressionFactory.call;
+import static dev.carpool.sql.function.ExpressionFactory.cast;
+import static dev.carpool.sql.function.ExpressionFactory.literal;
+import static dev.carpool.sql.value.SqlErrors.fail;
+import static dev.carpool.sql.value.SqlErrors.unsupported;
+
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.catalog.SqlType.Kind;
+import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Literal;
+import dev.carpool.sql.function.Casts;
+import dev.carpool.sql.function.Literals;
+import dev.carpool.sql.parser.Node;
+import dev.carpool.sql.value.IntervalParser;
+import dev.carpool.sql.value.TimeUnit;
+import dev.carpool.sql.value.Types;
+import java.util.List;
+
+/** Binds a cast: resolves its type name and applies the modifiers. */
+final class CastBinder {
+    private static final int MAX_NUMERIC_PRECISION = 1000;
+
+    private CastBinder() {}
+
+    static Expression bind(Node.Cast cast, ExpressionBinder binder) {
+        String name = cast.typeName();
+        SqlType type = Types.findByName(name.equals("bpchar") ? "varchar" : name)
+                .orElseThrow(() -> fail(UNDEFINED_OBJECT, "type \"%s\" does not exist or is not supported", name));
+        if (cast.isArray()) {
+            return bindArray(cast, Types.toArrayType(type), binder);
+        }
+        Expression value = binder.bind(cast.value());
+        TimeUnit unit = cast.intervalUnit();
+        if (unit != null) {
+            Expression interval =
+                    value instanceof Literal(String text, SqlType source) && text != null && Types.isString(source)
+                            ? Literals.of(IntervalParser.parse(text, unit), type)
+                            : Casts.convert(value, type);
+            return unit == TimeUnit.SECOND ? interval : call("date_trunc", literal(unit.getName()), interval);
+        }
+        List<Integer> modifiers = cast.modifiers();
+        if (modifiers.isEmpty()) {
+            return name.equals("bpchar") ? bindUnboundedCharacter(value) : Casts.convertExplicitly(value, type);
+        }
+        int first = modifiers.getFirst();
+        return switch (modifiers.size() > (type.kind() == Kind.NUMERIC ? 2 : 1) ? "" : name) {
+            case "numeric" -> bindNumeric(value, first, modifiers.size() > 1 ? modifiers.getLast() : 0);
+            case "varchar", "bpchar" -> {
+                if (first < 1) {
+                    throw fail(INVALID_PARAMETER_VALUE, "length for type %s must be at least 1", name);
+                }
+                yield Casts.convertExplicitly(
+                        value, name.equals("bpchar") ? SqlType.character(first) : new SqlType(Kind.VARCHAR, first, 0));
+            }
+            case "time", "timestamp", "timestamptz", "interval" ->
+                Casts.roundSeconds(Casts.convert(value, type), first);
+            default -> throw fail(SYNTAX_ERROR, "invalid type modifiers %s for type \"%s\"", modifiers, name);
+        };
+    }
+
+    private static Expression bindUnboundedCharacter(Expression value) {
+        if (value.type().isBlankPadded()) {
+            return value;
+        }
+        if (value instanceof Literal(String text, SqlType type) && Types.isString(type)) {
+            return text == null || text.isEmpty()
+                    ? cast(value, SqlType.TEXT)
+                    : cast(value, SqlType.character(text.codePointCount(0, text.length())));
+        }
+        throw unsupported("a cast to character without a length");
+    }
+
+    private static Expression bindNumeric(Expression value, int precision, int scale) {
+        if (precision < 1 || precision > MAX_NUMERIC_PRECISION || Math.abs(scale) > MAX_NUMERIC_PRECISION) {
+            throw fail(
+                    INVALID_PARAMETER_VALUE,
+                    "NUMERIC precision %d or scale %d is outside the limit of %d",
+                    precision,
+                    scale,
+                    MAX_NUMERIC_PRECISION);
+        }
+        if (precision <= SqlType.MAX_PRECISION && scale >= 0 && scale <= precision) {
+            return Casts.convert(value, SqlType.numeric(precision, scale));
+        }
+        return call("$fit", Casts.convert(value, Types.NUMERIC), literal(precision), literal(scale));
+    }
+
+    private static Expression bindArray(Node.Cast cast, SqlType type, ExpressionBinder binder) {
+        if (!cast.modifiers().isEmpty()) {
+            throw unsupported("an array type with modifiers");
+        }
+        if (!(cast.value() instanceof Node.Construct(Node.Form form, List<Node> elements)) || form != Node.Form.ARRAY) {
+            return Casts.convert(binder.bind(cast.value()), type);
+        }
+        if (elements.isEmpty()) {
+            return Literals.of(List.of(), type);
+        }
+        return ExpressionBinder.createArray(elements.stream()
+                .map(element -> Casts.convertExplicitly(binder.bind(element), Types.getElementType(type)))
+                .toList());
+    }
+}

@@ -1,0 +1,269 @@
+package dev.carpool.sql.bind;
+
+import static dev.carpool.core.ErrorCode.DATATYPE_MISMATCH;
+import static dev.carpool.core.ErrorCode.GROUPING_ERROR;
+import static dev.carpool.core.ErrorCode.INDETERMINATE_DATATYPE;
+import static dev.carpool.core.ErrorCode.WINDOWING_ERROR;
+import static dev.carpool.core.ErrorCode.WRONG_OBJECT_TYPE;
+import static dev.carpool.sql.function.ExpressionFactory.and;
+import static dev.carpool.sql.function.ExpressionFactory.call;
+import static dev.carpool.sql.function.ExpressionFactory.caseWhen;
+import static dev.carpool.sql.function.ExpressionFactory.cast;
+import static dev.carpool.sql.function.ExpressionFactory.literal;
+import static dev.carpool.sql.function.ExpressionFactory.not;
+import static dev.carpool.sql.function.ExpressionFactory.or;
+import static dev.carpool.sql.value.SqlErrors.fail;
+import static dev.carpool.sql.value.SqlErrors.unsupported;
+import static java.util.Objects.requireNonNull;
+
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Literal;
+import dev.carpool.sql.function.AggregateExpander;
+import dev.carpool.sql.function.Casts;
+import dev.carpool.sql.function.Comparisons;
+import dev.carpool.sql.function.Conditionals;
+import dev.carpool.sql.function.ExpressionFactory;
+import dev.carpool.sql.function.Literals;
+import dev.carpool.sql.function.SpecialFunctions;
+import dev.carpool.sql.function.TableFunctions;
+import dev.carpool.sql.parser.Node;
+import dev.carpool.sql.parser.WindowSpecification;
+import dev.carpool.sql.plan.Relation.SortKey;
+import dev.carpool.sql.value.Types;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Binds the expressions of one clause.
+ *
+ * @param stage receives the clause's subqueries
+ * @param clause names the clause in errors
+ * @param aggregation set if the clause is evaluated after grouping
+ * @param windows set if the clause allows window functions
+ */
+record ExpressionBinder(
+        QueryBinder queries,
+        Scope scope,
+        Stage stage,
+        String clause,
+        @Nullable Aggregation aggregation,
+        @Nullable WindowBinder windows) {
+    ExpressionBinder(QueryBinder queries, Scope scope, Stage stage, String clause) {
+        this(queries, scope, stage, clause, null, null);
+    }
+
+    ExpressionBinder withAggregation(Aggregation value) {
+        return new ExpressionBinder(queries, scope, stage, clause, value, windows);
+    }
+
+    ExpressionBinder withWindows(WindowBinder value) {
+        return new ExpressionBinder(queries, scope, stage, clause, aggregation, value);
+    }
+
+    Expression bind(Node node) {
+        BindContext context = queries.getContext();
+        return context.runNested(() -> {
+            Optional<Expression> key = aggregation == null ? Optional.empty() : aggregation.findKey(node);
+            return context.checkSize(key.orElseGet(() -> bindNode(node)));
+        });
+    }
+
+    /** Binds a condition. A missing one is true. */
+    Expression bindPredicate(@Nullable Node node, String construct) {
+        return node == null ? ExpressionFactory.TRUE : Casts.convertImplicitly(bind(node), SqlType.BOOLEAN, construct);
+    }
+
+    /** Binds a row count or a frame offset. Any number is accepted for a numeric type. */
+    Literal bindConstant(Node node, SqlType type) {
+        Expression value = bind(node);
+        boolean isNumber = Types.getCategory(value.type()) == Types.Category.NUMBER
+                && Types.getCategory(type) == Types.Category.NUMBER;
+        if ((isNumber ? Casts.convert(value, type) : Casts.convertImplicitly(value, type, clause))
+                instanceof Literal literal) {
+            return literal;
+        }
+        throw unsupported("a row count or frame offset that is not a valid constant");
+    }
+
+    List<SortKey> bindSortKeys(List<Node.SortItem> items) {
+        return items.stream()
+                .map(item -> new SortKey(bind(item.value()), item.isDescending(), item.isNullsFirst()))
+                .toList();
+    }
+
+    static boolean isRow(Node node) {
+        return node instanceof Node.Construct construct && construct.form() == Node.Form.ROW;
+    }
+
+    /** Returns the fields of a row constructor, or any other expression as the only field. */
+    List<Expression> bindRow(Node node) {
+        return isRow(node) ? bindAll(node.getChildren()) : List.of(bind(node));
+    }
+
+    private List<Expression> bindAll(List<Node> nodes) {
+        return nodes.stream().map(this::bind).toList();
+    }
+
+    private Expression bindNode(Node node) {
+        return switch (node) {
+            case Node.Constant constant -> bindLiteral(constant);
+            case Node.Parameter parameter -> queries.getContext().bindParameter(parameter.number());
+            case Node.Name name -> scope.resolve(name.parts());
+            case Node.FieldReference reference -> scope.resolve(reference.index());
+            case Node.Star _ -> throw unsupported("a whole-row reference");
+            case Node.Construct construct -> bindConstruct(construct.form(), construct.operands());
+            case Node.Cast cast -> CastBinder.bind(cast, this);
+            case Node.FunctionCall call -> bindCall(call);
+            case Node.Subquery subquery -> new SubqueryBinder(this).bind(subquery);
+            case Node.Quantified quantified -> new SubqueryBinder(this).bind(quantified);
+            case Node.Operator(String symbol, List<Node> operands) ->
+                operands.size() == 2 && isRow(operands.getFirst())
+                        ? RowComparisons.create(symbol, bindRow(operands.getFirst()), bindOtherRow(operands.getLast()))
+                        : SpecialFunctions.createOperator(symbol, bindAll(operands));
+        };
+    }
+
+    /** Binds what a row is compared with: another row, or a subquery of at most one row. */
+    private List<Expression> bindOtherRow(Node node) {
+        return node instanceof Node.Subquery subquery && subquery.kind() == Node.SubqueryKind.SCALAR
+                ? new SubqueryBinder(this).bindRow(subquery.query())
+                : bindRow(node);
+    }
+
+    private static Expression bindLiteral(Node.Constant constant) {
+        Literal untyped = new Literal(constant.text(), Types.UNKNOWN);
+        return switch (constant.kind()) {
+            case STRING -> untyped;
+            case BOOLEAN -> Casts.convert(untyped, SqlType.BOOLEAN);
+            case NUMBER -> {
+                Expression number = Casts.convert(untyped, Types.NUMERIC);
+                BigDecimal value = (BigDecimal) requireNonNull(Literals.findValue(number));
+                boolean isInteger = requireNonNull(constant.text())
+                        .chars()
+                        .allMatch(character -> character == '-' || Character.isDigit(character));
+                yield isInteger && value.unscaledValue().bitLength() < Long.SIZE ? literal(value.longValue()) : number;
+            }
+        };
+    }
+
+    private Expression bindConstruct(Node.Form form, List<Node> operands) {
+        return switch (form) {
+            case AND ->
+                and(operands.stream()
+                        .map(operand -> bindPredicate(operand, "AND"))
+                        .toList());
+            case OR ->
+                or(operands.stream()
+                        .map(operand -> bindPredicate(operand, "OR"))
+                        .toList());
+            case NOT -> not(bindPredicate(operands.getFirst(), "NOT"));
+            case IS_NULL ->
+                and(bindRow(operands.getFirst()).stream()
+                        .map(ExpressionFactory::isNull)
+                        .toList());
+            case IS_NOT_NULL ->
+                and(bindRow(operands.getFirst()).stream()
+                        .map(ExpressionFactory::isNotNull)
+                        .toList());
+            case IS_NOT_DISTINCT ->
+                and(RowComparisons.combine(
+                        bindRow(operands.getFirst()), bindRow(operands.getLast()), Comparisons::createNotDistinct));
+            case IS_TRUTH_VALUE ->
+                Comparisons.createNotDistinct(bindPredicate(operands.getFirst(), "IS"), bind(operands.getLast()));
+            case IN -> {
+                List<Expression> value = bindRow(operands.getFirst());
+                List<Node> candidates = operands.subList(1, operands.size());
+                yield isRow(operands.getFirst())
+                        ? or(candidates.stream()
+                                .map(candidate -> RowComparisons.create("=", value, bindRow(candidate)))
+                                .toList())
+                        : ExpressionFactory.in(value.getFirst(), bindAll(candidates));
+            }
+            case CASE ->
+                caseWhen(IntStream.range(0, operands.size())
+                        .mapToObj(index -> index % 2 == 0 && index + 1 < operands.size()
+                                ? bindPredicate(operands.get(index), "CASE/WHEN")
+                                : bind(operands.get(index)))
+                        .toList());
+            case ROW -> throw unsupported("a row value outside a comparison or count");
+            case ARRAY -> {
+                if (operands.isEmpty()) {
+                    throw fail(INDETERMINATE_DATATYPE, "cannot determine type of empty array");
+                }
+                List<Expression> elements = Conditionals.convertToCommonType("ARRAY", bindAll(operands));
+                yield createArray(elements);
+            }
+            case SUBSCRIPT, SLICE -> {
+                List<Expression> arguments = new ArrayList<>(bindAll(operands));
+                if (!Types.isArray(arguments.getFirst().type())) {
+                    throw fail(
+                            DATATYPE_MISMATCH,
+                            "cannot subscript type %s because it does not support subscripting",
+                            Types.describe(arguments.getFirst().type()));
+                }
+                arguments.subList(1, arguments.size()).replaceAll(index -> cast(index, SqlType.INTEGER));
+                yield call(form == Node.Form.SLICE ? "$slice" : "$subscript", arguments.toArray(Expression[]::new));
+            }
+            case COLLATE -> {
+                Expression value = bind(operands.getFirst());
+                if (!Types.isString(value.type())) {
+                    throw fail(
+                            DATATYPE_MISMATCH,
+                            "collations are not supported by type %s",
+                            value.type().getPostgresName());
+                }
+                yield value;
+            }
+        };
+    }
+
+    static Expression createArray(List<Expression> elements) {
+        if (Types.isArray(elements.getFirst().type())) {
+            throw unsupported("a multidimensional array");
+        }
+        return call("$array", elements.toArray(Expression[]::new));
+    }
+
+    private Expression bindCall(Node.FunctionCall call) {
+        String name = call.name();
+        WindowSpecification window = call.window();
+        if (window != null) {
+            if (windows == null) {
+                throw fail(WINDOWING_ERROR, "window functions are not allowed in %s", clause);
+            }
+            return windows.bind(call, window);
+        }
+        if (AggregateExpander.isAggregate(name) || name.equals("grouping")) {
+            if (aggregation == null) {
+                throw fail(GROUPING_ERROR, "aggregate functions are not allowed in %s", clause);
+            }
+            return name.equals("grouping")
+                    ? aggregation.bindGrouping(call.arguments())
+                    : aggregation.bindAggregate(call);
+        }
+        if (WindowBinder.isWindowFunction(name)) {
+            throw call.isWithinGroup()
+                    ? unsupported("the hypothetical-set aggregate " + name)
+                    : fail(WRONG_OBJECT_TYPE, "window function %s requires an OVER clause", name);
+        }
+        List<Expression> arguments = bindAll(call.arguments());
+        Expression result = TableFunctions.isTableFunction(name)
+                ? stage.addTableFunction(TableFunctions.create(name, arguments, queries.getContext()::createColumn))
+                : SpecialFunctions.createFunction(name, arguments, call.argumentNames());
+        if (call.isStar()
+                || call.isDistinct()
+                || call.filter() != null
+                || !call.orderBy().isEmpty()) {
+            throw fail(
+                    WRONG_OBJECT_TYPE,
+                    "*, DISTINCT, ORDER BY or FILTER specified, but %s is not an aggregate function",
+                    name);
+        }
+        return result;
+    }
+}

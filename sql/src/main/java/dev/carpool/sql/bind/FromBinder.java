@@ -1,0 +1,224 @@
+package dev.carpool.sql.bind;
+
+import static dev.carpool.core.ErrorCode.AMBIGUOUS_COLUMN;
+import static dev.carpool.core.ErrorCode.DUPLICATE_ALIAS;
+import static dev.carpool.core.ErrorCode.INVALID_COLUMN_REFERENCE;
+import static dev.carpool.core.ErrorCode.UNDEFINED_COLUMN;
+import static dev.carpool.core.ErrorCode.UNDEFINED_TABLE;
+import static dev.carpool.sql.function.ExpressionFactory.cast;
+import static dev.carpool.sql.function.ExpressionFactory.coalesce;
+import static dev.carpool.sql.function.ExpressionFactory.compare;
+import static dev.carpool.sql.function.ExpressionFactory.literal;
+import static dev.carpool.sql.value.SqlErrors.fail;
+
+import dev.carpool.core.catalog.ColumnSchema;
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.core.expression.Expression;
+import dev.carpool.sql.function.Conditionals;
+import dev.carpool.sql.function.TableFunctions;
+import dev.carpool.sql.parser.FromItem;
+import dev.carpool.sql.parser.Node;
+import dev.carpool.sql.plan.Relation;
+import dev.carpool.sql.plan.Relation.JoinKind;
+import dev.carpool.sql.plan.Relation.ScanColumn;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Binds a FROM clause. */
+final class FromBinder {
+    /** A relation and the columns that it makes visible. */
+    record Input(Relation relation, List<Field> fields) {}
+
+    private final QueryBinder queries;
+    private final BindContext context;
+    private final @Nullable Scope outer;
+
+    FromBinder(QueryBinder queries, @Nullable Scope outer) {
+        this.queries = queries;
+        this.context = queries.getContext();
+        this.outer = outer;
+    }
+
+    Input bind(List<FromItem> items) {
+        return items.stream()
+                .reduce((left, right) ->
+                        new FromItem.Join(FromItem.JoinType.INNER, left, right, false, List.of(), null))
+                .map(item -> bindItem(item, outer))
+                .orElseGet(() -> new Input(Plan.SINGLE_ROW, List.of()));
+    }
+
+    /** The lateral scope adds the items on the left to the outer scope. */
+    private Input bindItem(FromItem item, @Nullable Scope lateral) {
+        return context.runNested(() -> switch (item) {
+            case FromItem.Table table -> bindTable(table);
+            case FromItem.Derived derived ->
+                expose(
+                        queries.bind(derived.query(), derived.isLateral() ? lateral : outer)
+                                .project(context),
+                        derived.alias(),
+                        List.of());
+            case FromItem.FunctionTable function -> bindFunction(function, lateral);
+            case FromItem.Join join -> bindJoin(join, lateral);
+            case FromItem.AliasedJoin aliased -> {
+                Input join = bindItem(aliased.join(), lateral);
+                List<Field> fields = join.fields().stream()
+                        .filter(field -> !field.isMerged())
+                        .toList();
+                yield expose(
+                        new Plan(
+                                join.relation(),
+                                fields.stream().map(Field::name).toList(),
+                                fields.stream().map(Field::value).toList()),
+                        aliased.alias(),
+                        List.of());
+            }
+        });
+    }
+
+    private static Input expose(Plan plan, FromItem.Alias alias, List<Expression> primaryKey) {
+        List<String> names = plan.rename(alias.name(), alias.columnNames()).names();
+        return new Input(
+                plan.relation(),
+                IntStream.range(0, names.size())
+                        .mapToObj(index -> new Field(
+                                alias.name(), names.get(index), plan.values().get(index), false, primaryKey))
+                        .toList());
+    }
+
+    private Input bindTable(FromItem.Table table) {
+        List<String> parts = table.nameParts();
+        FromItem.Alias alias =
+                Objects.requireNonNullElse(table.alias(), new FromItem.Alias(parts.getLast(), List.of()));
+        Optional<Plan> commonTable = parts.size() == 1 ? queries.findCommonTable(parts.getFirst()) : Optional.empty();
+        if (commonTable.isPresent()) {
+            return expose(commonTable.get().project(context), alias, List.of());
+        }
+        TableSchema schema = Scope.findTableName(parts)
+                .flatMap(context.getCatalog()::findTable)
+                .orElseThrow(() -> fail(UNDEFINED_TABLE, "relation \"%s\" does not exist", String.join(".", parts)));
+        Relation scan = new Relation.Scan(
+                schema.name(),
+                schema.columns().stream()
+                        .map(column -> new ScanColumn(context.createColumn(column.type()), column.name()))
+                        .toList());
+        Plan plan = new Plan(
+                scan, schema.columns().stream().map(ColumnSchema::name).toList(), List.copyOf(scan.getOutput()));
+        return expose(
+                plan,
+                alias,
+                schema.primaryKey().stream()
+                        .map(name -> plan.values().get(plan.names().indexOf(name)))
+                        .toList());
+    }
+
+    private Input bindFunction(FromItem.FunctionTable function, @Nullable Scope lateral) {
+        String name = function.call().name();
+        FromItem.Alias alias = Objects.requireNonNullElse(function.alias(), new FromItem.Alias(name, List.of()));
+        Stage stage = new Stage(true);
+        ExpressionBinder binder =
+                new ExpressionBinder(queries, new Scope(lateral, List.of()), stage, "functions in FROM");
+        Expression value = binder.bind(function.call());
+        Relation relation = stage.attachTo(Plan.SINGLE_ROW);
+        Expression ordinality = TableFunctions.isTableFunction(name)
+                ? relation.getOutput().getLast()
+                : cast(literal(1), SqlType.BIGINT);
+        int width = function.hasOrdinality() ? 2 : 1;
+        Plan plan = new Plan(
+                relation,
+                List.of(alias.name(), "ordinality").subList(0, width),
+                List.of(value, ordinality).subList(0, width));
+        return expose(plan.project(context), alias, List.of());
+    }
+
+    private Input bindJoin(FromItem.Join join, @Nullable Scope lateral) {
+        Input left = bindItem(join.left(), lateral);
+        Scope leftScope = new Scope(lateral, left.fields());
+        Input right = bindItem(join.right(), leftScope);
+        boolean isLateral = !leftScope.getResolvedFields().isEmpty();
+        if (isLateral && (join.type() == FromItem.JoinType.RIGHT || join.type() == FromItem.JoinType.FULL)) {
+            throw fail(
+                    INVALID_COLUMN_REFERENCE, "the combining JOIN type must be INNER or LEFT for a LATERAL reference");
+        }
+        Set<String> leftTables = left.fields().stream()
+                .map(Field::table)
+                .filter(Objects::nonNull)
+                .collect(Collectors.toSet());
+        for (Field field : right.fields()) {
+            if (leftTables.contains(field.table())) {
+                throw fail(
+                        DUPLICATE_ALIAS, "table name \"%s\" specified more than once", String.valueOf(field.table()));
+            }
+        }
+        List<Field> fields = new ArrayList<>(left.fields());
+        fields.addAll(right.fields());
+        context.countSteps(fields.size() / 16);
+        boolean isSwapped = join.type() == FromItem.JoinType.RIGHT;
+        JoinKind kind = isSwapped ? JoinKind.LEFT : JoinKind.valueOf(join.type().name());
+        JoinBuilder builder = new JoinBuilder(kind, isSwapped ? right : left, isSwapped ? left : right, isLateral);
+        List<String> using = join.isNatural() ? findCommonNames(left, right) : join.using();
+        List<Field> merged = using.stream()
+                .map(name -> mergeColumn(
+                        join.type(), findUsingField(left, name, "left"), findUsingField(right, name, "right"), builder))
+                .toList();
+        fields.replaceAll(field -> using.contains(field.name())
+                ? new Field(field.table(), field.name(), field.value(), true, field.primaryKey())
+                : field);
+        fields.addAll(0, merged);
+        Node condition = join.condition();
+        if (condition != null) {
+            for (Node conjunct :
+                    condition instanceof Node.Construct(Node.Form form, List<Node> operands) && form == Node.Form.AND
+                            ? operands
+                            : List.of(condition)) {
+                Scope scope = new Scope(outer, fields);
+                Stage stage = new Stage(false);
+                builder.addCondition(
+                        new ExpressionBinder(queries, scope, stage, "JOIN conditions")
+                                .bindPredicate(conjunct, "JOIN/ON"),
+                        stage,
+                        scope.getResolvedFields());
+            }
+        }
+        return new Input(builder.build(), fields);
+    }
+
+    private static List<String> findCommonNames(Input left, Input right) {
+        Scope rightScope = new Scope(null, right.fields());
+        return left.fields().stream()
+                .filter(field -> !field.isMerged())
+                .map(Field::name)
+                .filter(rightScope::hasColumn)
+                .toList();
+    }
+
+    private static Field findUsingField(Input input, String name, String side) {
+        List<Field> matches = input.fields().stream()
+                .filter(field -> !field.isMerged() && field.name().equals(name))
+                .toList();
+        if (matches.isEmpty()) {
+            throw fail(
+                    UNDEFINED_COLUMN, "column \"%s\" specified in USING clause does not exist in %s table", name, side);
+        }
+        if (matches.size() > 1) {
+            throw fail(AMBIGUOUS_COLUMN, "common column name \"%s\" appears more than once in %s table", name, side);
+        }
+        return matches.getFirst();
+    }
+
+    private static Field mergeColumn(FromItem.JoinType type, Field left, Field right, JoinBuilder builder) {
+        List<Expression> values = Conditionals.convertToCommonType("JOIN/USING", List.of(left.value(), right.value()));
+        builder.addCondition(compare("=", left.value(), right.value()), new Stage(false), List.of());
+        return switch (type) {
+            case INNER, LEFT -> new Field(null, left.name(), values.getFirst(), false, left.primaryKey());
+            case RIGHT -> new Field(null, left.name(), values.getLast(), false, right.primaryKey());
+            case FULL -> new Field(null, left.name(), coalesce(values), false, List.of());
+        };
+    }
+}

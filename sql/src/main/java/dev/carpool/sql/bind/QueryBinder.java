@@ -1,0 +1,159 @@
+package dev.carpool.sql.bind;
+
+import static dev.carpool.core.ErrorCode.DUPLICATE_ALIAS;
+import static dev.carpool.core.ErrorCode.INVALID_RECURSION;
+import static dev.carpool.core.ErrorCode.SYNTAX_ERROR;
+import static dev.carpool.sql.value.SqlErrors.fail;
+import static dev.carpool.sql.value.SqlErrors.unsupported;
+
+import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.sql.function.Conditionals;
+import dev.carpool.sql.function.ExpressionFactory;
+import dev.carpool.sql.parser.Node;
+import dev.carpool.sql.parser.Query;
+import dev.carpool.sql.parser.QueryBody;
+import dev.carpool.sql.plan.Relation;
+import dev.carpool.sql.plan.Relation.JoinKind;
+import dev.carpool.sql.plan.Relation.SetKind;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Binds queries. An instance knows the common table expressions that are visible at one point of the statement. */
+final class QueryBinder {
+    private final BindContext context;
+
+    /** Each supplier binds its query anew, since every reference needs its own column names. */
+    private final Map<String, Supplier<Plan>> commonTables;
+
+    QueryBinder(BindContext context) {
+        this(context, Map.of());
+    }
+
+    private QueryBinder(BindContext context, Map<String, Supplier<Plan>> commonTables) {
+        this.context = context;
+        this.commonTables = commonTables;
+    }
+
+    BindContext getContext() {
+        return context;
+    }
+
+    Optional<Plan> findCommonTable(String name) {
+        return Optional.ofNullable(commonTables.get(name)).map(Supplier::get);
+    }
+
+    Plan bind(Query query, @Nullable Scope outer) {
+        return context.runNested(() -> addCommonTables(query, outer).bindBody(query, outer));
+    }
+
+    private Plan bindBody(Query query, @Nullable Scope outer) {
+        Ordering ordering = new Ordering(this, query, outer);
+        return switch (query.body()) {
+            case QueryBody.Select select -> new SelectBinder(this, select, ordering).bind(outer);
+            case QueryBody.ValuesList values -> ordering.sortOutput(bindValues(values.rows(), outer));
+            case Query nested -> ordering.sortOutput(bind(nested, outer));
+            case QueryBody.SetOperation operation ->
+                ordering.sortOutput(new SetOperations(context)
+                        .combine(operation, bind(operation.left(), outer), bind(operation.right(), outer)));
+        };
+    }
+
+    private QueryBinder withTable(String name, Supplier<Plan> table) {
+        Map<String, Supplier<Plan>> tables = new HashMap<>(commonTables);
+        tables.put(name, table);
+        return new QueryBinder(context, tables);
+    }
+
+    private QueryBinder addCommonTables(Query query, @Nullable Scope outer) {
+        QueryBinder binder = query.isRecursive() ? new QueryBinder(context, new HashMap<>(commonTables)) : this;
+        Set<String> names = new HashSet<>();
+        for (Query.CommonTable table : query.with()) {
+            if (!names.add(table.name())) {
+                throw fail(DUPLICATE_ALIAS, "WITH query name \"%s\" specified more than once", table.name());
+            }
+            context.countSteps(binder.commonTables.size() / 16 + 1);
+            QueryBinder visible = binder;
+            if (query.isRecursive()) {
+                binder.commonTables.put(table.name(), () -> visible.bindRecursive(table, outer));
+            } else {
+                binder = binder.withTable(
+                        table.name(),
+                        () -> visible.bind(table.query(), outer).rename(table.name(), table.columnNames()));
+            }
+        }
+        return binder;
+    }
+
+    private Plan bindRecursive(Query.CommonTable table, @Nullable Scope outer) {
+        Query query = table.query();
+        QueryBinder nonRecursive = withTable(table.name(), () -> {
+            throw fail(
+                    INVALID_RECURSION,
+                    "recursive query \"%s\" does not have the form non-recursive-term UNION [ALL] recursive-term",
+                    table.name());
+        });
+        if (!(query.body() instanceof QueryBody.SetOperation union) || union.kind() != SetKind.UNION) {
+            return nonRecursive.bind(query, outer).rename(table.name(), table.columnNames());
+        }
+        Plan seed = nonRecursive.addCommonTables(query, outer).bind(union.left(), outer);
+        RecursiveUnion recursion =
+                new RecursiveUnion(context, table.name(), seed.rename(table.name(), table.columnNames()));
+        Plan step = withTable(table.name(), recursion::scanWorkingTable)
+                .addCommonTables(query, outer)
+                .bind(union.right(), outer);
+        if (!recursion.isReferenced()) {
+            return new Ordering(this, query, outer)
+                    .sortOutput(new SetOperations(context).combine(union, seed, step))
+                    .rename(table.name(), table.columnNames());
+        }
+        if (!query.orderBy().isEmpty() || query.limit() != null || query.offset() != null) {
+            throw unsupported("ORDER BY, LIMIT or OFFSET in a recursive query");
+        }
+        return recursion.complete(step, union.isAll());
+    }
+
+    private Plan bindValues(List<List<Node>> rowNodes, @Nullable Scope outer) {
+        Stage stage = new Stage(false);
+        ExpressionBinder binder = new ExpressionBinder(this, new Scope(outer, List.of()), stage, "VALUES");
+        int width = rowNodes.getFirst().size();
+        if (rowNodes.stream().anyMatch(row -> row.size() != width)) {
+            throw fail(SYNTAX_ERROR, "VALUES lists must all be the same length");
+        }
+        List<List<Expression>> columns = IntStream.range(0, width)
+                .mapToObj(index -> Conditionals.convertToOneType(
+                        "VALUES",
+                        rowNodes.stream()
+                                .map(row -> binder.bind(row.get(index)))
+                                .toList()))
+                .toList();
+        List<List<Expression>> rows = IntStream.range(0, rowNodes.size())
+                .mapToObj(index ->
+                        columns.stream().map(column -> column.get(index)).toList())
+                .toList();
+        List<String> names = IntStream.rangeClosed(1, width)
+                .mapToObj(number -> "column" + number)
+                .toList();
+        if (rows.size() == 1) {
+            return new Plan(stage.attachTo(Plan.SINGLE_ROW), names, rows.getFirst());
+        }
+        List<Column> output = rows.getFirst().stream()
+                .map(value -> context.createColumn(value.type()))
+                .toList();
+        Relation values = new Relation.Values(rows, output);
+        return new Plan(
+                stage.isEmpty()
+                        ? values
+                        : new Relation.Join(
+                                JoinKind.INNER, stage.attachTo(Plan.SINGLE_ROW), values, ExpressionFactory.TRUE, true),
+                names,
+                List.copyOf(output));
+    }
+}

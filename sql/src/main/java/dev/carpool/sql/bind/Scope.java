@@ -1,0 +1,124 @@
+package dev.carpool.sql.bind;
+
+import static dev.carpool.core.ErrorCode.AMBIGUOUS_COLUMN;
+import static dev.carpool.core.ErrorCode.SYNTAX_ERROR;
+import static dev.carpool.core.ErrorCode.UNDEFINED_COLUMN;
+import static dev.carpool.core.ErrorCode.UNDEFINED_TABLE;
+import static dev.carpool.sql.value.SqlErrors.fail;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.expression.Expression;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Resolves column names in the fields of one query level, and then in the enclosing levels. */
+final class Scope {
+    private final @Nullable Scope parent;
+    private final List<Field> fields;
+    private final Function<Field, Expression> fieldMapper;
+    private final List<Field> resolvedFields = new ArrayList<>();
+    private int outerReferenceCount;
+
+    Scope(@Nullable Scope parent, List<Field> fields) {
+        this(parent, fields, Field::value);
+    }
+
+    private Scope(@Nullable Scope parent, List<Field> fields, Function<Field, Expression> fieldMapper) {
+        this.parent = parent;
+        this.fields = fields;
+        this.fieldMapper = fieldMapper;
+    }
+
+    /** Returns a scope with the same names, whose values are those after grouping. */
+    Scope mapFields(Function<Field, Expression> mapper) {
+        return new Scope(parent, fields, mapper);
+    }
+
+    List<Field> getFields() {
+        return fields;
+    }
+
+    /** Returns a field of this level for each reference to it so far, including references from subqueries. */
+    List<Field> getResolvedFields() {
+        return resolvedFields;
+    }
+
+    int getOuterReferenceCount() {
+        return outerReferenceCount;
+    }
+
+    /** Removes the database and the schema from a table name. */
+    static Optional<String> findTableName(List<String> parts) {
+        List<String> prefix = parts.subList(0, parts.size() - 1);
+        boolean isPublic =
+                prefix.isEmpty() || prefix.equals(List.of("public")) || prefix.equals(List.of("carpool", "public"));
+        return isPublic ? Optional.of(parts.getLast()) : Optional.empty();
+    }
+
+    boolean hasColumn(String name) {
+        return fields.stream()
+                .anyMatch(field -> !field.isMerged() && field.name().equals(name));
+    }
+
+    Expression resolve(int fieldIndex) {
+        resolvedFields.add(fields.get(fieldIndex));
+        return fieldMapper.apply(fields.get(fieldIndex));
+    }
+
+    Expression resolve(List<String> parts) {
+        List<String> qualifier = parts.subList(0, parts.size() - 1);
+        List<Integer> candidates = findFields(qualifier);
+        List<Integer> matches = candidates.stream()
+                .filter(index -> fields.get(index).name().equals(parts.getLast()))
+                .toList();
+        if (matches.size() == 1) {
+            return resolve(matches.getFirst());
+        }
+        if (matches.size() > 1) {
+            throw fail(AMBIGUOUS_COLUMN, "column reference \"%s\" is ambiguous", parts.getLast());
+        }
+        if (parent != null && (qualifier.isEmpty() || candidates.isEmpty())) {
+            outerReferenceCount++;
+            return parent.resolve(parts);
+        }
+        if (qualifier.isEmpty()) {
+            throw fail(UNDEFINED_COLUMN, "column \"%s\" does not exist", parts.getLast());
+        }
+        throw candidates.isEmpty()
+                ? createMissingTableError(qualifier)
+                : fail(UNDEFINED_COLUMN, "column %s does not exist", String.join(".", parts));
+    }
+
+    /** Returns the indexes of the fields that {@code qualifier.*} stands for. */
+    List<Integer> expandStar(List<String> qualifier) {
+        List<Integer> indexes = findFields(qualifier);
+        if (indexes.isEmpty()) {
+            throw qualifier.isEmpty()
+                    ? fail(SYNTAX_ERROR, "SELECT * with no tables specified is not valid")
+                    : createMissingTableError(qualifier);
+        }
+        return indexes;
+    }
+
+    private List<Integer> findFields(List<String> qualifier) {
+        String table = qualifier.isEmpty()
+                ? null
+                : findTableName(qualifier).orElseThrow(() -> createMissingTableError(qualifier));
+        List<Integer> indexes = new ArrayList<>();
+        for (int index = 0; index < fields.size(); index++) {
+            if (table == null
+                    ? !fields.get(index).isMerged()
+                    : table.equals(fields.get(index).table())) {
+                indexes.add(index);
+            }
+        }
+        return indexes;
+    }
+
+    private static CarpoolException createMissingTableError(List<String> qualifier) {
+        return fail(UNDEFINED_TABLE, "missing FROM-clause entry for table \"%s\"", String.join(".", qualifier));
+    }
+}

@@ -1,0 +1,182 @@
+package dev.carpool.sql.bind;
+
+import static dev.carpool.core.ErrorCode.INVALID_COLUMN_REFERENCE;
+import static dev.carpool.core.ErrorCode.TOO_MANY_COLUMNS;
+import static dev.carpool.sql.function.ExpressionFactory.compare;
+import static dev.carpool.sql.function.ExpressionFactory.literal;
+import static dev.carpool.sql.value.SqlErrors.fail;
+
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.expression.Expression;
+import dev.carpool.sql.function.AggregateExpander;
+import dev.carpool.sql.parser.Node;
+import dev.carpool.sql.parser.QueryBody;
+import dev.carpool.sql.parser.WindowSpecification;
+import dev.carpool.sql.plan.Relation;
+import dev.carpool.sql.plan.Relation.SortKey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Binds one SELECT, clause by clause in the order of evaluation. */
+final class SelectBinder {
+    private static final int MAX_OUTPUT_COLUMNS = 1664;
+
+    private final QueryBinder queries;
+    private final BindContext context;
+    private final QueryBody.Select select;
+    private final Ordering ordering;
+    private final List<Node> items = new ArrayList<>();
+    private final List<String> names = new ArrayList<>();
+
+    SelectBinder(QueryBinder queries, QueryBody.Select select, Ordering ordering) {
+        this.queries = queries;
+        this.context = queries.getContext();
+        this.select = select;
+        this.ordering = ordering;
+    }
+
+    Plan bind(@Nullable Scope outer) {
+        FromBinder.Input input = new FromBinder(queries, outer).bind(select.from());
+        Scope scope = new Scope(outer, input.fields());
+        expandItems(scope);
+        Stage whereStage = new Stage(false);
+        Relation relation = whereStage.filter(
+                input.relation(),
+                new ExpressionBinder(queries, scope, whereStage, "WHERE").bindPredicate(select.where(), "WHERE"));
+
+        Aggregation aggregation = isAggregating() ? bindGroupBy(scope) : null;
+        BiFunction<Stage, String, ExpressionBinder> createBinder = (stage, clause) -> aggregation == null
+                ? new ExpressionBinder(queries, scope, stage, clause)
+                : aggregation.createBinder(stage, clause);
+        Stage havingStage = new Stage(false);
+        Expression having = createBinder.apply(havingStage, "HAVING").bindPredicate(select.having(), "HAVING");
+
+        Stage windowStage = new Stage(false);
+        WindowCalls windowCalls = new WindowCalls(context);
+        Stage outputStage = new Stage(true);
+        ExpressionBinder binder = createBinder
+                .apply(outputStage, "the select list")
+                .withWindows(new WindowBinder(
+                        createBinder.apply(windowStage, "window functions"), select.windows(), windowCalls));
+        List<Expression> values = items.stream().map(binder::bind).toList();
+        List<SortKey> sortKeys = ordering.getItems().stream()
+                .map(item -> new SortKey(
+                        bindKey(item.value(), values, binder, "ORDER BY"), item.isDescending(), item.isNullsFirst()))
+                .toList();
+        List<Expression> distinctKeys = select.distinctOn().stream()
+                .map(key -> bindKey(key, values, binder, "DISTINCT ON"))
+                .toList();
+
+        relation = havingStage.filter(aggregation == null ? relation : aggregation.attachTo(relation), having);
+        relation = outputStage.attachTo(windowCalls.attachTo(windowStage.attachTo(relation)));
+        if (select.isDistinct()) {
+            return removeDuplicates(new Plan(relation, names, values), sortKeys);
+        }
+        return new Plan(
+                ordering.sort(
+                        distinctKeys.isEmpty() ? relation : keepFirstRows(relation, distinctKeys, sortKeys), sortKeys),
+                names,
+                values);
+    }
+
+    private void expandItems(Scope scope) {
+        for (QueryBody.SelectItem item : select.items()) {
+            if (item.value() instanceof Node.Star(List<String> qualifier)) {
+                for (int index : scope.expandStar(qualifier)) {
+                    items.add(new Node.FieldReference(index));
+                    names.add(scope.getFields().get(index).name());
+                }
+            } else {
+                items.add(item.value());
+                names.add(item.alias() != null ? item.alias() : ColumnNames.derive(item.value()));
+            }
+            if (items.size() > MAX_OUTPUT_COLUMNS) {
+                throw fail(TOO_MANY_COLUMNS, "target lists can have at most %d entries", MAX_OUTPUT_COLUMNS);
+            }
+        }
+    }
+
+    private boolean isAggregating() {
+        return !select.groupingSets().isEmpty()
+                || select.having() != null
+                || Stream.of(
+                                items.stream(),
+                                select.distinctOn().stream(),
+                                ordering.getItems().stream().map(Node.SortItem::value),
+                                select.windows().values().stream().flatMap(WindowSpecification::streamKeys))
+                        .flatMap(Function.identity())
+                        .anyMatch(this::containsAggregate);
+    }
+
+    private boolean containsAggregate(Node node) {
+        return context.runNested(() -> {
+            if (node instanceof Node.FunctionCall call) {
+                WindowSpecification window = call.window();
+                if (window == null
+                        ? AggregateExpander.isAggregate(call.name())
+                        : window.streamKeys().anyMatch(this::containsAggregate)) {
+                    return true;
+                }
+            }
+            return node.getChildren().stream().anyMatch(this::containsAggregate);
+        });
+    }
+
+    /** In GROUP BY, an input column takes precedence over an output column of the same name. */
+    private Aggregation bindGroupBy(Scope scope) {
+        UnaryOperator<Node> resolveKey =
+                key -> key instanceof Node.Name(List<String> parts) && scope.hasColumn(parts.getFirst())
+                        ? key
+                        : Ordering.findOutput(key, names, items, "GROUP BY")
+                                .map(items::get)
+                                .orElse(key);
+        List<List<Node>> sets = select.groupingSets().stream()
+                .map(set -> set.stream().map(resolveKey).toList())
+                .toList();
+        return new Aggregation(queries, scope, sets.isEmpty() ? List.of(List.of()) : sets, select.isGroupByDistinct());
+    }
+
+    private Expression bindKey(Node key, List<Expression> values, ExpressionBinder binder, String clause) {
+        return Ordering.findOutput(key, names, values, clause)
+                .or(() -> Optional.of(items.indexOf(key)).filter(index -> index >= 0))
+                .map(values::get)
+                .orElseGet(() -> binder.bind(key));
+    }
+
+    private Plan removeDuplicates(Plan plan, List<SortKey> sortKeys) {
+        Plan distinct = GroupBuilder.removeDuplicates(context, plan);
+        List<SortKey> keys = new ArrayList<>();
+        for (SortKey key : sortKeys) {
+            int index = plan.values().indexOf(key.value());
+            if (index < 0) {
+                throw fail(
+                        INVALID_COLUMN_REFERENCE,
+                        "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
+            }
+            keys.add(new SortKey(distinct.values().get(index), key.isDescending(), key.isNullsFirst()));
+        }
+        return new Plan(ordering.sort(distinct.relation(), keys), names, distinct.values());
+    }
+
+    /** Implements DISTINCT ON. */
+    private Relation keepFirstRows(Relation input, List<Expression> distinctKeys, List<SortKey> sortKeys) {
+        List<Expression> leadingKeys = sortKeys.stream()
+                .map(SortKey::value)
+                .takeWhile(distinctKeys::contains)
+                .toList();
+        if (leadingKeys.size() < sortKeys.size() && !leadingKeys.containsAll(distinctKeys)) {
+            throw fail(
+                    INVALID_COLUMN_REFERENCE, "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
+        }
+        WindowCalls windows = new WindowCalls(context);
+        Expression number = windows.add(
+                "row_number", List.of(), new WindowCalls.Over(distinctKeys, sortKeys, null), SqlType.BIGINT);
+        return new Relation.Filter(windows.attachTo(input), compare("=", number, literal(1)));
+    }
+}

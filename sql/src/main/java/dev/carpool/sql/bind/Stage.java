@@ -1,0 +1,82 @@
+package dev.carpool.sql.bind;
+
+import static dev.carpool.sql.function.ExpressionFactory.and;
+import static dev.carpool.sql.value.SqlErrors.unsupported;
+import static java.util.Objects.requireNonNull;
+
+import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Call;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.core.expression.Expressions;
+import dev.carpool.sql.function.ExpressionFactory;
+import dev.carpool.sql.plan.Relation;
+import dev.carpool.sql.plan.Relation.ApplyKind;
+import dev.carpool.sql.plan.Relation.JoinKind;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The subqueries and set-returning functions that must be joined to a relation before expressions can use them. */
+final class Stage {
+    private final List<UnaryOperator<Relation>> steps = new ArrayList<>();
+    private final Set<Column> outputs = new HashSet<>();
+    private final boolean allowsTableFunction;
+    private boolean hasTableFunction;
+
+    Stage(boolean allowsTableFunction) {
+        this.allowsTableFunction = allowsTableFunction;
+    }
+
+    boolean isEmpty() {
+        return steps.isEmpty();
+    }
+
+    Column addSubquery(ApplyKind kind, Relation subquery, @Nullable Expression comparison, Column output) {
+        steps.add(input -> new Relation.Apply(input, kind, subquery, comparison, output));
+        outputs.add(output);
+        return output;
+    }
+
+    /** Returns the function's value column. */
+    Column addTableFunction(Relation function) {
+        if (!allowsTableFunction || hasTableFunction) {
+            throw unsupported("a set-returning function outside FROM, other than one in the select list,");
+        }
+        hasTableFunction = true;
+        steps.add(input -> input.equals(Plan.SINGLE_ROW)
+                ? function
+                : new Relation.Join(JoinKind.INNER, input, function, ExpressionFactory.TRUE, true));
+        return function.getOutput().getFirst();
+    }
+
+    Relation attachTo(Relation input) {
+        Relation relation = input;
+        for (UnaryOperator<Relation> step : steps) {
+            relation = step.apply(relation);
+        }
+        return relation;
+    }
+
+    /** Filters the input. The conjuncts that need no subquery come first, so that subqueries see fewer rows. */
+    Relation filter(Relation input, Expression predicate) {
+        if (isEmpty()) {
+            return addFilter(input, predicate);
+        }
+        List<Expression> conjuncts =
+                predicate instanceof Call call && call.name().equals("and") ? call.arguments() : List.of(predicate);
+        Map<Boolean, List<Expression>> needsSubquery = conjuncts.stream()
+                .collect(Collectors.partitioningBy(
+                        conjunct -> Expressions.streamColumns(conjunct).anyMatch(outputs::contains)));
+        Relation filtered = addFilter(input, and(requireNonNull(needsSubquery.get(false))));
+        return addFilter(attachTo(filtered), and(requireNonNull(needsSubquery.get(true))));
+    }
+
+    private static Relation addFilter(Relation input, Expression predicate) {
+        return predicate.equals(ExpressionFactory.TRUE) ? input : new Relation.Filter(input, predicate);
+    }
+}

@@ -1,0 +1,168 @@
+package dev.carpool.sql.function;
+
+import static dev.carpool.core.ErrorCode.INVALID_PARAMETER_VALUE;
+import static dev.carpool.core.ErrorCode.PROGRAM_LIMIT_EXCEEDED;
+import static dev.carpool.sql.function.ExpressionFactory.call;
+import static dev.carpool.sql.function.ExpressionFactory.literal;
+import static dev.carpool.sql.value.SqlErrors.fail;
+
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.catalog.SqlType.Kind;
+import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.sql.plan.Relation;
+import dev.carpool.sql.value.DateTimes;
+import dev.carpool.sql.value.Interval;
+import dev.carpool.sql.value.Types;
+import dev.carpool.sql.value.Values;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.time.LocalDateTime;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The set-returning functions. */
+public final class TableFunctions {
+    private static final Set<String> NAMES =
+            Set.of("generate_series", "unnest", "regexp_split_to_table", "string_to_table");
+
+    /** Bounds the series that Java computes: those of numerics, and of timestamptz outside UTC. */
+    private static final int MAX_LISTED_SERIES_LENGTH = 100_000;
+
+    private TableFunctions() {}
+
+    static void register(FunctionRegistry registry) {
+        // Hexadecimal elements leave the comma free as a separator. A NULL element is empty.
+        registry.define(
+                        "$encode_elements(anyarray) text",
+                        call -> call.getArray(0).isEmpty()
+                                ? null
+                                : call.getArray(0).stream()
+                                        .map(element -> element == null
+                                                ? ""
+                                                : "x"
+                                                        + HexFormat.of()
+                                                                .formatHex(Values.formatStored(
+                                                                                element,
+                                                                                Types.getElementType(call.types()
+                                                                                        .getFirst()))
+                                                                        .getBytes(StandardCharsets.UTF_8)))
+                                        .collect(Collectors.joining(",")))
+                .neverFails();
+        registry.define(
+                "$series(numeric, numeric, numeric) numeric[]",
+                call -> listSeries(
+                        call, call.getNumeric(2).signum(), value -> ((BigDecimal) value).add(call.getNumeric(2))));
+        registry.define(
+                "$series(timestamptz, timestamptz, interval) timestamptz[]",
+                call -> listSeries(
+                        call,
+                        call.getInterval(2).compareTo(Interval.ZERO),
+                        value -> DateTimes.add((LocalDateTime) value, call.getInterval(2), call.zone())));
+    }
+
+    private static List<Object> listSeries(Arguments call, int direction, UnaryOperator<Object> step) {
+        checkStep(direction);
+        List<Object> values = Stream.iterate(
+                        call.get(0), value -> Integer.signum(Values.compare(value, call.get(1))) != direction, step)
+                .limit(MAX_LISTED_SERIES_LENGTH + 1)
+                .toList();
+        if (values.size() > MAX_LISTED_SERIES_LENGTH) {
+            throw fail(
+                    PROGRAM_LIMIT_EXCEEDED,
+                    "generate_series of this type is limited to %d rows",
+                    MAX_LISTED_SERIES_LENGTH);
+        }
+        return values;
+    }
+
+    private static void checkStep(int direction) {
+        if (direction == 0) {
+            throw fail(INVALID_PARAMETER_VALUE, "step size cannot equal zero");
+        }
+    }
+
+    public static boolean isTableFunction(String name) {
+        return NAMES.contains(name);
+    }
+
+    /** Returns a relation of two columns: the value and its ordinality. */
+    public static Relation create(String name, List<Expression> arguments, Function<SqlType, Column> columnFactory) {
+        if (name.equals("generate_series") && (arguments.size() == 2 || arguments.size() == 3)) {
+            return createSeries(arguments, columnFactory);
+        }
+        if (name.equals("unnest")
+                && arguments.size() == 1
+                && Types.isArray(arguments.getFirst().type())) {
+            return createUnnest(arguments.getFirst(), columnFactory);
+        }
+        if (isTableFunction(name) && name.endsWith("_to_table")) {
+            return createUnnest(
+                    FunctionRegistry.BUILT_IN.createCall(name.replace("_to_table", "_to_array"), arguments),
+                    columnFactory);
+        }
+        throw SpecialFunctions.createUndefinedError(name, arguments);
+    }
+
+    private static Relation createUnnest(Expression array, Function<SqlType, Column> columnFactory) {
+        SqlType type = Types.getElementType(array.type());
+        String template = "SELECT CAST(CASE WHEN element <> '' THEN decode(unhex(element[2:])) END AS "
+                + type.getDuckDbType() + "), ordinal"
+                + " FROM (SELECT unnest(elements) AS element, unnest(range(1, len(elements) + 1)) AS ordinal FROM (SELECT string_split({0}, ',') AS elements))";
+        return new Relation.TableFunction(
+                template,
+                List.of(call("$encode_elements", array)),
+                List.of(columnFactory.apply(type), columnFactory.apply(SqlType.BIGINT)));
+    }
+
+    private static Relation createSeries(List<Expression> arguments, Function<SqlType, Column> columnFactory) {
+        List<SqlType> types = arguments.stream().map(Expression::type).toList();
+        boolean isTemporal = types.stream()
+                .anyMatch(type -> Types.convertsImplicitly(type, Types.TIMESTAMPTZ) && !Types.isUnknown(type)
+                        || type.kind() == Kind.INTERVAL);
+        List<Expression> operands = new ArrayList<>(arguments);
+        SqlType type;
+        if (isTemporal) {
+            boolean isLocal = types.contains(SqlType.TIMESTAMP) && !types.contains(Types.TIMESTAMPTZ);
+            type = isLocal ? SqlType.TIMESTAMP : Types.TIMESTAMPTZ;
+        } else {
+            if (operands.size() == 2) {
+                operands.add(literal(1));
+            }
+            type = Types.findCommonType(Stream.concat(types.stream(), Stream.of(SqlType.INTEGER))
+                            .toList())
+                    .filter(common -> !Types.isFloat(common))
+                    .orElse(SqlType.INTEGER);
+        }
+        List<SqlType> parameters = List.of(type, type, isTemporal ? Types.INTERVAL : type);
+        if (operands.size() != 3
+                || IntStream.range(0, 3)
+                        .anyMatch(index ->
+                                !Types.convertsImplicitly(operands.get(index).type(), parameters.get(index)))) {
+            throw SpecialFunctions.createUndefinedError("generate_series", arguments);
+        }
+        List<Expression> converted = IntStream.range(0, 3)
+                .mapToObj(index -> Casts.convert(operands.get(index), parameters.get(index)))
+                .toList();
+        if (type.kind() == Kind.NUMERIC || (type.kind() == Kind.TIMESTAMPTZ && !BindingSession.isUtc())) {
+            return createUnnest(FunctionRegistry.BUILT_IN.createCall("$series", converted), columnFactory);
+        }
+        Object step = Literals.findValue(converted.getLast());
+        if (step != null) {
+            checkStep(Values.compare(step, isTemporal ? Interval.ZERO : (Object) 0L));
+        }
+        String template = isTemporal
+                ? "SELECT unnest(elements), unnest(range(1, len(elements) + 1)) FROM (SELECT generate_series({0}, {1}, {2}) AS elements)"
+                : "SELECT CAST(element AS " + type.getDuckDbType()
+                        + "), (element - {0}) // {2} + 1 FROM generate_series({0}, {1}, {2}) AS series(element)";
+        return new Relation.TableFunction(
+                template, converted, List.of(columnFactory.apply(type), columnFactory.apply(SqlType.BIGINT)));
+    }
+}
