@@ -5,13 +5,17 @@ import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.introspect.Annotated;
+import com.fasterxml.jackson.databind.introspect.AnnotatedClass;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMethod;
 import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
+import com.fasterxml.jackson.databind.jsontype.NamedType;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 
 /** The Jackson configuration of every format: records, with their components in snake case and nothing else. */
 public final class Json {
@@ -30,6 +34,16 @@ public final class Json {
     /** Hides the derived getters of records, which Jackson would otherwise write as properties. */
     private static final class RecordComponentIntrospector extends JacksonAnnotationIntrospector {
         private static final long serialVersionUID = 1;
+
+        /** The subtypes of a sealed type are the classes that it permits. */
+        @Override
+        public List<NamedType> findSubtypes(Annotated annotated) {
+            return annotated instanceof AnnotatedClass && annotated.getRawType().isSealed()
+                    ? Arrays.stream(annotated.getRawType().getPermittedSubclasses())
+                            .map(NamedType::new)
+                            .toList()
+                    : super.findSubtypes(annotated);
+        }
 
         @Override
         public boolean hasIgnoreMarker(AnnotatedMember member) {

@@ -235,6 +235,7 @@ final class DispatchedWindow {
                 resultId,
                 run.inputs,
                 compiled.residualSql(),
+                compiled.columns().size(),
                 List.copyOf(compiled.referenceColumns().keySet()),
                 run.replicaHubs,
                 attempt.key.allowsRerun() && attempt.unreachableSites.isEmpty() ? ageLimit : null);

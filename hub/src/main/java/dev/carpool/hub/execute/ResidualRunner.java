@@ -1,18 +1,20 @@
 package dev.carpool.hub.execute;
 
 import dev.carpool.core.SqlText;
+import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.hub.link.ReferenceStore.ReferenceSnapshot;
 import dev.carpool.hub.result.EncodedResult;
 import dev.carpool.planner.protocol.RunQuery;
+import dev.carpool.storage.ChunkIo;
 import dev.carpool.storage.ChunkScan;
 import dev.carpool.storage.Database;
-import java.sql.Connection;
-import java.sql.ResultSet;
+import dev.carpool.transport.codec.ColumnVector;
+import java.lang.reflect.Method;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +22,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -63,7 +66,7 @@ final class ResidualRunner {
             }
             String sql = toWithClause(relations)
                     + request.residualSql().replace(CompiledQuery.SNAPSHOT_VERSION_TOKEN, Long.toString(version));
-            return database.call(connection -> executeSql(connection, sql, query));
+            return database.call(connection -> executeSql(connection, sql, request.columnCount(), query));
         } finally {
             scans.forEach(ChunkScan::close);
         }
@@ -78,33 +81,34 @@ final class ResidualRunner {
                         .collect(Collectors.joining(", ", "WITH ", " "));
     }
 
-    private EncodedResult executeSql(Connection connection, String sql, CompletableFuture<?> query)
-            throws SQLException {
-        try (Statement statement = connection.createStatement();
-                Interrupter interrupter = new Interrupter(statement)) {
+    /** Streams the rows, so that a result past the size limit is never materialized. */
+    private EncodedResult executeSql(
+            DuckDBConnection connection, String sql, int columnCount, CompletableFuture<?> query) throws SQLException {
+        EncodedResult.Builder builder = new EncodedResult.Builder(maxResultSize);
+        try (Interrupter interrupter = new Interrupter(connection)) {
             var _ = query.whenComplete((_, _) -> interrupter.interruptUntilClosed());
-            EncodedResult.Builder builder = new EncodedResult.Builder(maxResultSize);
-            try (ResultSet rows = statement.executeQuery(sql)) {
-                int columnCount = rows.getMetaData().getColumnCount();
-                while (rows.next()) {
-                    List<@Nullable String> row = new ArrayList<>(columnCount);
-                    for (int column = 1; column <= columnCount; column++) {
-                        row.add(rows.getString(column));
+            // A DuckDB relation has a column even when the answer has none.
+            List<SqlType> types = Collections.nCopies(Math.max(1, columnCount), SqlType.TEXT);
+            ChunkIo.exportBatches(connection, sql, types, batch -> {
+                for (int row = 0; row < batch.rowCount(); row++) {
+                    List<@Nullable String> values = new ArrayList<>(columnCount);
+                    for (ColumnVector column : batch.columns().subList(0, columnCount)) {
+                        values.add(((ColumnVector.Texts) column).get(row));
                     }
-                    builder.addRow(row);
+                    builder.addRow(values);
                 }
-            }
-            return builder.build();
+            });
         }
+        return builder.build();
     }
 
     /** DuckDB ignores an interrupt that arrives before execution starts, so it is repeated. */
     private static final class Interrupter implements AutoCloseable {
-        private final Statement statement;
+        private final DuckDBConnection connection;
         private boolean isClosed;
 
-        Interrupter(Statement statement) {
-            this.statement = statement;
+        Interrupter(DuckDBConnection connection) {
+            this.connection = connection;
         }
 
         synchronized void interruptUntilClosed() {
@@ -112,8 +116,11 @@ final class ResidualRunner {
                 return;
             }
             try {
-                statement.cancel();
-            } catch (SQLException e) {
+                // Statement.cancel does nothing while a result streams, and the connection's method is not public.
+                Method interrupt = DuckDBConnection.class.getDeclaredMethod("interrupt");
+                interrupt.setAccessible(true);
+                interrupt.invoke(connection);
+            } catch (ReflectiveOperationException e) {
                 LOG.warn("Cannot interrupt a residual", e);
             }
             CompletableFuture.delayedExecutor(INTERRUPT_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)

@@ -18,6 +18,7 @@ public record RunQuery(
         String resultId,
         List<Input> inputs,
         String residualSql,
+        int columnCount,
         List<String> referenceTables,
         List<String> replicaHubs,
         @Nullable AgeLimit ageLimit) {

@@ -1,0 +1,96 @@
+package dev.carpool.hub;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.config.NodeAddress;
+import dev.carpool.core.config.NodeConfig;
+import dev.carpool.core.config.Settings;
+import dev.carpool.hub.execute.HubExecutor;
+import dev.carpool.hub.execute.ObservedSiteGateway;
+import dev.carpool.hub.link.ReferenceStore;
+import dev.carpool.hub.link.SiteLinks;
+import dev.carpool.hub.store.HubAggregateStore;
+import dev.carpool.planner.protocol.HubConnections;
+import dev.carpool.sql.function.PostgresFunctions;
+import dev.carpool.storage.Database;
+import dev.carpool.transport.http.HttpServer;
+import dev.carpool.transport.http.Routes;
+import dev.carpool.transport.rpc.RpcHandlers;
+import dev.carpool.transport.rpc.RpcOptions;
+import dev.carpool.transport.rpc.RpcServer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A running hub: it receives transfers from sites, retains them, runs residual queries and stores their results. */
+public final class HubNode implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(HubNode.class);
+
+    /** In the order in which they close. */
+    private final Deque<AutoCloseable> components = new ArrayDeque<>();
+
+    private HubNode() {}
+
+    /** Returns once the hub listens. */
+    public static HubNode start(NodeConfig config) {
+        HubNode node = new HubNode();
+        try {
+            node.startComponents(config);
+        } catch (RuntimeException e) {
+            node.close();
+            throw e;
+        }
+        return node;
+    }
+
+    @Override
+    public void close() {
+        while (!components.isEmpty()) {
+            try {
+                components.pop().close();
+            } catch (Exception e) {
+                LOG.warn("Cannot close a hub component", e);
+            }
+        }
+    }
+
+    private void startComponents(NodeConfig config) {
+        NodeAddress address = config.topology().hubs().stream()
+                .filter(hub -> hub.name().equals(config.name()))
+                .findFirst()
+                .orElseThrow(() -> new CarpoolException(
+                        ErrorCode.CONFIG_FILE_ERROR, "The topology does not list this hub: name=" + config.name()));
+        Database database = addComponent(openDatabase(config));
+        database.run(PostgresFunctions::install);
+        RpcHandlers handlers = new RpcHandlers();
+        HubConnections peers = addComponent(new HubConnections(config));
+        SiteLinks links = addComponent(new SiteLinks(config, database, handlers, peers::getClient));
+        ObservedSiteGateway gateway = new ObservedSiteGateway(links.getGateway());
+        ReferenceStore references = links.getReferenceStore();
+        HubAggregateStore store =
+                addComponent(new HubAggregateStore(config, database, gateway, references, handlers, peers::getClient));
+        addComponent(new HubExecutor(config, database, new HubExecutor.Sources(gateway, references, store), peers))
+                .registerMethods(handlers);
+        addComponent(RpcServer.start(config.listenHost(), address.rpcPort(), RpcOptions.of(config), handlers));
+        addComponent(
+                HttpServer.start(config, new Routes().addHealth(Optional::empty).addMetrics()));
+    }
+
+    /** The database holds only what a hub can obtain again, so it is in memory and spills to the data directory. */
+    private static Database openDatabase(NodeConfig config) {
+        Settings settings = config.settings();
+        return Database.open(new Database.Options(
+                null,
+                Math.toIntExact(
+                        settings.getLong("hub.threads", Runtime.getRuntime().availableProcessors())),
+                settings.getLong("hub.memory_mib", 4096),
+                config.dataDirectory().resolve("spill")));
+    }
+
+    private <T extends AutoCloseable> T addComponent(T component) {
+        components.push(component);
+        return component;
+    }
+}

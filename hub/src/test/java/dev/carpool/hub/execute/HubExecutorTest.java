@@ -1,0 +1,297 @@
+package dev.carpool.hub.execute;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.Slice;
+import dev.carpool.core.aggregate.Source;
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.core.config.NodeAddress;
+import dev.carpool.core.config.NodeConfig;
+import dev.carpool.core.config.Role;
+import dev.carpool.core.config.Settings;
+import dev.carpool.core.config.SiteLink;
+import dev.carpool.core.config.TlsFiles;
+import dev.carpool.core.config.Topology;
+import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.core.expression.Expression.Lookup;
+import dev.carpool.core.query.CompiledQuery;
+import dev.carpool.planner.WindowPlan;
+import dev.carpool.planner.protocol.Failure;
+import dev.carpool.planner.protocol.Heartbeat;
+import dev.carpool.planner.protocol.HubCaller;
+import dev.carpool.planner.protocol.HubConnections;
+import dev.carpool.planner.protocol.HubMethods;
+import dev.carpool.planner.protocol.OpenWindow;
+import dev.carpool.planner.protocol.ReleaseWindow;
+import dev.carpool.planner.protocol.ResolveFilters;
+import dev.carpool.planner.protocol.ResolveFilters.Domain;
+import dev.carpool.planner.protocol.ResolveFilters.Filter;
+import dev.carpool.planner.protocol.ResultPage;
+import dev.carpool.planner.protocol.RunQuery;
+import dev.carpool.sql.function.ExpressionFactory;
+import dev.carpool.transport.rpc.RpcMethod;
+import dev.carpool.transport.security.CertificateAuthority;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Two hubs over TLS. hub-1 reads sites 1 and 2 and merges; hub-2 reads site 3. */
+@Timeout(60)
+class HubExecutorTest {
+    private static final long TERM = 5;
+    private static final long VERSION = 7;
+    private static final String SUM_SQL = "SELECT sum(row_count)::VARCHAR FROM \"$fragment0\"";
+    private static final AggregateDefinition COUNT =
+            new AggregateDefinition(new Source.Table("facts"), List.of(), List.of(), List.of());
+    private static final Catalog CATALOG = new Catalog(List.of(
+            new TableSchema("stores", List.of(), List.of("id"), null),
+            new TableSchema("days", List.of(), List.of("day"), null)));
+
+    private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+    private final Map<String, TestingHub> hubs = new TreeMap<>();
+    private HubCaller coordinator;
+    private int resultCount;
+
+    @TempDir
+    Path directory;
+
+    @BeforeEach
+    void startHubs() {
+        for (String name : List.of("hub-2", "hub-1")) {
+            TestingHub hub = new TestingHub(createConfig(name, List.of("hub-1", "hub-2")), connect(name));
+            resources.push(hub);
+            hubs.put(name, hub);
+        }
+        coordinator = connect("coordinator-1");
+        openWindow(1, IntRanges.of(3));
+    }
+
+    @AfterEach
+    void stopHubs() throws Exception {
+        for (AutoCloseable resource : resources) {
+            resource.close();
+        }
+    }
+
+    @Test
+    void readsAndPullsAFragmentOnceAndStoresEachResultOnTwoHubs() {
+        assertThat(runForRows(SUM_SQL)).containsExactly(List.of("6"));
+        assertThat(runForRows("SELECT (count(*) + max(region) + " + CompiledQuery.SNAPSHOT_VERSION_TOKEN
+                        + ")::VARCHAR FROM \"$fragment0\", \"stores\""))
+                .containsExactly(List.of("17"));
+        assertThat(hubs.values()).allSatisfy(hub -> assertThat(hub.readCount).hasValue(1));
+    }
+
+    @Test
+    void reportsTheOldestConfirmationOfAllHubs() {
+        RunQuery.Completed completed =
+                (RunQuery.Completed) startQuery(1, SUM_SQL, null).join();
+        RunQuery.AgeLimit limit = new RunQuery.AgeLimit(0, TimeUnit.MINUTES.toNanos(2), true);
+
+        assertThat(TimeUnit.NANOSECONDS.toMinutes(-completed.confirmation().completeAtOffsetNanos()))
+                .isBetween(2L, 3L);
+        assertThat(startQuery(1, SUM_SQL, limit).join()).isEqualTo(new RunQuery.Outdated(77));
+    }
+
+    @Test
+    void keepsTheOrderOfRowsAcrossPages() {
+        List<List<String>> rows = runForRows("SELECT n::VARCHAR FROM range(25000) AS t(n) ORDER BY n DESC");
+
+        assertThat(rows)
+                .isEqualTo(IntStream.range(0, 25_000)
+                        .mapToObj(n -> List.of(Integer.toString(24_999 - n)))
+                        .toList());
+        assertThat(runForRows("SELECT 'x' WHERE false")).isEmpty();
+    }
+
+    @Test
+    void failsOnlyTheQueryWithAnErrorOrAnOversizedResult() {
+        assertThat(runForFailure(1, "SELECT error('22012: division by zero') FROM \"$fragment0\"")
+                        .code())
+                .isEqualTo(ErrorCode.DIVISION_BY_ZERO);
+        assertThat(runForFailure(1, "SELECT 'x' FROM range(1000000000000)").code())
+                .isEqualTo(ErrorCode.PROGRAM_LIMIT_EXCEEDED);
+        assertThat(runForRows(SUM_SQL)).containsExactly(List.of("6"));
+    }
+
+    @Test
+    void interruptsACancelledResidual() {
+        // The hub has one residual thread, so the last query runs only if the endless one is interrupted.
+        CompletableFuture<RunQuery.Reply> endless =
+                startQuery(1, "SELECT max(hash(n))::VARCHAR FROM range(1000000000000000) AS t(n)", null);
+        assertThatThrownBy(() -> endless.get(500, TimeUnit.MILLISECONDS))
+                .isInstanceOf(java.util.concurrent.TimeoutException.class);
+        endless.cancel(false);
+
+        assertThat(runForRows(SUM_SQL)).containsExactly(List.of("6"));
+    }
+
+    @Test
+    void reportsAnotherHubsUnavailableSitesWithTheReadableVersion() {
+        IntRanges sites = IntRanges.of(TestingHub.OFFLINE_SITE_ID);
+        openWindow(2, sites);
+
+        assertThat(runForFailure(2, SUM_SQL))
+                .isEqualTo(Failure.ofUnavailableSites(sites, 3).withFragmentIndex(0));
+    }
+
+    @Test
+    void releasesLeasesAndReportsTheirBytes() {
+        ReleaseWindow release = new ReleaseWindow(TERM, 1, List.of(0), List.of(0), false);
+
+        assertThat(call("hub-2", HubMethods.RELEASE_WINDOW, release).transferredBytes())
+                .isEqualTo(Map.of(0, 100L));
+        assertThat(hubs.get("hub-2").openLeaseCount).hasValue(0);
+        assertThat(runForFailure(1, SUM_SQL).code()).isEqualTo(ErrorCode.CANNOT_CONNECT_NOW);
+    }
+
+    @Test
+    void rejectsAnOlderTermAndDropsItsWindows() {
+        call("hub-2", HubMethods.HEARTBEAT, new Heartbeat(TERM + 1, List.of(1L), 2));
+
+        assertThat(runForFailure(1, SUM_SQL).code()).isEqualTo(ErrorCode.CANNOT_CONNECT_NOW);
+        assertThatThrownBy(() -> call("hub-2", HubMethods.HEARTBEAT, new Heartbeat(TERM, List.of(), 0)))
+                .extracting(error -> CarpoolException.from(error).getCode())
+                .isEqualTo(ErrorCode.CANNOT_CONNECT_NOW);
+    }
+
+    @Test
+    void refusesASitesCalls() {
+        HubCaller site = connect("site-1");
+
+        assertThatThrownBy(() -> site.call(
+                                "hub-1", HubMethods.READ_PAGE, new ResultPage.Key("a", 0), Duration.ofMinutes(1))
+                        .join())
+                .extracting(error -> CarpoolException.from(error).getCode())
+                .isEqualTo(ErrorCode.INSUFFICIENT_PRIVILEGE);
+    }
+
+    @Test
+    void resolvesFiltersAtEachVersion() {
+        Expression region = new Lookup("stores", "region", List.of(Cells.SITE), SqlType.INTEGER);
+        List<Filter> filters = List.of(
+                new Filter(
+                        Domain.SITES,
+                        List.of(ExpressionFactory.compare("=", region, ExpressionFactory.literal(VERSION)))),
+                new Filter(Domain.SITES, List.of(ExpressionFactory.isNull(region))),
+                new Filter(
+                        Domain.DATES,
+                        List.of(new Lookup(
+                                "days", "is_open", List.of(new Column("d", SqlType.DATE)), SqlType.BOOLEAN))));
+
+        assertThat(call("hub-1", HubMethods.RESOLVE_FILTERS, new ResolveFilters(VERSION, filters))
+                        .selections())
+                .extracting(ResolveFilters.Selection::values)
+                .containsExactly(IntRanges.of(1), IntRanges.of(2, 3), IntRanges.of(5, 9));
+        assertThat(call("hub-1", HubMethods.RESOLVE_FILTERS, new ResolveFilters(VERSION + 1, filters))
+                        .selections()
+                        .getFirst())
+                .isEqualTo(new ResolveFilters.Selection(IntRanges.EMPTY, null));
+    }
+
+    private void openWindow(long windowId, IntRanges secondHubSites) {
+        Map.of("hub-1", IntRanges.of(1, 2), "hub-2", secondHubSites).forEach((hub, sites) -> {
+            Slice slice = new Slice(COUNT, sites, IntRanges.ALL);
+            Map<Integer, WindowPlan.Cover> covers = Map.of(0, new WindowPlan.Cover(slice, List.of(1L), 0));
+            Map<Integer, WindowPlan.FragmentPlan> fragments = Map.of(0, new WindowPlan.FragmentPlan(slice, 0));
+            call(hub, HubMethods.OPEN_WINDOW, new OpenWindow(TERM, windowId, VERSION, covers, fragments));
+        });
+    }
+
+    private CompletableFuture<RunQuery.Reply> startQuery(long windowId, String sql, RunQuery.AgeLimit limit) {
+        List<RunQuery.Input> inputs =
+                List.of(new RunQuery.Input(0, Cells.getColumns(COUNT), List.of("hub-1", "hub-2")));
+        RunQuery request = new RunQuery(
+                TERM,
+                windowId,
+                "result-" + ++resultCount,
+                inputs,
+                sql,
+                1,
+                List.of("stores"),
+                List.of("hub-3", "hub-2"),
+                limit);
+        return coordinator.call("hub-1", HubMethods.RUN_QUERY, request, Duration.ofMinutes(1));
+    }
+
+    private Failure runForFailure(long windowId, String sql) {
+        return ((RunQuery.Failed) startQuery(windowId, sql, null).join()).failure();
+    }
+
+    /** Returns the rows from the replica. The preferred replica, hub-3, does not exist. */
+    private List<List<String>> runForRows(String sql) {
+        RunQuery.Reply reply = startQuery(1, sql, null).join();
+        assertThat(reply).isInstanceOf(RunQuery.Completed.class);
+        RunQuery.Completed completed = (RunQuery.Completed) reply;
+        assertThat(completed.hubs()).containsExactly("hub-1", "hub-2");
+        return IntStream.range(0, completed.pageCount())
+                .mapToObj(index -> new ResultPage.Key("result-" + resultCount, index))
+                .flatMap(key -> call("hub-2", HubMethods.READ_PAGE, key).decodeRows(key, completed.digest()).stream())
+                .toList();
+    }
+
+    private <Q, R> R call(String hub, RpcMethod<Q, R> method, Q request) {
+        return coordinator.call(hub, method, request, Duration.ofMinutes(1)).join();
+    }
+
+    /** Connects to the hubs that have started. */
+    private HubCaller connect(String name) {
+        HubConnections connections = new HubConnections(createConfig(name, hubs.keySet()));
+        resources.push(connections);
+        return connections;
+    }
+
+    private NodeConfig createConfig(String name, Collection<String> hubNames) {
+        Function<String, NodeAddress> toAddress =
+                node -> new NodeAddress(node, "127.0.0.1", hubs.containsKey(node) ? hubs.get(node).port : 0, 0, "");
+        Topology topology = new Topology(
+                List.of(toAddress.apply("coordinator-1")),
+                hubNames.stream().map(toAddress).toList(),
+                IntStream.rangeClosed(0, 3)
+                        .mapToObj(siteId -> new SiteLink(siteId, "", 1, 1, List.of()))
+                        .toList(),
+                1);
+        Path nodeDirectory = directory.resolve(name);
+        TlsFiles tls = CertificateAuthority.loadOrCreate(directory.resolve("authority"))
+                .issue(name, List.of("127.0.0.1"), nodeDirectory.resolve("tls"));
+        Settings settings = new Settings(Map.of("hub.residual_threads", "1", "result.max_mib", "1"));
+        return new NodeConfig(
+                name,
+                Role.HUB,
+                0,
+                "127.0.0.1",
+                0,
+                0,
+                nodeDirectory,
+                null,
+                nodeDirectory,
+                tls,
+                List.of(),
+                CATALOG,
+                topology,
+                settings);
+    }
+}

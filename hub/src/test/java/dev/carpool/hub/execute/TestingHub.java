@@ -1,0 +1,147 @@
+package dev.carpool.hub.execute;
+
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.Slice;
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.config.NodeConfig;
+import dev.carpool.core.statistics.TableStatistics;
+import dev.carpool.hub.link.Freshness;
+import dev.carpool.hub.link.ReferenceStore;
+import dev.carpool.hub.link.SiteGateway;
+import dev.carpool.hub.link.SitesUnavailableException;
+import dev.carpool.hub.store.AggregateStore;
+import dev.carpool.planner.WindowPlan;
+import dev.carpool.planner.protocol.HubCaller;
+import dev.carpool.storage.ChunkIo;
+import dev.carpool.storage.Database;
+import dev.carpool.transport.rpc.RpcHandlers;
+import dev.carpool.transport.rpc.RpcOptions;
+import dev.carpool.transport.rpc.RpcServer;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * A hub's executor behind a real RPC server, over fake sources. Each site has one cell, whose row count is its id. The
+ * reference table {@code days} has three dates, and {@code stores} has site 1 in region {@code version}.
+ */
+final class TestingHub implements AggregateStore, ReferenceStore, SiteGateway, AutoCloseable {
+    static final int OFFLINE_SITE_ID = 9;
+
+    final AtomicInteger readCount = new AtomicInteger();
+    final AtomicInteger openLeaseCount = new AtomicInteger();
+    final int port;
+
+    private final Database database = Database.openInMemory();
+    private final HubExecutor executor;
+    private final RpcServer server;
+
+    TestingHub(NodeConfig config, HubCaller peers) {
+        executor = new HubExecutor(
+                config, database, new HubExecutor.Sources(new ObservedSiteGateway(this), this, this), peers);
+        RpcHandlers handlers = new RpcHandlers();
+        executor.registerMethods(handlers);
+        server = RpcServer.start("127.0.0.1", 0, RpcOptions.of(config), handlers);
+        port = server.getPort();
+    }
+
+    @Override
+    public List<CoverLease> acquire(List<WindowPlan.Cover> covers, long version) {
+        openLeaseCount.addAndGet(covers.size());
+        return covers.stream().<CoverLease>map(_ -> new Lease()).toList();
+    }
+
+    @Override
+    public List<Slice> getRetained() {
+        return List.of();
+    }
+
+    @Override
+    public CompletableFuture<ReferenceSnapshot> open(long version) {
+        return CompletableFuture.completedFuture(new ReferenceSnapshot() {
+            @Override
+            public String getRelationSql(String table) {
+                return table.equals("days")
+                        ? "(SELECT DATE '1970-01-01' + unnest([5, 6, 9]) AS day, unnest([true, false, true]) AS is_open)"
+                        : "(SELECT 1 AS id, " + version + " AS region)";
+            }
+
+            @Override
+            public long getLastChangeVersion(String table, String column) {
+                return version;
+            }
+
+            @Override
+            public Freshness getFreshness() {
+                return new Freshness(System.nanoTime(), version, IntRanges.EMPTY);
+            }
+        });
+    }
+
+    @Override
+    public IntRanges getConnectedSites() {
+        return IntRanges.EMPTY;
+    }
+
+    @Override
+    public Map<Integer, Map<String, TableStatistics>> getStatistics() {
+        return Map.of();
+    }
+
+    @Override
+    public CompletableFuture<SiteAdvance> advance(
+            int siteId,
+            long fromVersion,
+            long toVersion,
+            Map<String, List<String>> changeColumns,
+            List<Long> queryIds) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<Transfer> fetch(
+            int siteId,
+            AggregateDefinition definition,
+            IntRanges dates,
+            long fromVersion,
+            long toVersion,
+            List<Long> queryIds) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void close() {
+        server.close();
+        executor.close();
+        database.close();
+    }
+
+    private final class Lease implements CoverLease {
+        @Override
+        public CompletableFuture<FragmentCells> read(Slice fragment) {
+            readCount.incrementAndGet();
+            if (fragment.sites().contains(OFFLINE_SITE_ID)) {
+                return CompletableFuture.failedFuture(new SitesUnavailableException(IntRanges.of(OFFLINE_SITE_ID), 3));
+            }
+            String sql = "SELECT unnest(" + fragment.sites().stream().boxed().toList() + ")";
+            List<byte[]> chunks = database.call(connection -> ChunkIo.export(connection, sql, List.of(SqlType.BIGINT)));
+            long completeAtNanos = System.nanoTime()
+                    - TimeUnit.MINUTES.toNanos(fragment.sites().getStart(0));
+            return CompletableFuture.completedFuture(new FragmentCells(
+                    chunks, fragment.sites().getSize(), new Freshness(completeAtNanos, 77, IntRanges.EMPTY)));
+        }
+
+        @Override
+        public long getTransferredBytes() {
+            return 100;
+        }
+
+        @Override
+        public void close() {
+            openLeaseCount.decrementAndGet();
+        }
+    }
+}
