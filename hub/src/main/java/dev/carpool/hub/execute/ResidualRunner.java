@@ -10,6 +10,7 @@ import dev.carpool.storage.ChunkIo;
 import dev.carpool.storage.ChunkScan;
 import dev.carpool.storage.Database;
 import dev.carpool.transport.codec.ColumnVector;
+import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
 import java.util.stream.Collectors;
 import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
@@ -116,10 +118,7 @@ final class ResidualRunner {
                 return;
             }
             try {
-                // Statement.cancel does nothing while a result streams, and the connection's method is not public.
-                Method interrupt = DuckDBConnection.class.getDeclaredMethod("interrupt");
-                interrupt.setAccessible(true);
-                interrupt.invoke(connection);
+                interruptConnection();
             } catch (ReflectiveOperationException e) {
                 LOG.warn("Cannot interrupt a residual", e);
             }
@@ -130,6 +129,21 @@ final class ResidualRunner {
         @Override
         public synchronized void close() {
             isClosed = true;
+        }
+
+        /** Statement.cancel does nothing while a result streams, and the connection's method is not public. */
+        private void interruptConnection() throws ReflectiveOperationException {
+            Field lockField = DuckDBConnection.class.getDeclaredField("connRefLock");
+            Method interrupt = DuckDBConnection.class.getDeclaredMethod("interrupt");
+            lockField.setAccessible(true);
+            interrupt.setAccessible(true);
+            Lock lock = (Lock) lockField.get(connection);
+            lock.lock();
+            try {
+                interrupt.invoke(connection);
+            } finally {
+                lock.unlock();
+            }
         }
     }
 }
