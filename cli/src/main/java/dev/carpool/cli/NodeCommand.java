@@ -3,6 +3,7 @@ package dev.carpool.cli;
 import dev.carpool.cli.cluster.NodeFile;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.gateway.CoordinatorNode;
+import dev.carpool.hub.HubNode;
 import dev.carpool.site.SiteNode;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -21,7 +22,7 @@ final class NodeCommand implements Callable<Integer> {
         NodeConfig config = NodeFile.read(configFile);
         AutoCloseable node = switch (config.role()) {
             case COORDINATOR -> CoordinatorNode.start(config);
-            case HUB -> throw new UnsupportedOperationException("HubNode");
+            case HUB -> HubNode.start(config);
             case SITE -> SiteNode.start(config);
         };
         Runtime.getRuntime().addShutdownHook(new Thread(() -> closeNode(node)));
