@@ -40,12 +40,13 @@ public final class CellDiff {
     private final TransferKey key;
     private final Map<String, IntRanges> changedDates;
 
-    public CellDiff(Database database, ScanInputs inputs, TransferKey key) {
+    /** {@code changedDates} has the site tables that changed between the key's versions. */
+    public CellDiff(Database database, ScanInputs inputs, TransferKey key, Map<String, IntRanges> changedDates) {
         this.database = database;
         this.inputs = inputs;
         this.definition = key.definition();
         this.key = key;
-        this.changedDates = inputs.reader().findChangedDates(key.getEarlierVersion(), key.getLaterVersion());
+        this.changedDates = changedDates;
     }
 
     /** Returns a SELECT with the columns of {@link Cells}, or nothing if no cell can differ. */

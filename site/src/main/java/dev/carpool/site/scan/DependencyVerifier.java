@@ -1,5 +1,7 @@
 package dev.carpool.site.scan;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
@@ -15,7 +17,6 @@ import dev.carpool.storage.Database;
 import dev.carpool.storage.version.StoreReader;
 import dev.carpool.storage.version.VersionedStore;
 import dev.carpool.transport.protocol.TransferKey;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -32,7 +33,10 @@ public final class DependencyVerifier {
 
     private final Database database;
     private final VersionedStore store;
-    private final LinkedHashMap<Dependency, Result> results = new LinkedHashMap<>();
+    private final Cache<Dependency, Result> results = Caffeine.newBuilder()
+            .maximumSize(MAX_RESULT_COUNT)
+            .executor(Runnable::run)
+            .build();
 
     /**
      * A functional dependency.
@@ -94,22 +98,14 @@ public final class DependencyVerifier {
     }
 
     private boolean isValid(Dependency dependency, ScanInputs inputs, long version) {
-        Result previous;
-        synchronized (results) {
-            previous = results.get(dependency);
-        }
+        Result previous = results.getIfPresent(dependency);
         if (previous != null && previous.version() == version) {
             return previous.isValid();
         }
         boolean isValid = previous != null && previous.isValid() && dependency.source() instanceof Source.Table table
                 ? checkChangedRows(dependency, inputs, table.name(), previous.version(), version)
                 : checkRows(dependency, inputs, version, null);
-        synchronized (results) {
-            results.putLast(dependency, new Result(version, isValid));
-            if (results.size() > MAX_RESULT_COUNT) {
-                results.pollFirstEntry();
-            }
-        }
+        results.put(dependency, new Result(version, isValid));
         return isValid;
     }
 

@@ -5,6 +5,7 @@ import static dev.carpool.core.SqlText.quoteIdentifier;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.DateRanges;
 import dev.carpool.core.aggregate.LookupJoins;
 import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.aggregate.Source;
@@ -14,7 +15,6 @@ import dev.carpool.site.reference.ReferenceView;
 import dev.carpool.storage.version.StoreReader;
 import java.util.Optional;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Generates the relations that one definition reads at a site. */
@@ -32,7 +32,7 @@ public record ScanInputs(
     /** Restricts a relation with the source's columns to some dates, and adds {@link Cells#SITE}. */
     String restrictRows(String relationSql, IntRanges dates) {
         String predicate = findDateColumn()
-                .map(column -> getDatePredicateSql(quoteIdentifier(column.name()), dates))
+                .map(column -> DateRanges.toPredicateSql(quoteIdentifier(column.name()), dates))
                 .orElse("true");
         return "(SELECT *, CAST(%d AS INTEGER) AS %s FROM %s AS r WHERE %s)"
                 .formatted(siteId, quoteIdentifier(Cells.SITE.name()), relationSql, predicate);
@@ -77,26 +77,5 @@ public record ScanInputs(
                 .collect(Collectors.joining(", "));
         return "(WITH %s SELECT * FROM (%s) AS d%s)"
                 .formatted(tablesSql, derived.sql(), columnsSql.isEmpty() ? "" : "(" + columnsSql + ")");
-    }
-
-    /** The outer bounds are a separate conjunct, which lets DuckDB skip row groups. */
-    private static String getDatePredicateSql(String columnSql, IntRanges dates) {
-        if (dates.isEmpty()) {
-            return "false";
-        }
-        String boundsSql =
-                getRangeSql(columnSql, dates.bounds().getFirst(), dates.bounds().getLast());
-        return dates.getRangeCount() == 1
-                ? boundsSql
-                : IntStream.range(0, dates.getRangeCount())
-                        .mapToObj(index -> getRangeSql(columnSql, dates.getStart(index), dates.getEnd(index)))
-                        .collect(Collectors.joining(" OR ", boundsSql + " AND (", ")"));
-    }
-
-    private static String getRangeSql(String columnSql, int start, int end) {
-        String lower =
-                start == Integer.MIN_VALUE ? "true" : "%s >= DATE '1970-01-01' + (%d)".formatted(columnSql, start);
-        String upper = end == Integer.MAX_VALUE ? "true" : "%s < DATE '1970-01-01' + (%d)".formatted(columnSql, end);
-        return "(" + lower + " AND " + upper + ")";
     }
 }

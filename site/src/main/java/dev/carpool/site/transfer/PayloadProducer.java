@@ -1,5 +1,7 @@
 package dev.carpool.site.transfer;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
@@ -52,6 +54,8 @@ final class PayloadProducer {
     private final ReferenceReplica replica;
     private final DependencyVerifier verifier;
     private final AtomicLong closedVersion = new AtomicLong();
+    private final Cache<VersionRange, Map<String, IntRanges>> changedDatesCache =
+            Caffeine.newBuilder().maximumSize(256).executor(Runnable::run).build();
     private final Map<SpoolKey, Computation> computations = new HashMap<>();
 
     /** The consumer of a payload. */
@@ -67,6 +71,8 @@ final class PayloadProducer {
 
     /** A payload, and the key under which it may be spooled. */
     record Result(Object key, Payload payload) {}
+
+    private record VersionRange(long incarnation, long earlierVersion, long laterVersion) {}
 
     private record SpoolKey(long incarnation, TransferKey transfer) {}
 
@@ -159,7 +165,12 @@ final class PayloadProducer {
             ScanInputs inputs = new ScanInputs(config.siteId(), catalog, transfer.definition(), reader, references);
             verifier.verify(inputs, transfer);
             Optional<String> cellsSql = transfer.isDiff()
-                    ? new CellDiff(database, inputs, transfer).findSql()
+                    ? new CellDiff(
+                                    database,
+                                    inputs,
+                                    transfer,
+                                    getChangedDates(reader, transfer.getEarlierVersion(), transfer.getLaterVersion()))
+                            .findSql()
                     : Optional.of(inputs.getSnapshotCellsSql(transfer.toVersion(), transfer.dates()));
             return spool.write(
                     key, output -> cellsSql.ifPresent(sql -> exportCells(sql, transfer.definition(), output)));
@@ -181,7 +192,7 @@ final class PayloadProducer {
     private List<TableReport> readChanges(Advance advance, Requester requester) {
         try (StoreReader reader = openReader(advance.fromVersion(), requester)) {
             List<TableReport> reports = new ArrayList<>();
-            reader.findChangedDates(advance.fromVersion(), advance.toVersion()).forEach((table, dates) -> {
+            getChangedDates(reader, advance.fromVersion(), advance.toVersion()).forEach((table, dates) -> {
                 List<String> columns = advance.changeColumns().get(table);
                 List<byte[]> chunks = columns == null
                         ? List.of()
@@ -195,6 +206,13 @@ final class PayloadProducer {
             });
             return reports;
         }
+    }
+
+    /** An advance and the diffs that follow it have the same versions, so the result is cached. */
+    private Map<String, IntRanges> getChangedDates(StoreReader reader, long earlierVersion, long laterVersion) {
+        return changedDatesCache.get(
+                new VersionRange(reader.getIncarnation(), earlierVersion, laterVersion),
+                _ -> reader.findChangedDates(earlierVersion, laterVersion));
     }
 
     private ClosedVersion closeVersion(long version) {

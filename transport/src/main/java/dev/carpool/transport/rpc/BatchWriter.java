@@ -171,7 +171,11 @@ final class BatchWriter implements AutoCloseable {
                     frames.add(
                             new Frame(output.writerIndex() - outputStart, raw.writerIndex() - rawStart, message.meter));
                     if (hasMore) {
-                        queue.addLast(message);
+                        if (message.hasUsedQuantum()) {
+                            queue.addLast(message);
+                        } else {
+                            queue.addFirst(message);
+                        }
                         continue;
                     }
                 }

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** An encoded message and the position up to which it is sent. Only the event loop advances it. */
 final class OutboundMessage {
+    /** Messages up to this size are sent one after another, so that each is usable as early as possible. */
+    private static final long QUANTUM_BYTES = 128 * 1024;
+
     final long key;
     final Priority priority;
     final @Nullable LongConsumer meter;
@@ -35,6 +38,11 @@ final class OutboundMessage {
 
     long getRemainingAttachmentBytes() {
         return remainingAttachmentBytes;
+    }
+
+    /** Returns whether the message must yield to others of its priority after its current frame. */
+    boolean hasUsedQuantum() {
+        return size - head.readableBytes() - remainingAttachmentBytes >= QUANTUM_BYTES;
     }
 
     boolean isStarted() {

@@ -1,0 +1,185 @@
+package dev.carpool.hub.link;
+
+import static dev.carpool.hub.link.TestingDefinitions.CATEGORY;
+import static dev.carpool.hub.link.TestingDefinitions.groupSales;
+import static dev.carpool.hub.link.TestingLinkCluster.delete;
+import static dev.carpool.hub.link.TestingLinkCluster.upsert;
+import static dev.carpool.hub.link.TestingLinkCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.Cells;
+import dev.carpool.hub.link.ReferenceStore.ReferenceSnapshot;
+import dev.carpool.site.ledger.ByteLedger;
+import dev.carpool.storage.version.Change;
+import dev.carpool.storage.version.TableLoader;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ReferenceStoreTest {
+    private static final int PRODUCT_COUNT = 5000;
+
+    private TestingLinkCluster cluster;
+
+    @BeforeEach
+    void startCluster(@TempDir Path directory) throws IOException {
+        cluster = new TestingLinkCluster(directory);
+    }
+
+    @AfterEach
+    void stopCluster() throws IOException {
+        cluster.close();
+    }
+
+    @Test
+    void everyHubReadsEveryVersion() {
+        long first = cluster.commit(
+                0, List.of(upsert("suppliers", 1, "NL"), upsert("tags", 1, "new"), upsert("tags", 1, "new")));
+        assertThat(readRows(1, "tags", first)).containsExactly(List.of("1", "new"), List.of("1", "new"));
+        long second = cluster.commit(0, List.of(upsert("suppliers", 1, "BE"), upsert("products", 1, "tea", 1, "a")));
+        long third = cluster.commit(0, List.of(upsert("suppliers", 1, "NL"), upsert("products", 1, "tea", 2, "a")));
+        long fourth = cluster.commit(
+                0, List.of(delete("suppliers", 1, null), new Change("tags", Change.Operation.TRUNCATE, List.of())));
+
+        for (int hubIndex : List.of(2, 0, 1)) {
+            assertThat(readRows(hubIndex, "suppliers", fourth)).isEmpty();
+            assertThat(readRows(hubIndex, "tags", fourth)).isEmpty();
+            assertThat(readRows(hubIndex, "suppliers", third)).containsExactly(List.of("1", "NL"));
+            assertThat(readRows(hubIndex, "suppliers", second)).containsExactly(List.of("1", "BE"));
+            assertThat(readRows(hubIndex, "suppliers", second - 1)).containsExactly(List.of("1", "NL"));
+            assertThat(open(hubIndex, fourth).getLastChangeVersion("products", "category"))
+                    .isEqualTo(second);
+            assertThat(open(hubIndex, fourth).getLastChangeVersion("products", "supplier_id"))
+                    .isEqualTo(third);
+            assertThat(open(hubIndex, second).getLastChangeVersion("suppliers", "country"))
+                    .isEqualTo(second);
+        }
+    }
+
+    @Test
+    void theTablesCrossTheLinkOnceThroughFailoverAndRestart() {
+        long version = commitProducts();
+        List.of(1, 2, 0).forEach(hubIndex -> open(hubIndex, version));
+        ByteLedger ledger = cluster.getSite(0).links().getLedger();
+        assertThat(ledger.getTransfers())
+                .extracting(ByteLedger.TransferBytes::destination)
+                .containsExactly("hub-0");
+        long copyBytes = ledger.getTotals().transferBytesSent();
+
+        cluster.stopHub(0);
+        long duringFailure = cluster.commit(0, List.of(delete("products", 0, null, null, null)));
+        assertThat(readRows(2, "products", duringFailure)).hasSize(PRODUCT_COUNT - 1);
+        cluster.startHub(0);
+        waitUntil(() -> cluster.getGateway(0).getConnectedSites().contains(0));
+        long afterRestart = cluster.commit(0, List.of(delete("products", 1, null, null, null)));
+        assertThat(readRows(0, "products", afterRestart)).hasSize(PRODUCT_COUNT - 2);
+
+        assertThat(ledger.getTotals().transferBytesSent() - copyBytes).isLessThan(1000);
+    }
+
+    @Test
+    void aSiteReceivesOnlyTheColumnsThatItLooksUpAndThenOnlyChanges() {
+        commitProducts();
+        long version = cluster.commit(1, List.of(upsert("sales", 1, 1, 1, "2026-01-01", 3, "1.00")));
+        long copyBytes = measureBytesToSite(0, version);
+        long unchangedBytes =
+                measureBytesToSite(1, cluster.commit(0, List.of(upsert("products", 3, "c3", 1, "renamed"))));
+        long changedBytes =
+                measureBytesToSite(1, cluster.commit(0, List.of(upsert("products", 3, "moved", 1, "renamed"))));
+
+        // The names alone take 16 bytes a product.
+        assertThat(copyBytes).isLessThan(PRODUCT_COUNT);
+        assertThat(unchangedBytes).isLessThan(250);
+        assertThat(changedBytes).isLessThan(250);
+    }
+
+    @Test
+    void anOfflineSourceLeavesTheLastDistributedVersionReadable() {
+        long version = cluster.commit(0, List.of(upsert("suppliers", 1, "NL")));
+        long completeAtNanos = open(0, version).getFreshness().completeAtNanos();
+        cluster.stopSite(0);
+
+        assertThatThrownBy(() -> open(2, version + 1))
+                .cause()
+                .isInstanceOfSatisfying(SitesUnavailableException.class, error -> {
+                    assertThat(error.getSites()).isEqualTo(IntRanges.of(0));
+                    assertThat(error.getReadableVersion()).isEqualTo(version);
+                });
+        assertThat(readRows(2, "suppliers", version)).containsExactly(List.of("1", "NL"));
+        assertThat(open(2, version).getFreshness().unreachableSites()).isEqualTo(IntRanges.of(0));
+        assertThat(open(2, version).getFreshness().completeAtNanos() - completeAtNanos)
+                .isNotPositive();
+    }
+
+    @Test
+    void aNewIncarnationOfTheSourceReplacesEveryCopy() {
+        cluster.commit(0, List.of(upsert("products", 1, "tea", 1, "a")));
+        long before = cluster.commit(1, List.of(upsert("sales", 1, 1, 1, "2026-01-01", 1, "1.00")));
+        assertThat(fetchCategories(1, before)).containsExactly(List.of("tea", "1"));
+
+        long statisticsBytes = cluster.getProxy(0, 0).getBytesToSite();
+        cluster.getSite(0).store().fence("test");
+        cluster.getSite(0).store().recover(TableLoader.EMPTY);
+        waitUntil(() -> cluster.getProxy(0, 0).getBytesToSite() > statisticsBytes + 500
+                && cluster.getGateway(0).getConnectedSites().contains(0));
+        long after = cluster.commit(0, List.of(upsert("products", 2, "milk", 1, "b")));
+
+        assertThat(fetchCategories(1, after)).containsExactly(Arrays.asList(null, "1"));
+        assertThat(open(1, after).getLastChangeVersion("suppliers", "country")).isGreaterThan(before);
+        assertThatThrownBy(cluster.getGateway(1)
+                        .fetch(1, groupSales(List.of(CATEGORY)), IntRanges.ALL, before, after, List.of())::join)
+                .matches(error -> CarpoolException.from(error).getCode() == ErrorCode.SNAPSHOT_TOO_OLD);
+    }
+
+    private long commitProducts() {
+        Random random = new Random(1);
+        return cluster.commit(
+                0,
+                IntStream.range(0, PRODUCT_COUNT)
+                        .mapToObj(id -> upsert(
+                                "products", id, "c" + id % 10, 1, new UUID(random.nextLong(), random.nextLong())))
+                        .toList());
+    }
+
+    private long measureBytesToSite(int hubIndex, long version) {
+        long startBytes = cluster.getProxy(1, hubIndex).getBytesToSite();
+        assertThat(fetchCategories(hubIndex, version)).hasSize(1);
+        return cluster.getProxy(1, hubIndex).getBytesToSite() - startBytes;
+    }
+
+    private List<List<String>> fetchCategories(int hubIndex, long version) {
+        AggregateDefinition definition = groupSales(List.of(CATEGORY));
+        return cluster.decodeRows(
+                Cells.getColumns(definition),
+                cluster.getGateway(hubIndex)
+                        .fetch(1, definition, IntRanges.ALL, 0, version, List.of())
+                        .join()
+                        .chunks());
+    }
+
+    private ReferenceSnapshot open(int hubIndex, long version) {
+        return cluster.getHub(hubIndex)
+                .links()
+                .getReferenceStore()
+                .open(version)
+                .join();
+    }
+
+    private List<List<String>> readRows(int hubIndex, String table, long version) {
+        return TestingLinkCluster.queryRows(
+                cluster.getHub(hubIndex).database(), open(hubIndex, version).getRelationSql(table));
+    }
+}

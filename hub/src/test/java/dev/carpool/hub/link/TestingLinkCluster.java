@@ -1,0 +1,231 @@
+package dev.carpool.hub.link;
+
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.config.NodeAddress;
+import dev.carpool.core.config.NodeConfig;
+import dev.carpool.core.config.Role;
+import dev.carpool.core.config.Settings;
+import dev.carpool.core.config.SiteLink;
+import dev.carpool.core.config.Topology;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.site.transfer.HubLinks;
+import dev.carpool.storage.ChunkScan;
+import dev.carpool.storage.Database;
+import dev.carpool.storage.schema.SchemaParser;
+import dev.carpool.storage.version.Change;
+import dev.carpool.storage.version.StoreOptions;
+import dev.carpool.storage.version.TableLoader;
+import dev.carpool.storage.version.Transaction;
+import dev.carpool.storage.version.VersionedStore;
+import dev.carpool.transport.rpc.RpcCaller;
+import dev.carpool.transport.rpc.RpcClient;
+import dev.carpool.transport.rpc.RpcHandlers;
+import dev.carpool.transport.rpc.RpcOptions;
+import dev.carpool.transport.rpc.RpcServer;
+import dev.carpool.transport.security.CertificateAuthority;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/** Three hubs and the sites 0 and 1 in one process, with real stores and TLS, and a proxy on every site link. */
+final class TestingLinkCluster implements AutoCloseable {
+    static final Catalog CATALOG = SchemaParser.parse("""
+            CREATE TABLE products (product_id integer PRIMARY KEY, category text, supplier_id integer, name text);
+            CREATE TABLE suppliers (supplier_id integer PRIMARY KEY, country text);
+            CREATE TABLE tags (product_id integer, tag text);
+            CREATE TABLE sales (site_id integer NOT NULL, receipt_id bigint NOT NULL, line_number integer NOT NULL,
+                sale_date date NOT NULL, product_id integer, amount numeric(10, 2),
+                PRIMARY KEY (site_id, receipt_id, line_number));
+            CREATE TABLE stock (site_id integer NOT NULL, product_id integer NOT NULL, on_hand integer,
+                PRIMARY KEY (site_id, product_id));
+            """, Set.of("products", "suppliers", "tags"), Settings.EMPTY);
+
+    private static final List<String> HUB_NAMES = List.of("hub-0", "hub-1", "hub-2");
+
+    private final Path directory;
+    private final CertificateAuthority authority;
+    private final Map<Integer, Hub> hubs = new ConcurrentHashMap<>();
+    private final Map<Integer, Site> sites = new HashMap<>();
+    private final List<List<TestingProxy>> proxies = new ArrayList<>();
+    private final Map<List<String>, RpcClient> peerClients = new ConcurrentHashMap<>();
+    private final AtomicLong version = new AtomicLong();
+    private final Database decoder = Database.openInMemory();
+
+    record Hub(Database database, SiteLinks links, RpcServer server) {}
+
+    record Site(Database database, VersionedStore store, HubLinks links) {}
+
+    TestingLinkCluster(Path directory) throws IOException {
+        this.directory = directory;
+        authority = CertificateAuthority.loadOrCreate(directory.resolve("authority"));
+        for (int siteId = 0; siteId < 2; siteId++) {
+            proxies.add(List.of(new TestingProxy(), new TestingProxy(), new TestingProxy()));
+        }
+        IntStream.range(0, HUB_NAMES.size()).forEach(this::startHub);
+        for (int siteId = 0; siteId < 2; siteId++) {
+            startSite(siteId);
+        }
+        waitUntil(() -> getGateway(0).getStatistics().size() == 2
+                && getGateway(1).getStatistics().size() == 2);
+    }
+
+    SiteGateway getGateway(int hubIndex) {
+        return hubs.get(hubIndex).links().getGateway();
+    }
+
+    Hub getHub(int hubIndex) {
+        return hubs.get(hubIndex);
+    }
+
+    Site getSite(int siteId) {
+        return sites.get(siteId);
+    }
+
+    Path getSiteDirectory(int siteId) {
+        return directory.resolve(SiteLink.getNodeName(siteId));
+    }
+
+    TestingProxy getProxy(int siteId, int hubIndex) {
+        return proxies.get(siteId).get(hubIndex);
+    }
+
+    void startHub(int hubIndex) {
+        NodeConfig config = createConfig(HUB_NAMES.get(hubIndex), Role.HUB, 0);
+        Database database = Database.openInMemory();
+        RpcHandlers handlers = new RpcHandlers();
+        SiteLinks links = new SiteLinks(config, database, handlers, peer -> getPeerClient(config, peer));
+        RpcServer server = RpcServer.start("127.0.0.1", 0, RpcOptions.of(config), handlers);
+        hubs.put(hubIndex, new Hub(database, links, server));
+        proxies.forEach(siteProxies -> siteProxies.get(hubIndex).setHubPort(server.getPort()));
+    }
+
+    void stopHub(int hubIndex) {
+        proxies.forEach(siteProxies -> siteProxies.get(hubIndex).setHubPort(0));
+        Hub hub = hubs.remove(hubIndex);
+        hub.server().close();
+        hub.links().close();
+        hub.database().close();
+    }
+
+    void startSite(int siteId) {
+        NodeConfig config = createConfig(SiteLink.getNodeName(siteId), Role.SITE, siteId);
+        Path dataDirectory = config.dataDirectory();
+        Database database = Database.open(new Database.Options(dataDirectory.resolve("site.duckdb"), 2, 512, null));
+        VersionedStore store =
+                VersionedStore.open(database, StoreOptions.of(dataDirectory, siteId, CATALOG), TableLoader.EMPTY);
+        sites.put(siteId, new Site(database, store, HubLinks.start(config, database, store)));
+    }
+
+    void stopSite(int siteId) {
+        Site site = sites.remove(siteId);
+        site.links().close();
+        site.store().close();
+        site.database().close();
+    }
+
+    /** Commits after every earlier commit, and returns the version. */
+    long commit(int siteId, List<Change> changes) {
+        version.set(getSite(siteId).store().commit(new Transaction(null, version.get(), changes)));
+        return version.get();
+    }
+
+    static Change upsert(String table, Object... values) {
+        return new Change(table, Change.Operation.UPSERT, toTexts(values));
+    }
+
+    static Change delete(String table, Object... values) {
+        return new Change(table, Change.Operation.DELETE, toTexts(values));
+    }
+
+    /** Returns the text of each value of each row. */
+    List<List<String>> decodeRows(List<Column> columns, List<byte[]> chunks) {
+        try (ChunkScan scan = ChunkScan.open(columns, chunks)) {
+            return queryRows(decoder, scan.getRelationSql());
+        }
+    }
+
+    static List<List<String>> queryRows(Database database, String relationSql) {
+        return database.query("SELECT CAST(COLUMNS(*) AS VARCHAR) FROM " + relationSql + " AS r", row -> {
+            List<String> values = new ArrayList<>();
+            for (int index = 1; index <= row.getMetaData().getColumnCount(); index++) {
+                values.add(row.getString(index));
+            }
+            return values;
+        });
+    }
+
+    static void waitUntil(BooleanSupplier condition) {
+        long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(60);
+        while (!condition.getAsBoolean()) {
+            if (System.nanoTime() - deadlineNanos > 0) {
+                throw new AssertionError("The condition did not hold within 60 s");
+            }
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        List.copyOf(sites.keySet()).forEach(this::stopSite);
+        peerClients.values().forEach(RpcClient::close);
+        List.copyOf(hubs.keySet()).forEach(this::stopHub);
+        for (TestingProxy proxy : proxies.stream().flatMap(List::stream).toList()) {
+            proxy.close();
+        }
+        decoder.close();
+    }
+
+    /** A restarted hub has a new port, and so gets a new client. */
+    private RpcCaller getPeerClient(NodeConfig config, String peer) {
+        int hubIndex = HUB_NAMES.indexOf(peer);
+        Hub hub = hubs.get(hubIndex);
+        int port = hub == null ? getProxy(0, hubIndex).getPort() : hub.server().getPort();
+        return peerClients.computeIfAbsent(
+                List.of(config.name(), peer, Integer.toString(port)),
+                _ -> RpcClient.start(
+                        new NodeAddress(peer, "127.0.0.1", port, 0, ""), RpcOptions.of(config), new RpcHandlers()));
+    }
+
+    private NodeConfig createConfig(String name, Role role, int siteId) {
+        List<NodeAddress> addresses = IntStream.range(0, HUB_NAMES.size())
+                .mapToObj(index -> new NodeAddress(
+                        HUB_NAMES.get(index),
+                        "127.0.0.1",
+                        getProxy(siteId, index).getPort(),
+                        0,
+                        ""))
+                .toList();
+        List<SiteLink> links = List.of(new SiteLink(0, "", 20, 80, HUB_NAMES), new SiteLink(1, "", 20, 80, HUB_NAMES));
+        return new NodeConfig(
+                name,
+                role,
+                siteId,
+                "127.0.0.1",
+                0,
+                0,
+                directory.resolve(name),
+                null,
+                directory.resolve(name + ".marker"),
+                authority.issue(name, List.of("127.0.0.1"), directory.resolve(name + "-tls")),
+                List.of(),
+                CATALOG,
+                new Topology(List.of(), addresses, links, 1000),
+                Settings.EMPTY);
+    }
+
+    private static List<String> toTexts(Object... values) {
+        return Arrays.stream(values).map(value -> Objects.toString(value, null)).toList();
+    }
+}

@@ -1,0 +1,244 @@
+package dev.carpool.hub.link;
+
+import static dev.carpool.hub.link.TestingDefinitions.AMOUNT;
+import static dev.carpool.hub.link.TestingDefinitions.DATE;
+import static dev.carpool.hub.link.TestingDefinitions.MAX_AMOUNT;
+import static dev.carpool.hub.link.TestingDefinitions.PRODUCT;
+import static dev.carpool.hub.link.TestingDefinitions.RECEIPT;
+import static dev.carpool.hub.link.TestingDefinitions.REVENUE;
+import static dev.carpool.hub.link.TestingDefinitions.SALES;
+import static dev.carpool.hub.link.TestingDefinitions.groupSales;
+import static dev.carpool.hub.link.TestingDefinitions.isGreater;
+import static dev.carpool.hub.link.TestingLinkCluster.upsert;
+import static dev.carpool.hub.link.TestingLinkCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.hub.link.SiteGateway.Transfer;
+import dev.carpool.site.ledger.ByteLedger;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TransferTest {
+    private static final int ROW_COUNT = 100_000;
+    private static final AggregateDefinition LARGE = groupSales(List.of(RECEIPT, PRODUCT), REVENUE);
+    private static final AggregateDefinition SMALL = groupSales(List.of(DATE), REVENUE);
+
+    private TestingLinkCluster cluster;
+
+    @BeforeEach
+    void startCluster(@TempDir Path directory) throws IOException {
+        cluster = new TestingLinkCluster(directory);
+    }
+
+    @AfterEach
+    void stopCluster() throws IOException {
+        cluster.close();
+    }
+
+    @Test
+    void resumesAfterADisconnectWithoutResendingReceivedSegments() throws IOException {
+        long version = commitRandomSales(ROW_COUNT);
+        Transfer expected = fetch(1, LARGE, version).join();
+        TestingProxy proxy = cluster.getProxy(1, 0);
+        proxy.stallAfter(getSize(expected) * 3 / 4);
+        CompletableFuture<Transfer> resumed = fetch(0, LARGE, version);
+        waitUntil(proxy::isStalled);
+        // Once a later request has been sent, the hub has had a turn to read what the proxy forwarded.
+        long bytesToSite = proxy.getBytesToSite();
+        waitUntil(() -> proxy.getBytesToSite() > bytesToSite);
+        long bytesBeforeDisconnect = proxy.getBytesFromSite();
+
+        proxy.disconnect();
+
+        assertThat(resumed.join().chunks()).containsExactlyElementsOf(expected.chunks());
+        assertThat(proxy.getBytesFromSite() - bytesBeforeDisconnect).isLessThan(getSize(expected) / 2);
+    }
+
+    @Test
+    void aStalledHubDoesNotDelayAnotherConsumer() {
+        long version = commitRandomSales(ROW_COUNT);
+        cluster.getProxy(1, 0).stallAfter(100_000);
+        CompletableFuture<Transfer> stalled = fetch(0, LARGE, version);
+        waitUntil(cluster.getProxy(1, 0)::isStalled);
+
+        Transfer other = fetch(1, LARGE, version).join();
+
+        assertThat(stalled).isNotDone();
+        assertThat(cluster.decodeRows(Cells.getColumns(LARGE), other.chunks())).hasSize(ROW_COUNT);
+        cluster.getProxy(1, 0).resume();
+        assertThat(stalled.join().chunks()).containsExactlyElementsOf(other.chunks());
+    }
+
+    @Test
+    void aCorruptSpoolFileIsRecomputed() throws IOException {
+        long version = commitRandomSales(ROW_COUNT);
+        Transfer expected = fetch(0, LARGE, version).join();
+        try (Stream<Path> files = Files.list(cluster.getSiteDirectory(1).resolve("spool"))) {
+            Path file = files.findFirst().orElseThrow();
+            byte[] content = Files.readAllBytes(file);
+            content[content.length / 2] ^= 1;
+            Files.write(file, content);
+        }
+
+        assertThat(fetch(1, LARGE, version).join().chunks()).containsExactlyElementsOf(expected.chunks());
+    }
+
+    @Test
+    void theLedgerEqualsTheProxiesCountsAndSurvivesARestart() {
+        long version = commitRandomSales(ROW_COUNT);
+        CompletableFuture<Transfer> large =
+                cluster.getGateway(0).fetch(1, LARGE, IntRanges.ALL, 0, version, List.of(7L, 8L, 9L));
+        cluster.getGateway(1)
+                .fetch(1, SMALL, IntRanges.ALL, 0, version, List.of(9L))
+                .join();
+        long payloadBytes = getSize(large.join());
+        ByteLedger ledger = cluster.getSite(1).links().getLedger();
+
+        waitUntil(() -> {
+            ByteLedger.Totals totals = ledger.getTotals();
+            return totals.transferBytesSent() + totals.controlBytesSent() == sumProxies(TestingProxy::getBytesFromSite)
+                    && totals.bytesReceived() == sumProxies(TestingProxy::getBytesToSite);
+        });
+        long transferBytes = ledger.getTotals().transferBytesSent();
+        assertThat(transferBytes).isBetween(payloadBytes, payloadBytes * 101 / 100);
+        assertThat(ledger.getTransfers())
+                .extracting(ByteLedger.TransferBytes::destination)
+                .containsExactlyInAnyOrder("hub-0", "hub-1");
+        assertThat(ledger.getQueries())
+                .extracting(ByteLedger.QueryBytes::queryId)
+                .containsExactly("7", "8", "9");
+        assertThat(ledger.getQueries().stream()
+                        .mapToLong(ByteLedger.QueryBytes::bytesSent)
+                        .sum())
+                .isEqualTo(transferBytes);
+
+        cluster.stopSite(1);
+        cluster.startSite(1);
+        assertThat(cluster.getSite(1).links().getLedger().getTransfers()).isEqualTo(ledger.getTransfers());
+    }
+
+    @Test
+    void aFailingOrCancelledFetchLeavesItsBatchIntact() {
+        long version = commitRandomSales(100);
+        CompletableFuture<Transfer> failing =
+                fetch(0, groupSales(List.of(new Column("missing", SqlType.INTEGER))), version);
+        fetch(0, LARGE, version).cancel(false);
+        CompletableFuture<Transfer> valid = fetch(0, LARGE, version);
+
+        assertThatThrownBy(failing::join).hasMessageContaining("site-1").hasMessageContaining("missing");
+        assertThat(cluster.decodeRows(Cells.getColumns(LARGE), valid.join().chunks()))
+                .hasSize(100);
+    }
+
+    @Test
+    void repeatedRequestsWithEmptyResultsCostFewBytes() {
+        long version = commitRandomSales(10);
+        long laterVersion = cluster.commit(1, List.of(upsert("stock", 1, 1, 1)));
+        List<AggregateDefinition> definitions = IntStream.range(0, 2000)
+                .mapToObj(bound -> new AggregateDefinition(
+                        SALES, List.of(isGreater(AMOUNT, bound)), List.of(DATE, PRODUCT), List.of(REVENUE, MAX_AMOUNT)))
+                .toList();
+        TestingProxy proxy = cluster.getProxy(1, 0);
+        for (int maxBytesPerRequest : List.of(40, 15)) {
+            long startBytes = proxy.getBytesToSite() + proxy.getBytesFromSite();
+            List<CompletableFuture<Transfer>> transfers = definitions.stream()
+                    .map(definition -> cluster.getGateway(0)
+                            .fetch(1, definition, IntRanges.ALL, version, laterVersion, List.of(1L)))
+                    .toList();
+            assertThat(transfers).allMatch(transfer -> transfer.join().chunks().isEmpty());
+            long bytes = proxy.getBytesToSite() + proxy.getBytesFromSite() - startBytes;
+            assertThat(bytes / definitions.size()).isLessThan(maxBytesPerRequest);
+        }
+    }
+
+    @Test
+    void anUnreachableSiteFailsItsRequests() {
+        long version = commitRandomSales(1);
+        cluster.stopSite(1);
+
+        assertThatThrownBy(fetch(0, SMALL, version)::join)
+                .matches(error -> CarpoolException.from(error).getCode() == ErrorCode.CONNECTION_FAILURE);
+        assertThat(cluster.getGateway(0).getConnectedSites()).isEqualTo(IntRanges.of(0));
+    }
+
+    @Test
+    void aSiteOnAnOldDiskIsFencedEvenAfterTheHubsRestart(@TempDir Path backup) throws IOException {
+        commitRandomSales(1);
+        cluster.stopSite(1);
+        copyTree(cluster.getSiteDirectory(1), backup.resolve("old"));
+        cluster.startSite(1);
+        long version = commitRandomSales(2);
+        waitUntil(() -> cluster.getGateway(0).getConnectedSites().contains(1));
+        cluster.getGateway(0).advance(1, version, version, Map.of(), List.of()).join();
+        cluster.stopSite(1);
+        cluster.stopHub(0);
+        cluster.startHub(0);
+        Files.move(cluster.getSiteDirectory(1), backup.resolve("new"));
+        Files.move(backup.resolve("old"), cluster.getSiteDirectory(1));
+
+        cluster.startSite(1);
+
+        waitUntil(() -> cluster.getSite(1).store().findUnavailableReason().isPresent());
+        assertThatThrownBy(fetch(0, SMALL, version)::join)
+                .matches(error -> CarpoolException.from(error).getCode() == ErrorCode.CONNECTION_FAILURE);
+    }
+
+    private CompletableFuture<Transfer> fetch(int hubIndex, AggregateDefinition definition, long version) {
+        return cluster.getGateway(hubIndex).fetch(1, definition, IntRanges.ALL, 0, version, List.of());
+    }
+
+    private long commitRandomSales(int rowCount) {
+        Random random = new Random(rowCount);
+        return cluster.commit(
+                1,
+                IntStream.range(0, rowCount)
+                        .mapToObj(_ -> upsert(
+                                "sales",
+                                1,
+                                random.nextLong(),
+                                1,
+                                "2026-01-01",
+                                random.nextInt(),
+                                BigDecimal.valueOf(random.nextInt(), 2)))
+                        .toList());
+    }
+
+    private long sumProxies(ToLongFunction<TestingProxy> counter) {
+        return IntStream.range(0, 3)
+                .mapToLong(hubIndex -> counter.applyAsLong(cluster.getProxy(1, hubIndex)))
+                .sum();
+    }
+
+    private static long getSize(Transfer transfer) {
+        return transfer.chunks().stream().mapToLong(chunk -> chunk.length).sum();
+    }
+
+    private static void copyTree(Path source, Path target) throws IOException {
+        try (Stream<Path> paths = Files.walk(source)) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, target.resolve(source.relativize(path).toString()));
+            }
+        }
+    }
+}
