@@ -50,8 +50,9 @@ public final class CatalogDatabase implements AutoCloseable {
             Set.of("current_user", "session_user", "current_role", "current_schema", "current_catalog");
     private static final Pattern SESSION_FUNCTION = Pattern.compile(
             "pg_(?!typeof).*|has_.*_privilege|version|current_(setting|database|schemas)|getdatabaseencoding|format_type|to_reg.*");
-    private static final Pattern DERIVED_LABEL =
-            Pattern.compile("(?:CAST\\()*(?:\\w+\\.)?\"?([a-z_]\\w*?)(?:_star)?\"?(?:\\(| AS ).*", Pattern.DOTALL);
+    private static final Pattern DERIVED_LABEL = Pattern.compile(
+            "(?:CAST\\(|reg(?:class|type)\\()*+(?:\\w+\\.)?\"?([a-z_]\\w*?)(?:_star)?\"?(?:[()]| AS ).*",
+            Pattern.DOTALL);
     private static final Map<String, ScalarType> TYPES_BY_DUCKDB_NAME = Map.ofEntries(
             Map.entry("BOOLEAN", ScalarType.BOOL),
             Map.entry("SMALLINT", ScalarType.INT2),
@@ -151,8 +152,11 @@ public final class CatalogDatabase implements AutoCloseable {
 
     private <T> T runStatement(Connection connection, CatalogQuery query, StatementReader<T> reader)
             throws SQLException {
-        SqlToken first = new SqlLexer(query.sql()).readToken().orElseThrow();
-        if (Stream.of("select", "with", "values", "table", "(").noneMatch(first::matches)) {
+        List<SqlToken> tokens = SqlLexer.tokenize(query.sql());
+        if (Stream.of("select", "with", "values", "table", "(").noneMatch(tokens.getFirst()::matches)
+                || tokens.stream()
+                        .anyMatch(token ->
+                                Stream.of("insert", "update", "delete", "merge").anyMatch(token::matches))) {
             throw new CarpoolException(ErrorCode.FEATURE_NOT_SUPPORTED, "the catalog supports only SELECT");
         }
         String sql = CatalogTranslator.translateQuery(query, forbiddenNames);

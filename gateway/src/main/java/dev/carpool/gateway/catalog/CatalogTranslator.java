@@ -49,7 +49,8 @@ final class CatalogTranslator {
             "json_object",
             "json_agg",
             "json_group_array");
-    private static final Set<String> SET_FUNCTIONS = Set.of("generate_series", "unnest");
+    private static final Map<String, String> ARRAY_OPERATORS = Map.of("= any", "=@", "<> all", "!=@", "!= all", "!=@");
+    private static final Set<String> FROM_FUNCTIONS = Set.of("generate_series", "unnest", "string_to_array");
     private static final Set<String> KEYWORDS = Set.of(
             "select",
             "distinct",
@@ -129,6 +130,9 @@ final class CatalogTranslator {
 
     private void addGroup(List<String> items, List<String> group) {
         String name = items.isEmpty() ? "" : items.getLast();
+        String previous = items.size() < 2 ? "" : items.get(items.size() - 2);
+        String arrayOperator = ARRAY_OPERATORS.get(previous + " " + name);
+        String text = "(" + String.join(" ", group) + ")";
         int asIndex = group.lastIndexOf("as");
         if (name.equals("operator")) {
             items.set(items.size() - 1, String.join("", group));
@@ -138,22 +142,31 @@ final class CatalogTranslator {
                     formatCast(
                             String.join(" ", group.subList(0, asIndex)),
                             String.join(" ", group.subList(asIndex + 1, group.size()))));
-        } else {
-            items.add("(" + String.join(" ", group) + ")");
-            if (SET_FUNCTIONS.contains(name)
-                    && items.size() > 2
-                    && List.of("from", "join", ",").contains(items.get(items.size() - 3))) {
-                addColumnAlias(items);
+        } else if (arrayOperator != null
+                && !group.isEmpty()
+                && !group.getFirst().equals("select")) {
+            // DuckDB turns ANY and ALL into a subquery, which it does not allow in the condition of an outer join.
+            items.removeLast();
+            items.set(items.size() - 1, arrayOperator);
+            items.add(text);
+        } else if (FROM_FUNCTIONS.contains(name)
+                && List.of("from", "join", ",").contains(previous)
+                && items.lastIndexOf("from") > items.lastIndexOf("select")) {
+            if (name.equals("string_to_array")) {
+                items.set(items.size() - 1, "unnest");
+                text = "([" + name + text + "])";
             }
+            items.add(text);
+            addColumnAlias(items);
+        } else {
+            items.add(text);
         }
     }
 
-    /** In PostgreSQL the table alias of a set-returning function in FROM also names its column. */
+    /** In PostgreSQL the table alias of a function in FROM also names its column. */
     private void addColumnAlias(List<String> items) {
         int aliasIndex = isNext("as") ? index + 1 : index;
-        boolean isInFromClause = items.lastIndexOf("from") > items.lastIndexOf("select");
-        if (isInFromClause
-                && aliasIndex < tokens.size()
+        if (aliasIndex < tokens.size()
                 && tokens.get(aliasIndex).isIdentifier()
                 && !KEYWORDS.contains(tokens.get(aliasIndex).text())
                 && !tokens.get(aliasIndex).matches("with")

@@ -24,7 +24,8 @@ CREATE MACRO current_setting(setting_name) AS coalesce(
     (setting_name, is_optional) AS getvariable('settings')[lower(setting_name)];
 CREATE VIEW pg_settings AS
 SELECT unnest(map_keys(getvariable('settings'))) AS name, unnest(map_values(getvariable('settings'))) AS setting,
-    NULL::text AS unit, '' AS category, '' AS short_desc, 'user' AS context, 'string' AS vartype, 'default' AS source;
+    NULL::text AS unit, '' AS category, '' AS short_desc, 'user' AS context, 'string' AS vartype, 'default' AS source,
+    setting AS boot_val, setting AS reset_val;
 CREATE VIEW pg_roles AS
 SELECT 10::uint32 AS oid, getvariable('user_name') AS rolname, false AS rolsuper, true AS rolinherit,
     false AS rolcreaterole, false AS rolcreatedb, true AS rolcanlogin, false AS rolreplication, -1 AS rolconnlimit,
@@ -121,6 +122,9 @@ CREATE MACRO pg_get_keywords() AS TABLE SELECT NULL::text AS word, NULL::text AS
 CREATE MACRO regexp_full_match(subject, pattern) AS regexp_matches(subject, pattern);
 CREATE MACRO "~*"(subject, pattern) AS regexp_matches(subject, pattern, 'i');
 CREATE MACRO "!~*"(subject, pattern) AS NOT regexp_matches(subject, pattern, 'i');
+-- CatalogTranslator writes these operators for = ANY and <> ALL.
+CREATE MACRO "=@"(element, elements) AS list_contains(elements::text[], element::text);
+CREATE MACRO "!=@"(element, elements) AS NOT list_contains(elements::text[], element::text);
 CREATE MACRO quote_ident(name) AS
     CASE WHEN regexp_matches(name, '^[a-z_][a-z0-9_]*$') THEN name ELSE '"' || replace(name, '"', '""') || '"' END;
 CREATE MACRO parse_ident(name) AS string_split(replace(name, '"', ''), '.');
