@@ -62,6 +62,8 @@ public final class HubNode implements AutoCloseable {
                 .findFirst()
                 .orElseThrow(() -> new CarpoolException(
                         ErrorCode.CONFIG_FILE_ERROR, "The topology does not list this hub: name=" + config.name()));
+        // The registry that serves the metrics must exist before any component registers one.
+        Routes routes = new Routes().addHealth(Optional::empty).addMetrics();
         Database database = addComponent(openDatabase(config));
         database.run(PostgresFunctions::install);
         RpcHandlers handlers = new RpcHandlers();
@@ -74,8 +76,7 @@ public final class HubNode implements AutoCloseable {
         addComponent(new HubExecutor(config, database, new HubExecutor.Sources(gateway, references, store), peers))
                 .registerMethods(handlers);
         addComponent(RpcServer.start(config.listenHost(), address.rpcPort(), RpcOptions.of(config), handlers));
-        addComponent(
-                HttpServer.start(config, new Routes().addHealth(Optional::empty).addMetrics()));
+        addComponent(HttpServer.start(config, routes));
     }
 
     /** The database holds only what a hub can obtain again, so it is in memory and spills to the data directory. */

@@ -45,7 +45,8 @@ final class ExplainText {
         lines.add("Residual on " + query.mergeHub()
                 + (completed == null
                         ? ""
-                        : format(
+                        : String.format(
+                                Locale.ROOT,
                                 " (rows=%d, input_wait_ms=%.1f, run_ms=%.1f)",
                                 completed.rowCount(),
                                 completed.profile().inputWaitNanos() / 1e6,
@@ -62,12 +63,17 @@ final class ExplainText {
                         completed == null ? null : completed.profile().inputs().get(index);
                 lines.addAll(formatFragment(window, attempt, index, fragmentIndexes.next(), profile));
             } else {
-                lines.add(format("  -> Fragment %d selects no site or no date, and reads nothing", index));
+                lines.add(String.format(
+                        Locale.ROOT, "  -> Fragment %d selects no site or no date, and reads nothing", index));
             }
         }
-        lines.add(format(
+        lines.add(String.format(
+                Locale.ROOT,
                 "Window: snapshot_version=%d, query_count=%d, transfer_count=%d, planning_ms=%.1f",
-                window.version, summary.queryCount(), summary.transferCount(), summary.planningMs()));
+                window.version,
+                summary.queryCount(),
+                summary.transferCount(),
+                summary.planningMs()));
         return lines;
     }
 
@@ -87,24 +93,30 @@ final class ExplainText {
                 .filter(queryId -> !queryId.equals(Long.toString(attempt.queryId)))
                 .toList();
         return List.of(
-                format(
+                String.format(
+                                Locale.ROOT,
                                 "  -> Fragment %d: roll up%s on %s",
-                                index, formatJoins(hubJoins), String.join(", ", fragment.hubs()))
+                                index,
+                                formatJoins(hubJoins),
+                                String.join(", ", fragment.hubs()))
                         + (profile == null
                                 ? ""
-                                : format(
+                                : String.format(
+                                        Locale.ROOT,
                                         " (cells=%d, backbone_bytes=%d)",
-                                        profile.cellCount(), profile.backboneBytes())),
+                                        profile.cellCount(),
+                                        profile.backboneBytes())),
                 "       " + fragment.definition(),
-                format("       Sites: %s; dates: %s", fragment.sites(), fragment.dates()),
-                format(
+                String.format(Locale.ROOT, "       Sites: %s; dates: %s", fragment.sites(), fragment.dates()),
+                String.format(
+                        Locale.ROOT,
                         "       -> Transfer %d: scan, filter, aggregate%s at the sites (estimated_bytes=%d%s)",
                         transfer.index(),
                         formatJoins(siteJoins),
                         transfer.estimatedBytes(),
                         profile == null ? "" : ", actual_bytes=" + profile.siteLinkBytes()),
                 "            " + transfer.definition(),
-                format("            Sites: %s; dates: %s", transfer.sites(), transfer.dates()),
+                String.format(Locale.ROOT, "            Sites: %s; dates: %s", transfer.sites(), transfer.dates()),
                 "            Shared with " + otherIds.size() + " other queries of the window"
                         + (otherIds.isEmpty() ? "" : ": ")
                         + otherIds.stream().limit(MAX_LISTED_QUERIES).collect(Collectors.joining(", "))
@@ -121,9 +133,5 @@ final class ExplainText {
 
     private static String formatJoins(Set<String> tables) {
         return tables.isEmpty() ? "" : " and join " + String.join(", ", tables);
-    }
-
-    private static String format(String template, Object... arguments) {
-        return String.format(Locale.ROOT, template, arguments);
     }
 }

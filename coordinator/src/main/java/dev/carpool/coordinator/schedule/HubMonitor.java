@@ -104,7 +104,10 @@ final class HubMonitor {
     /** Returns the slices that live hubs retain. The instance changes only when the slices do. */
     List<Slice> getRetained() {
         if (retained == null) {
-            retained = streamLiveHubs().flatMap(hub -> hub.retained.stream()).toList();
+            retained = streamLiveHubs()
+                    .flatMap(hub -> hub.retained.stream())
+                    .distinct()
+                    .toList();
         }
         return retained;
     }

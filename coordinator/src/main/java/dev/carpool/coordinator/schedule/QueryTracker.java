@@ -32,6 +32,8 @@ final class QueryTracker {
     private static final Duration SITE_RETRY_INTERVAL = Duration.ofSeconds(10);
 
     private static final Duration SITE_POLL_INTERVAL = Duration.ofMillis(500);
+    /** Bounds the reusable results while only pinned queries arrive, which do not advance the version. */
+    private static final Duration MAX_RESULT_REUSE_AGE = Duration.ofMinutes(1);
 
     private final EventLoop loop;
     private final SharingMode sharing;
@@ -42,6 +44,7 @@ final class QueryTracker {
     private final Map<Attempt.Key, Attempt> sharedAttempts = new HashMap<>();
 
     private long sharedVersion;
+    private long sharedAtNanos;
     private int runningAttemptCount;
 
     QueryTracker(
@@ -55,6 +58,7 @@ final class QueryTracker {
         this.monitor = monitor;
         this.versions = versions;
         this.gatherer = gatherer;
+        sharedAtNanos = loop.getNanos();
     }
 
     void submit(PendingQuery query) {
@@ -82,7 +86,9 @@ final class QueryTracker {
                 .orElse(0L);
         if (sharing != SharingMode.FULL) {
             sharedAttempts.clear();
-        } else if (sharedVersion != versions.getCurrentVersion()) {
+        } else if (sharedVersion != versions.getCurrentVersion()
+                || loop.getNanos() - sharedAtNanos > MAX_RESULT_REUSE_AGE.toNanos()) {
+            sharedAtNanos = loop.getNanos();
             sharedVersion = versions.getCurrentVersion();
             sharedAttempts.values().removeIf(attempt -> attempt.isFinished);
         }

@@ -50,7 +50,7 @@ final class WindowScheduler implements QueryScheduler {
     private final DispatchedWindow.Context dispatchContext;
     private final WindowHistory history = new WindowHistory();
     private final Map<Long, DispatchedWindow> openWindows = new LinkedHashMap<>();
-    private final Set<CompletableFuture<QueryOutcome>> pendingOutcomes = ConcurrentHashMap.newKeySet();
+    private final Set<PendingQuery> pendingQueries = ConcurrentHashMap.newKeySet();
     private long nextWindowId;
     private volatile long currentVersion;
     private volatile boolean isClosed;
@@ -91,8 +91,8 @@ final class WindowScheduler implements QueryScheduler {
     @Override
     public CompletableFuture<QueryOutcome> execute(ScheduledQuery request) {
         PendingQuery query = new PendingQuery(request);
-        pendingOutcomes.add(query.outcome);
-        var _ = query.outcome.whenComplete((_, _) -> pendingOutcomes.remove(query.outcome));
+        pendingQueries.add(query);
+        var _ = query.outcome.whenComplete((_, _) -> pendingQueries.remove(query));
         if (isClosed) {
             query.outcome.cancel(false);
         } else {
@@ -134,7 +134,7 @@ final class WindowScheduler implements QueryScheduler {
     @Override
     public void close() {
         isClosed = true;
-        pendingOutcomes.forEach(outcome -> outcome.cancel(false));
+        pendingQueries.forEach(query -> query.outcome.cancel(false));
         loop.execute(() -> {
             calls.cancelAll();
             environment.onClose.run();

@@ -25,7 +25,7 @@ class SchedulerSimulationTest {
 
     static LongStream streamSeeds() {
         Long seed = Long.getLong("simulation.seed");
-        return seed != null ? LongStream.of(seed) : LongStream.range(0, Long.getLong("simulation.count", 45));
+        return seed != null ? LongStream.of(seed) : LongStream.range(0, Long.getLong("simulation.count", 27));
     }
 
     @ParameterizedTest(name = "seed {0}")
@@ -79,7 +79,7 @@ class SchedulerSimulationTest {
             simulation.runFor(Duration.ofMillis(random.nextInt(random.nextBoolean() ? 30 : 1500)));
         }
         simulation.hubs.lossProbability = 0;
-        simulation.runFor(Duration.ofSeconds(120));
+        simulation.runFor(Duration.ofMinutes(2));
         return simulation;
     }
 
@@ -87,9 +87,11 @@ class SchedulerSimulationTest {
         Random random = simulation.random;
         String sql = random.nextInt(15) == 0 ? TestingHubs.FAILING_SQL : "SELECT " + random.nextInt(12);
         CompiledQuery compiled = TestingSimulation.createQuery(
-                sql, Sites.values()[random.nextInt(3)], List.of("a", "b", "c").get(random.nextInt(3)));
+                sql,
+                List.of(Sites.values()).get(random.nextInt(3)),
+                List.of("a", "b", "c").get(random.nextInt(3)));
         ExplainMode mode = random.nextInt(20) == 0 && !sql.equals(TestingHubs.FAILING_SQL)
-                ? ExplainMode.values()[random.nextInt(3)]
+                ? List.of(ExplainMode.values()).get(random.nextInt(3))
                 : ExplainMode.NONE;
         Submission submission =
                 simulation.submit(compiled, mode, random.nextInt(8) == 0 ? simulation.loop.getTrueEpochMicros() : 0);

@@ -4,6 +4,7 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.config.Topology;
+import dev.carpool.core.statistics.TableStatistics;
 import dev.carpool.planner.WindowPlan;
 import dev.carpool.planner.protocol.Confirmation;
 import dev.carpool.planner.protocol.Failure;
@@ -21,7 +22,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -31,6 +31,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -43,6 +44,21 @@ final class TestingHubs implements HubCaller {
     /** The residual that fails with a user's error. */
     static final String FAILING_SQL = "SELECT 1 / 0";
 
+    private static final TableStatistics.ColumnStatistics FOUR_VALUES = new TableStatistics.ColumnStatistics(4, 2, 0);
+    /** They claim that column b determines a and c, which the sites' rows contradict. */
+    private static final Map<Integer, Map<String, TableStatistics>> STATISTICS = IntStream.rangeClosed(1, SITE_COUNT)
+            .boxed()
+            .collect(Collectors.toMap(
+                    siteId -> siteId,
+                    _ -> Map.of(
+                            "facts",
+                            new TableStatistics(
+                                    1_000_000,
+                                    IntRanges.ALL,
+                                    Map.of("a", FOUR_VALUES, "c", FOUR_VALUES),
+                                    List.of("b"),
+                                    List.of("a", "c")))));
+
     final Map<String, Hub> hubs = new TreeMap<>();
     /** What each stored result was computed from, by result id. */
     final Map<String, Answer> answers = new HashMap<>();
@@ -50,20 +66,21 @@ final class TestingHubs implements HubCaller {
     final Map<Integer, Duration> siteClockOffsets = new HashMap<>();
     double lossProbability;
     Duration transferTime = Duration.ofMillis(40);
-    boolean rejectsDeterminedKeys;
+    int violationCount;
     int runCount;
 
     private final TestingEventLoop loop;
     private final Random random;
     private final Map<Integer, Long> closedVersions = new HashMap<>();
     private final Set<Integer> offlineSites = new TreeSet<>();
+    private long nextCallId;
 
     record Answer(String residualSql, long version, List<List<Integer>> sitesByInput, List<String> hubs) {}
 
     /** The volatile state of one hub. */
     static final class Hub {
         final Map<Long, OpenWindow> windows = new HashMap<>();
-        final Set<CompletableFuture<?>> calls = new LinkedHashSet<>();
+        final Map<Long, CompletableFuture<?>> calls = new TreeMap<>();
         final List<Runnable> deferred = new ArrayList<>();
         long term;
         boolean isDown;
@@ -96,7 +113,7 @@ final class TestingHubs implements HubCaller {
         Hub old = hubs.put(name, new Hub());
         old.isDown = true;
         hubs.get(name).isDown = true;
-        List.copyOf(old.calls).forEach(call -> call.completeExceptionally(createConnectionFailure()));
+        List.copyOf(old.calls.values()).forEach(call -> call.completeExceptionally(createConnectionFailure()));
     }
 
     void pauseHub(String name) {
@@ -115,11 +132,12 @@ final class TestingHubs implements HubCaller {
     public <Q, R> CompletableFuture<R> call(String name, RpcMethod<Q, R> method, Q request, Duration timeout) {
         Hub hub = hubs.get(name);
         CompletableFuture<R> future = new CompletableFuture<>();
-        hub.calls.add(future);
+        long callId = nextCallId++;
+        hub.calls.put(callId, future);
         EventLoop.Timer timer = loop.schedule(timeout, () -> future.completeExceptionally(createConnectionFailure()));
         var _ = future.whenComplete((_, _) -> {
             timer.cancel();
-            hub.calls.remove(future);
+            hub.calls.remove(callId);
         });
         @SuppressWarnings("unchecked") // handleRequest replies with the method's response type.
         Consumer<Object> reply = value -> transmit(hub, future, () -> future.complete((R) value));
@@ -159,7 +177,7 @@ final class TestingHubs implements HubCaller {
                 reply.accept(
                         new Heartbeat.Reply(IntRanges.range(0, SITE_COUNT + 1).subtract(getOfflineSites()), 0));
             }
-            case GetInventory _ -> reply.accept(new GetInventory.Reply(1, Map.of(), 1, List.of(), Map.of()));
+            case GetInventory _ -> reply.accept(new GetInventory.Reply(1, STATISTICS, 1, List.of(), Map.of()));
             case ResolveFilters resolve -> reply.accept(resolveFilters(resolve));
             case OpenWindow open -> {
                 checkTerm(hub, open.term());
@@ -235,8 +253,8 @@ final class TestingHubs implements HubCaller {
                     // A running attempt that sees this reports an error that the simulation does not accept.
                     throw new CarpoolException(ErrorCode.INTERNAL_ERROR, "Fragment or cover was released");
                 }
-                if (rejectsDeterminedKeys
-                        && !cover.slice().definition().determinedKeys().isEmpty()) {
+                if (!cover.slice().definition().determinedKeys().isEmpty()) {
+                    violationCount++;
                     return new RunQuery.Failed(Failure.of(ErrorCode.CHECK_VIOLATION, "violation")
                             .withFragmentIndex(input.fragmentIndex()));
                 }

@@ -27,20 +27,21 @@ import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.core.query.ResultColumn;
 import dev.carpool.planner.Planner;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The production scheduler and planner against {@link TestingHubs}. It checks each outcome right after its event. */
 final class TestingSimulation {
-    static final Duration TIMEOUT = Duration.ofSeconds(300);
+    static final Duration TIMEOUT = Duration.ofMinutes(5);
 
     private static final Catalog CATALOG = new Catalog(List.of(
             new TableSchema("stores", List.of(createColumn("id"), createColumn("region")), List.of("id"), null),
@@ -60,24 +61,19 @@ final class TestingSimulation {
 
     private final Topology topology;
     private final SchedulerOptions options;
-    private final java.util.Queue<Submission> unchecked = new ConcurrentLinkedQueue<>();
+    private final Deque<Submission> unchecked = new ArrayDeque<>();
     private long term;
 
     /** An acknowledged query. It outlives a leader, as it does in the query log. */
     static final class Submission {
         final ScheduledQuery query;
-        final long submittedAtNanos;
+
         CompletableFuture<QueryOutcome> outcome;
+        long term;
         long completedAtNanos;
 
-        Submission(ScheduledQuery query, long submittedAtNanos) {
+        Submission(ScheduledQuery query) {
             this.query = query;
-            this.submittedAtNanos = submittedAtNanos;
-        }
-
-        Duration getWait() {
-            assertThat(outcome).isDone();
-            return Duration.ofNanos(completedAtNanos - submittedAtNanos);
         }
 
         CarpoolException getError() {
@@ -138,8 +134,8 @@ final class TestingSimulation {
     }
 
     Submission submit(CompiledQuery compiled, ExplainMode mode, long minVersion) {
-        Submission submission = new Submission(
-                new ScheduledQuery(submissions.size() + 1, compiled, mode, minVersion, 0, TIMEOUT), loop.getNanos());
+        Submission submission =
+                new Submission(new ScheduledQuery(submissions.size() + 1, compiled, mode, minVersion, 0, TIMEOUT));
         submissions.add(submission);
         execute(submission);
         return submission;
@@ -175,8 +171,10 @@ final class TestingSimulation {
     private void execute(Submission submission) {
         CompletableFuture<QueryOutcome> outcome = scheduler.execute(submission.query);
         submission.outcome = outcome;
+        submission.term = term;
+        long executionTerm = term;
         var _ = outcome.whenComplete((_, error) -> {
-            if (outcome.equals(submission.outcome)) {
+            if (submission.term == executionTerm) {
                 submission.completedAtNanos = loop.getNanos();
                 if (error == null) {
                     unchecked.add(submission);

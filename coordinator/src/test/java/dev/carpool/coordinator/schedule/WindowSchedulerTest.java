@@ -8,8 +8,15 @@ import dev.carpool.coordinator.schedule.TestingSimulation.Sites;
 import dev.carpool.coordinator.schedule.TestingSimulation.Submission;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.Fragment;
+import dev.carpool.core.aggregate.Measure;
+import dev.carpool.core.aggregate.Source;
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.query.CompiledQuery;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -164,6 +171,25 @@ class WindowSchedulerTest {
                 .doesNotContain("actual_bytes");
         assertThat(simulation.getAnswer(analyzed).residualSql())
                 .contains("actual_bytes=3", "other queries of the window: " + other.query.queryId());
+    }
+
+    @Test
+    void plansWithoutDeterminedKeysAfterASiteContradictsThem() {
+        for (String key : List.of("a", "c")) {
+            AggregateDefinition definition = new AggregateDefinition(
+                    new Source.Table("facts"),
+                    List.of(),
+                    List.of(new Column(key, SqlType.INTEGER)),
+                    List.of(Measure.of(Measure.Kind.COUNT_DISTINCT, new Column("b", SqlType.INTEGER))));
+            Fragment fragment = new Fragment(definition, List.of(), IntRanges.ALL, List.of());
+            simulation.submit(
+                    new CompiledQuery(List.of(fragment), "SELECT 1", Map.of(), List.of()), ExplainMode.NONE, 0);
+        }
+        simulation.runFor(SECOND);
+
+        assertThat(simulation.hubs.violationCount).isPositive();
+        assertThat(simulation.submissions)
+                .allSatisfy(query -> assertThat(query.outcome).isCompleted());
     }
 
     private QueryOutcome runQuery(long minVersion) {

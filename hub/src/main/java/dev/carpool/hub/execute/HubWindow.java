@@ -12,12 +12,10 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +30,7 @@ final class HubWindow {
     private final Map<Integer, Map<String, CompletableFuture<FragmentInput>>> parts = new HashMap<>();
 
     private final BitSet releasedFragments = new BitSet();
-    private final Set<CompletableFuture<?>> queries = new HashSet<>();
+    private final Map<String, CompletableFuture<?>> queries = new HashMap<>();
     private boolean isClosed;
 
     HubWindow(OpenWindow request, String hubName, AggregateStore store, FragmentExchange exchange) {
@@ -80,16 +78,16 @@ final class HubWindow {
         return part;
     }
 
-    /** Ties a query to this window: closing the window cancels it. */
-    void addQuery(CompletableFuture<?> query) {
+    /** Ties a query to this window: closing the window fails it. */
+    void addQuery(String resultId, CompletableFuture<?> query) {
         synchronized (this) {
             if (isClosed) {
-                query.cancel(false);
+                query.completeExceptionally(createClosedError());
                 return;
             }
-            queries.add(query);
+            queries.put(resultId, query);
         }
-        var _ = query.whenComplete((_, _) -> removeQuery(query));
+        var _ = query.whenComplete((_, _) -> removeQuery(resultId));
     }
 
     /** Returns the bytes that crossed site links for each released cover. */
@@ -120,15 +118,18 @@ final class HubWindow {
         synchronized (this) {
             isClosed = true;
             fragmentIndexes = List.copyOf(parts.keySet());
-            runningQueries = List.copyOf(queries);
+            runningQueries = List.copyOf(queries.values());
         }
         release(request.covers().keySet(), fragmentIndexes);
-        runningQueries.forEach(query -> query.completeExceptionally(new CarpoolException(
-                ErrorCode.CANNOT_CONNECT_NOW, "Window was closed: window_id=" + request.windowId())));
+        runningQueries.forEach(query -> query.completeExceptionally(createClosedError()));
     }
 
-    private synchronized void removeQuery(CompletableFuture<?> query) {
-        queries.remove(query);
+    private CarpoolException createClosedError() {
+        return new CarpoolException(ErrorCode.CANNOT_CONNECT_NOW, "Window was closed: window_id=" + request.windowId());
+    }
+
+    private synchronized void removeQuery(String resultId) {
+        queries.remove(resultId);
     }
 
     private synchronized @Nullable CoverLease findLease(int coverIndex) {

@@ -11,7 +11,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** One attempt of a query at its merge hub: gather the inputs, run the residual, store the result. */
@@ -51,7 +50,7 @@ final class QueryExecution {
 
     /** Cancelling the returned future interrupts the residual. The inputs remain for the window's other queries. */
     CompletableFuture<RunQuery.Reply> start() {
-        window.addQuery(reply);
+        window.addQuery(request.resultId(), reply);
         CompletableFuture<Optional<ReferenceSnapshot>> references =
                 request.referenceTables().isEmpty()
                         ? CompletableFuture.completedFuture(Optional.empty())
@@ -92,10 +91,10 @@ final class QueryExecution {
         long cellCount = inputs.getProfiles().stream()
                 .mapToLong(RunQuery.InputProfile::cellCount)
                 .sum();
-        return CompletableFuture.supplyAsync(
-                        () -> runAndStore(inputs, inputWaitNanos),
-                        services.pool.getExecutor(COST_PER_CELL.multipliedBy(cellCount)))
-                .thenCompose(Function.identity());
+        return CompletableFuture.completedFuture(inputs)
+                .thenComposeAsync(
+                        ready -> runAndStore(ready, inputWaitNanos),
+                        services.pool.getExecutor(COST_PER_CELL.multipliedBy(cellCount)));
     }
 
     /** A newer version cannot help while a site is unreachable. */

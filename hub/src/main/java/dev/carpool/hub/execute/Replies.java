@@ -7,6 +7,7 @@ import dev.carpool.hub.link.SitesUnavailableException;
 import dev.carpool.planner.protocol.Confirmation;
 import dev.carpool.planner.protocol.Failure;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,7 +37,7 @@ final class Replies {
         if (exception instanceof SitesUnavailableException unavailable) {
             return Failure.ofUnavailableSites(unavailable.getSites(), unavailable.getReadableVersion());
         }
-        if (exception.getCause() instanceof java.util.concurrent.CancellationException) {
+        if (exception.getCause() instanceof CancellationException) {
             return Failure.of(ErrorCode.CANNOT_CONNECT_NOW, "The hub released the query's window");
         }
         if (exception.getCode() == ErrorCode.INTERNAL_ERROR) {

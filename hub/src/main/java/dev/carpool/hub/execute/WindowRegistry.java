@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
 
 /** The open windows of the current leader. A newer term, or a silent leader, closes them all. Thread-safe. */
 final class WindowRegistry {
@@ -64,7 +65,7 @@ final class WindowRegistry {
         return windows.size();
     }
 
-    synchronized void closeWindows(java.util.function.LongPredicate isClosed) {
+    synchronized void closeWindows(LongPredicate isClosed) {
         List<HubWindow> closed = new ArrayList<>();
         windows.entrySet().removeIf(entry -> isClosed.test(entry.getKey()) && closed.add(entry.getValue()));
         if (!closed.isEmpty()) {

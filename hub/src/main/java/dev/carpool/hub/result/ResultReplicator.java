@@ -5,8 +5,12 @@ import dev.carpool.planner.protocol.HubCaller;
 import dev.carpool.planner.protocol.HubMethods;
 import dev.carpool.planner.protocol.ResultPage;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** Makes a result durable on this hub and on one other. */
 public final class ResultReplicator {
@@ -16,6 +20,8 @@ public final class ResultReplicator {
     private final String hubName;
     private final ResultLog log;
     private final HubCaller peers;
+    /** By hub, the results whose hedge delay has passed without an acknowledgement. */
+    private final Map<String, Integer> overdueCounts = new HashMap<>();
 
     public ResultReplicator(String hubName, ResultLog log, HubCaller peers) {
         this.hubName = hubName;
@@ -32,9 +38,32 @@ public final class ResultReplicator {
         if (replicaHubs.isEmpty()) {
             return local.thenApply(_ -> List.of(hubName));
         }
+        Duration hedgeDelay = HEDGE_DELAY.multipliedBy(pages.size());
         return HedgedCalls.callUntilSuccess(
-                        replicaHubs, HEDGE_DELAY.multipliedBy(pages.size()), hub -> sendPages(hub, pages))
+                        sortOverdueLast(replicaHubs),
+                        hedgeDelay,
+                        hub -> trackOverdue(hub, sendPages(hub, pages), hedgeDelay))
                 .thenCombine(local, (replicaHub, _) -> List.of(hubName, replicaHub));
+    }
+
+    /** A congested or paused hub then costs the hedge delay once, and not for every result. */
+    private synchronized List<String> sortOverdueLast(List<String> hubs) {
+        return hubs.stream()
+                .sorted(Comparator.comparing(hub -> overdueCounts.getOrDefault(hub, 0) > 0))
+                .toList();
+    }
+
+    private CompletableFuture<String> trackOverdue(String hub, CompletableFuture<String> stored, Duration hedgeDelay) {
+        CompletableFuture.delayedExecutor(hedgeDelay.toNanos(), TimeUnit.NANOSECONDS)
+                .execute(() -> {
+                    addOverdueCount(hub, 1);
+                    var _ = stored.whenComplete((_, _) -> addOverdueCount(hub, -1));
+                });
+        return stored;
+    }
+
+    private synchronized void addOverdueCount(String hub, int delta) {
+        overdueCounts.merge(hub, delta, Integer::sum);
     }
 
     /** Sends one page at a time, so that a large result does not fill the connection. */

@@ -50,6 +50,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -142,8 +143,7 @@ class HubExecutorTest {
         // The hub has one residual thread, so the last query runs only if the endless one is interrupted.
         CompletableFuture<RunQuery.Reply> endless =
                 startQuery(1, "SELECT max(hash(n))::VARCHAR FROM range(1000000000000000) AS t(n)", null);
-        assertThatThrownBy(() -> endless.get(500, TimeUnit.MILLISECONDS))
-                .isInstanceOf(java.util.concurrent.TimeoutException.class);
+        assertThatThrownBy(() -> endless.get(500, TimeUnit.MILLISECONDS)).isInstanceOf(TimeoutException.class);
         endless.cancel(false);
 
         assertThat(runForRows(SUM_SQL)).containsExactly(List.of("6"));
