@@ -32,7 +32,11 @@ final class PlacedWindow {
     private final Map<Long, List<Long>> memberIds = new HashMap<>();
     private final AtomicLongArray actualBytes;
 
-    /** An entry of {@code GET /v1/windows}. Each cover is one shared transfer from each of its sites. */
+    /**
+     * An entry of {@code GET /v1/windows}.
+     *
+     * @param transferCount the covers that cross site links; the hubs already hold the others
+     */
     record Summary(
             long windowId,
             long snapshotVersion,
@@ -40,7 +44,8 @@ final class PlacedWindow {
             int queryCount,
             int distinctQueryCount,
             int fragmentCount,
-            int transferCount,
+            int coverCount,
+            long transferCount,
             double planningMs,
             long estimatedBytes,
             long actualBytes) {}
@@ -142,6 +147,9 @@ final class PlacedWindow {
                 plan.queries().size(),
                 plan.fragments().size(),
                 plan.covers().size(),
+                IntStream.range(0, actualBytes.length())
+                        .filter(index -> plan.covers().get(index).estimatedBytes() > 0 || actualBytes.get(index) > 0)
+                        .count(),
                 planningMs,
                 plan.covers().stream().mapToLong(Cover::estimatedBytes).sum(),
                 IntStream.range(0, actualBytes.length())
