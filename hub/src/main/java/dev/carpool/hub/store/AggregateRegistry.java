@@ -106,9 +106,7 @@ final class AggregateRegistry {
     }
 
     private void drop(Entry entry) {
-        store.workers.run(0, () -> {
-            entry.rollups.dropAll();
-            entry.aggregate.table.drop();
-        });
+        entry.rollups.dropAll();
+ store.workers.run(0, entry.aggregate.table::drop);
     }
 }

@@ -1,32 +1,239 @@
 package dev.carpool.hub.store;
 
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.Rollup;
+import dev.carpool.core.expression.Expressions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** The tables that can serve the fragments of one cover. */
+import dev.carpool.hub.link.ReferenceStore.ReferenceSnapshot;
+import dev.carpool.hub.store.StoredAggregate.Pin;
+import io.micrometer.core.instrument.Metrics;
+
+/**
+ * The coarser aggregates that a hub derives from one cover to save CPU. Each mirrors the cover's base segments under
+ * the same ids. Recent changes stay in the cover's patches, which {@link FragmentReader} adds, so a derived table
+ * needs no maintenance. It serves only the version of the reference columns that it was built from.
+ */
 final class DerivedRollups {
+    private static final Logger LOG = LoggerFactory.getLogger(DerivedRollups.class);
+    private static final int SAMPLE_ROWS = 150_000;
+    private static final int MAX_TABLES = 24;
+    private static final long IDLE_TIMEOUT_NANOS = Duration.ofMinutes(30).toNanos();
+
     private final StoreContext store;
     private final StoredAggregate cover;
+    private final RollupAdvisor advisor;
+    private final List<DerivedTable> tables = new ArrayList<>();
+    private boolean isBuilding;
+
+    /** Its owner's lock guards the mutable fields. */
+    private static final class DerivedTable {
+        private final CellTable cells;
+        private final Map<String, Set<String>> lookups;
+        private final long referenceVersion;
+        private final Map<Long, Segment> segments = new HashMap<>();
+        private int readerCount;
+        private long usedNanos = System.nanoTime();
+
+        DerivedTable(CellTable cells, Map<String, Set<String>> lookups, long referenceVersion) {
+            this.cells = cells;
+            this.lookups = lookups;
+            this.referenceVersion = referenceVersion;
+        }
+
+        boolean isValidAt(@Nullable ReferenceSnapshot references) {
+            return lookups.isEmpty() || (references != null && DefinitionInputs.getLastChangeVersion(lookups, references) == referenceVersion);
+        }
+    }
+
+    private record Ancestor(DerivedTable table, Rollup rollup, long rowCount) {}
 
     DerivedRollups(StoreContext store, StoredAggregate cover) {
         this.store = store;
         this.cover = cover;
+        this.advisor = new RollupAdvisor(cover.definition, cover.inputs);
     }
 
     CellTable getCoverTable() {
         return cover.table;
     }
 
+    /** Estimates the rows of the smallest ancestor. */
     long estimateRows(FragmentScan scan) {
-        return scan.estimateRows();
+        return findSmallestAncestor(scan).map(Ancestor::rowCount).orElseGet(scan::estimateRows);
     }
 
+    /** Passes executor the SELECT of a fragment's cells from its smallest ancestor. It runs on a worker thread. */
     <T> T scan(FragmentScan scan, Function<String, T> executor) {
-        return executor.apply(scan.toSql(store.catalog));
+        if (findSmallestAncestor(scan).isEmpty()) {
+            chargeScan(scan);
+        }
+        Ancestor ancestor;
+        synchronized (this) {
+            ancestor = findSmallestAncestor(scan).orElse(null);
+            if (ancestor != null) {
+                ancestor.table().readerCount++;
+            }
+        }
+        Metrics.counter("carpool.store.scanned.cells", "source", ancestor == null ? "cover" : "derived")
+                .increment(ancestor == null ? scan.estimateRows() : ancestor.rowCount());
+        if (ancestor == null) {
+            return executor.apply(scan.toSql(store.catalog));
+        }
+        try {
+            String inputSql = CellSql.selectRows(ancestor.table().cells, scan.segments(), scan.dates());
+            return executor.apply(ancestor.rollup().toSql(inputSql, store.catalog, DefinitionInputs.getTableSql(scan.references())));
+        } finally {
+            release(ancestor.table());
+        }
     }
 
-    long estimateBytes() {
-        return 0;
+    synchronized long estimateBytes() {
+        return tables.stream().mapToLong(table -> table.cells.estimateBytes(Segment.countRows(table.segments.values()))).sum();
     }
 
-    void dropAll() {}
+    /** Drops the tables that are idle, beyond the limit, or mostly made of segments that the cover has replaced. */
+    void dropObsolete() {
+        Set<Long> currentIds = new HashSet<>();
+        cover.visitPartitions((_, newest) -> currentIds.add(newest.segments().getFirst().id()));
+        drop(table -> System.nanoTime() - table.usedNanos > IDLE_TIMEOUT_NANOS
+                || tables.indexOf(table) < tables.size() - MAX_TABLES
+                || 2 * table.segments.keySet().stream().filter(currentIds::contains).count() <= table.segments.size()
+                || tables.stream().anyMatch(other -> other.cells.definition.equals(table.cells.definition) && other.referenceVersion > table.referenceVersion));
+    }
+
+    void dropAll() {
+        drop(_ -> true);
+    }
+
+    private synchronized Optional<Ancestor> findSmallestAncestor(FragmentScan scan) {
+        List<Ancestor> ancestors = new ArrayList<>();
+        for (DerivedTable table : tables) {
+            List<Segment> mirrors = scan.segments().stream().flatMap(segment -> Stream.ofNullable(table.segments.get(segment.id()))).toList();
+            if (mirrors.size() == scan.segments().size() && table.isValidAt(scan.references())) {
+                Rollup.fromCells(table.cells.definition, scan.rollup().target(), store.catalog)
+                        .ifPresent(rollup -> ancestors.add(new Ancestor(table, rollup, cover.table.estimateRows(mirrors, scan.dates()))));
+            }
+        }
+        return ancestors.stream().min(Comparator.comparingLong(Ancestor::rowCount));
+    }
+
+    /** The scan that makes a build due runs it, so a burst's queued fragments find the table when their turn comes. */
+    private void chargeScan(FragmentScan scan) {
+        long rowCount = scan.estimateRows();
+        if (rowCount < store.settings.minRollupCells() || !scan.segments().stream().allMatch(Segment::isBase)  || scan.rollup().terms().stream().anyMatch(DerivedRollups::readsNonAdditiveMeasure)) {
+            return;
+        }
+        advisor.recordScan(scan.rollup(), rowCount);
+        try (Pin pin = cover.pinBaseSegments()) {
+            synchronized (this) {
+                
+                if (isBuilding || pin.segments.isEmpty() || !advisor.isBuildDue(Segment.countRows(pin.segments))) {
+                    return;
+                }
+                isBuilding = true;
+            }
+            try {
+                build(pin.segments, scan.references());
+            } catch (CarpoolException e) {
+                LOG.warn("Cannot derive a roll-up, so fragments read the cover: table={}", cover.table.name, e);
+            } finally {
+                synchronized (this) {
+                    isBuilding = false;
+                }
+            }
+        }
+    }
+
+    private static boolean readsNonAdditiveMeasure(Rollup.Term term) {
+        return term.partial() != null && term.kind() != Measure.Kind.SUM && term.kind() != Measure.Kind.COUNT;
+    }
+
+    private void build(List<Segment> bases, @Nullable ReferenceSnapshot references) {
+        Segment largest = Collections.max(bases, Comparator.comparingLong(Segment::rowCount));
+        AggregateDefinition definition = advisor.chooseRollup(references != null, candidate -> sampleSizeRatio(candidate, largest, references));
+        if (definition == null) {
+            return;
+        }
+        Rollup rollup = Rollup.fromCells(cover.definition, definition, store.catalog).orElseThrow();
+        DerivedTable table = openTable(rollup, references);
+        try {
+            List<Segment> missing;
+            synchronized (this) {
+                missing = bases.stream().filter(segment -> !table.segments.containsKey(segment.id())).toList();
+            }
+            String selectSql = rollup.prependKeys(List.of(CellTable.SEGMENT, Cells.SITE))
+                    .toSql(CellSql.selectRows(cover.table, missing, IntRanges.ALL), store.catalog, DefinitionInputs.getTableSql(references));
+            table.cells.insert(selectSql, Segment.countRows(missing));
+            List<Segment> mirrors = table.cells.countRows(missing);
+            synchronized (this) {
+                mirrors.forEach(mirror -> table.segments.put(mirror.id(), mirror));
+            }
+            LOG.info("Derived a roll-up: keys={}, coverCellCount={}, cellCount={}",
+                    definition.keys().stream().map(Expressions::toSql).toList(), Segment.countRows(missing), Segment.countRows(mirrors));
+        } finally {
+            release(table);
+        }
+    }
+
+    private double sampleSizeRatio(AggregateDefinition candidate, Segment segment, @Nullable ReferenceSnapshot references) {
+        Rollup rollup = Rollup.fromCells(cover.definition, candidate, store.catalog).orElseThrow();
+        
+        String sampleSql = "(FROM %s LIMIT %d)".formatted(CellSql.selectRows(cover.table, List.of(segment), IntRanges.ALL), SAMPLE_ROWS);
+        String cellsSql = rollup.toSql(sampleSql, store.catalog, DefinitionInputs.getTableSql(references));
+        return (double) store.database.queryLong("SELECT count(*) FROM (%s)".formatted(cellsSql)) / Math.min(SAMPLE_ROWS, segment.rowCount());
+    }
+
+    private synchronized DerivedTable openTable(Rollup rollup, @Nullable ReferenceSnapshot references) {
+        AggregateDefinition definition = rollup.target();
+        DerivedTable table = tables.stream()
+                .filter(candidate -> candidate.cells.definition.equals(definition) && candidate.isValidAt(references))
+                .findFirst()
+                .orElse(null);
+        if (table == null) {
+            Map<String, Set<String>> lookups = DefinitionInputs.findLookups(rollup.streamExpressions());
+            table = new DerivedTable(
+                    new CellTable(store, definition, DefinitionInputs.of(definition, store.catalog).dateKey()),
+                    lookups,
+                    DefinitionInputs.getLastChangeVersion(lookups, references));
+            tables.add(table);
+        }
+        table.readerCount++;
+        return table;
+    }
+
+    /** Keeps the list in order of last use. */
+    private synchronized void release(DerivedTable table) {
+        table.readerCount--;
+        table.usedNanos = System.nanoTime();
+        tables.remove(table);
+        tables.add(table);
+    }
+
+    private void drop(Predicate<DerivedTable> isObsolete) {
+        List<DerivedTable> dropped;
+        synchronized (this) {
+            dropped = tables.stream().filter(table -> table.readerCount == 0 && isObsolete.test(table)).toList();
+            tables.removeAll(dropped);
+        }
+        dropped.forEach(table -> store.workers.run(0, table.cells::drop));
+    }
 }

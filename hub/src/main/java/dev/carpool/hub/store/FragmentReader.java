@@ -1,4 +1,5 @@
 package dev.carpool.hub.store;
+import java.util.concurrent.CompletableFuture;
 
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -56,14 +57,21 @@ final class FragmentReader {
                 DefinitionInputs.findLookups(scan.rollup().streamExpressions()), scan.references());
         Key key = new Key(fragment, scan.dates(), Segment.getIds(scan.segments()), referenceVersion);
         while (true) {
-            try {
-                return SqlWorkers.await(cache.get(key, _ -> compute(scan, isCancelled)));
-            } catch (CancellationException e) {
+            CompletableFuture<List<byte[]>> computation = new CompletableFuture<>();
+            CompletableFuture<List<byte[]>> result = cache.get(key, (_, _) -> computation);
+            if (result.equals(computation)) {
+                try {
+                    computation.complete(compute(scan, isCancelled));
+                } catch (RuntimeException | Error e) {
+                    computation.completeExceptionally(e);
+                }
+            }
+            try { return SqlWorkers.await(result); } catch (CancellationException e) {
                 if (isCancelled.getAsBoolean()) {
                     throw e;
                 }
                 // The reader that started the shared computation left.
-                Thread.yield();
+                cache.asMap().remove(key, result);
             }
         }
     }

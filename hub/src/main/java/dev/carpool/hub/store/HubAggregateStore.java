@@ -1,4 +1,15 @@
 package dev.carpool.hub.store;
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.config.SiteLink;
+import dev.carpool.core.config.NodeAddress;
+import dev.carpool.core.IntRanges;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.Set;
+import java.util.HashMap;
+import java.util.Map;
 
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.config.NodeConfig;
@@ -24,13 +35,18 @@ public final class HubAggregateStore implements AggregateStore, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(HubAggregateStore.class);
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(5);
 
+    private static final Duration STANDBY_INTERVAL = Duration.ofMillis(250);
+
+    /** Copies leave this share of the budget to a hub's own reads, so that it does not copy what it has evicted. */
+    private static final double RESERVED_BUDGET_SHARE = 0.2;
+
     private final StoreContext store;
     private final AggregateRegistry registry;
     private final UpdateRunner updates;
     private final FragmentReader reader;
     private final StoreMaintenance maintenance;
-    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofVirtual().name("aggregate-store-timer").factory());
+    private final Map<StandbyCopier, CompletableFuture<?>> firstListings = new ConcurrentHashMap<>();
+    private final ExecutorService background = Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("aggregate-store-background").factory());
 
     /** Attaches a file for the cells, under the hub's data directory, to the database with the reference tables. */
     public HubAggregateStore(
@@ -48,6 +64,11 @@ public final class HubAggregateStore implements AggregateStore, AutoCloseable {
                 gateway,
                 references));
         Metrics.gauge("carpool.store.held.bytes", maintenance, StoreMaintenance::getHeldBytes);
+        if (store.settings.isRetaining()) {
+            Set<String> hubNames = config.topology().hubs().stream().map(NodeAddress::name).collect(Collectors.toSet());
+            new StandbyService(store, registry).register(handlers.restrictTo(hubNames::contains));
+            findSharedSites(config).forEach((peer, sites) -> startCopier(new StandbyCopier(store, registry, () -> peerHubs.apply(peer), sites)));
+        }
         schedule(maintenance::run, MAINTENANCE_INTERVAL);
     }
 
@@ -67,7 +88,7 @@ public final class HubAggregateStore implements AggregateStore, AutoCloseable {
             AggregateRegistry.Handle handle =
                     registry.open(cover.slice().definition(), cover.queryIds().size());
             Lease lease = new Lease(store, updates, reader, handle, cover, version);
-            lease.start(() -> {});
+            lease.start(() -> copyFromPeers(cover.slice().definition()));
             leases.add(lease);
         }
         return leases;
@@ -80,27 +101,61 @@ public final class HubAggregateStore implements AggregateStore, AutoCloseable {
                 .toList();
     }
 
+    AggregateRegistry getRegistry() { return registry; }
+
     StoreMaintenance getMaintenance() {
         return maintenance;
     }
 
     @Override
     public void close() {
-        timer.shutdownNow();
+        background.shutdownNow();
         store.close();
     }
 
+    /** Returns, for each other hub, the sites that have it and this hub as their primary and standby. */
+    private static Map<String, IntRanges> findSharedSites(NodeConfig config) {
+        Map<String, IntRanges> sitesByPeer = new HashMap<>();
+        for (SiteLink site : config.topology().sites()) {
+            List<String> pair = new ArrayList<>(site.hubs().stream().limit(2).toList());
+            if (pair.remove(config.name())) {
+                pair.forEach(peer -> sitesByPeer.merge(peer, IntRanges.of(site.siteId()), IntRanges::union));
+            }
+        }
+        return sitesByPeer;
+    }
+
+    private void startCopier(StandbyCopier copier) {
+        firstListings.put(copier, CompletableFuture.runAsync(copier::listOffers, background));
+        schedule(copier::listOffers, STANDBY_INTERVAL);
+        schedule(() -> {
+            if (maintenance.getHeldBytes() < (1 - RESERVED_BUDGET_SHARE) * store.settings.budgetBytes()) {
+                copier.copyAll();
+            }
+        }, STANDBY_INTERVAL);
+    }
+
+    private void copyFromPeers(AggregateDefinition definition) {
+        firstListings.forEach((copier, firstListing) -> {
+            firstListing.join();
+            copier.copy(definition);
+        });
+    }
+
     private void schedule(Runnable task, Duration interval) {
-        Runnable guardedTask = () -> {
-            try {
-                task.run();
-            } catch (RuntimeException e) {
-                if (!timer.isShutdown()) {
-                    LOG.warn("Background work of the aggregate store failed, and runs again in {}", interval, e);
+        background.execute(() -> {
+            while (true) {
+                try {
+                    Thread.sleep(interval);
+                    task.run();
+                } catch (InterruptedException e) {
+                    return;
+                } catch (RuntimeException e) {
+                    if (!background.isShutdown()) {
+                        LOG.warn("Background work of the aggregate store failed, and runs again in {}", interval, e);
+                    }
                 }
             }
-        };
-        var _ = timer.scheduleWithFixedDelay(
-                guardedTask, interval.toMillis(), interval.toMillis(), TimeUnit.MILLISECONDS);
+        });
     }
 }

@@ -22,7 +22,7 @@ final class Partition {
     @Nullable
     Update update;
 
-    /** When the newest revision was last offered to other hubs, as a sequence number and on System.nanoTime. */
+    /** Other hubs learn of the newest revision when this passes their cursor. */
     long offerSequence;
 
     long offerNanos;

@@ -26,7 +26,9 @@ record Segment(long id, long globalId, int siteId, IntRanges dates, boolean isBa
         return segments.stream().map(Segment::id).toList();
     }
 
-    Segment withRowCount(long actualRowCount) {
+    Segment withId(long localId) { return new Segment(localId, globalId, siteId, dates, isBase, rowCount); }
+
+ Segment withRowCount(long actualRowCount) {
         return new Segment(id, globalId, siteId, dates, isBase, actualRowCount);
     }
 }

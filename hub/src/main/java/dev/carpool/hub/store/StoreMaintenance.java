@@ -56,7 +56,8 @@ final class StoreMaintenance {
                 expireRevisions(entry.aggregate, connectedSites);
                 mergePatches(entry.aggregate);
                 removeGarbage(entry.aggregate, false);
-                usages.add(measure(entry));
+                entry.rollups.dropObsolete();
+ usages.add(measure(entry));
             }
         }
         evict(usages, connectedSites);
@@ -167,7 +168,7 @@ final class StoreMaintenance {
             if (totalBytes > store.settings.budgetBytes() && registry.evict(entry, connectedSites)) {
                 totalBytes -= usage.heldBytes();
                 if (!registry.dropIfEmpty(entry)) {
-                    store.workers.run(0, entry.rollups::dropAll);
+                    entry.rollups.dropAll();
                     removeGarbage(entry.aggregate, true);
                     totalBytes += measure(entry).heldBytes();
                 }

@@ -136,7 +136,7 @@ final class StoredAggregate {
 
     /** Adds a revision that another hub computed, unless other partitions have some of its dates. */
     synchronized void adopt(int siteId, IntRanges dates, long incarnation, long transferBytes, Revision revision) {
-        if (store.getTimeline(siteId).observeIncarnation(incarnation) && canAdopt(siteId, dates)) {
+        if (canAdopt(siteId, dates, incarnation)) {
             Partition partition = openPartitions(siteId, dates).getFirst();
             partition.transferBytes = transferBytes;
             addRevision(partition, incarnation, revision);
@@ -144,8 +144,7 @@ final class StoredAggregate {
         }
     }
 
-    synchronized boolean canAdopt(int siteId, IntRanges dates) {
-        return findPartitions(siteId, dates).stream().allMatch(partition -> partition.dates.equals(dates));
+    synchronized boolean canAdopt(int siteId, IntRanges dates, long incarnation) { return store.getTimeline(siteId).observeIncarnation(incarnation) && findPartitions(siteId, dates).stream().allMatch(partition -> partition.dates.equals(dates));
     }
 
     /** Records segments that are in the table, so that they are removed once nothing refers to them. */
@@ -191,6 +190,18 @@ final class StoredAggregate {
         Pin pin = new Pin(segments);
         pins.add(pin);
         return pin;
+    }
+
+    /** Pins the base segments of the newest revisions that have rows and are loaded. */
+    synchronized Pin pinBaseSegments() {
+        List<Segment> bases = new ArrayList<>();
+        visitPartitions((_, newest) -> bases.add(newest.segments().getFirst()));
+        return pin(bases.stream().filter(base -> base.rowCount() > 0 && loader.isLoaded(base)).toList());
+    }
+
+    /** Returns whether some of the sites and dates are neither held nor in flight. */
+    synchronized boolean isMissing(IntRanges sites, IntRanges dates) {
+        return sites.stream().anyMatch(siteId -> !findMissingDates(findPartitions(siteId, dates), dates).isEmpty());
     }
 
     /** Pins the stored segments with some global ids. */

@@ -1,4 +1,7 @@
 package dev.carpool.hub.store;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.micrometer.core.instrument.Metrics;
+import java.util.stream.IntStream;
 
 import static dev.carpool.hub.store.TestingDefinitions.BY_CATEGORY;
 import static dev.carpool.hub.store.TestingDefinitions.DAILY_CATEGORY;
@@ -213,6 +216,28 @@ class HubAggregateStoreTest {
                     FINE_SLICE,
                     sources.insert(new TestingSources.Row(
                             siteId, List.of(1L, 1L, 1L, 1L, 600_000_000_000_000_000L * siteId))));
+        }
+    }
+
+    @Test
+    void repeatedScansBuyARollupThatServesOtherFragmentsUntilItsLookupChanges() {
+        startHub(TestingHub.RETAINING);
+        IntStream.range(0, 1500).forEach(index -> sources.insert(1 + index % 3, index / 3 % TestingSources.DAY_COUNT));
+        for (int end = 6; end < 12; end++) {
+            hub.verifyRead(FINE_SLICE, new Slice(DAILY_CATEGORY, SITES, IntRanges.range(0, end)), sources.getVersion());
+        }
+        SimpleMeterRegistry meters = new SimpleMeterRegistry();
+        Metrics.addRegistry(meters);
+        try {
+            Slice categories = new Slice(BY_CATEGORY, IntRanges.of(1, 3), IntRanges.ALL);
+            hub.verifyRead(FINE_SLICE, categories, sources.change(1, true));
+            assertThat(meters.counter("carpool.store.scanned.cells", "source", "derived").count()).isPositive();
+            assertThat(meters.counter("carpool.store.scanned.cells", "source", "cover").count()).isZero();
+
+            hub.verifyRead(FINE_SLICE, categories, sources.moveProduct());
+            assertThat(meters.counter("carpool.store.scanned.cells", "source", "cover").count()).isPositive();
+        } finally {
+            Metrics.removeRegistry(meters);
         }
     }
 

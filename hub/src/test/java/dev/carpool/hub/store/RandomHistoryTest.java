@@ -30,7 +30,7 @@ class RandomHistoryTest {
     void everyReadEqualsRecomputation(
             long seed, boolean isRetaining, long budgetMib, int historySeconds, @TempDir Path directory) {
         Random random = new Random(seed);
-        TestingSources sources = new TestingSources(seed, TestingHub.SITES, 150);
+        TestingSources sources = new TestingSources(seed, TestingHub.SITES, 600);
         StoreSettings settings =
                 TestingHub.createSettings(isRetaining, budgetMib << 20, Duration.ofSeconds(historySeconds));
         int answerCount = 0;

@@ -1,0 +1,178 @@
+package dev.carpool.hub.store;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.storage.ChunkScan;
+import dev.carpool.transport.codec.ChunkCodec;
+import dev.carpool.transport.rpc.RpcCaller;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+import dev.carpool.hub.store.Partition.Revision;
+import dev.carpool.hub.store.StandbyProtocol.AggregateOffer;
+import dev.carpool.hub.store.StandbyProtocol.CellRequest;
+import dev.carpool.hub.store.StandbyProtocol.Cursor;
+import dev.carpool.hub.store.StandbyProtocol.OfferList;
+import dev.carpool.hub.store.StandbyProtocol.OfferRequest;
+import dev.carpool.hub.store.StandbyProtocol.PartitionOffer;
+import dev.carpool.hub.store.StoredAggregate.Pin;
+import java.util.concurrent.locks.ReentrantLock;
+
+/**
+ * Copies, over the backbone, the partitions that one peer hub holds of the sites that both serve. Both hubs run one
+ * for each other, so a standby follows its primary, and a restarted hub refills. Only missing segments are copied.
+ */
+final class StandbyCopier {
+    private static final Logger LOG = LoggerFactory.getLogger(StandbyCopier.class);
+    private static final Duration LIST_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration PAGE_TIMEOUT = Duration.ofMinutes(2);
+    private static final int PAGE_ROWS = 2_000_000;
+
+    private final StoreContext store;
+    private final AggregateRegistry registry;
+    private final Supplier<RpcCaller> peer;
+    private final IntRanges sharedSites;
+    private final Map<AggregateDefinition, PendingOffers> pending = new ConcurrentHashMap<>();
+    private volatile Cursor cursor = Cursor.START;
+
+    private record PartitionKey(int siteId, IntRanges dates) {}
+
+    private record PendingOffers(Map<PartitionKey, PartitionOffer> offers, ReentrantLock copyLock) {}
+
+    StandbyCopier(StoreContext store, AggregateRegistry registry, Supplier<RpcCaller> peer, IntRanges sharedSites) {
+        this.store = store;
+        this.registry = registry;
+        this.peer = peer;
+        this.sharedSites = sharedSites;
+    }
+
+    /** Learns what the peer has gained since the last call. An unreachable peer offers nothing. */
+    void listOffers() {
+        try {
+            OfferList list = SqlWorkers.await(peer.get().call(StandbyProtocol.LIST_OFFERS, new OfferRequest(cursor, sharedSites), LIST_TIMEOUT));
+            for (AggregateOffer aggregate : list.aggregates()) {
+                pending.compute(aggregate.definition(), (_, existing) -> {
+                    PendingOffers offers = existing != null ? existing : new PendingOffers(new ConcurrentHashMap<>(), new ReentrantLock());
+                    aggregate.partitions().forEach(offer -> offers.offers().put(new PartitionKey(offer.siteId(), offer.dates()), offer));
+                    return offers;
+                });
+            }
+            cursor = list.cursor();
+        } catch (CarpoolException e) {
+            LOG.debug("Cannot list the offers of a peer hub: sites={}", sharedSites, e);
+        }
+    }
+
+    /** Copies everything that is offered. */
+    void copyAll() {
+        pending.keySet().forEach(this::copy);
+    }
+
+    /** Blocks until what is offered of one definition is copied, or has failed to copy. */
+    void copy(AggregateDefinition definition) {
+        PendingOffers offers = pending.get(definition);
+        if (offers == null) {
+            return;
+        }
+        offers.copyLock().lock();
+        Map<PartitionKey, PartitionOffer> taken = Map.copyOf(offers.offers());
+        try (AggregateRegistry.Handle handle = registry.open(definition, 0)) {
+            copyPartitions(handle.getAggregate(), taken.values());
+        } catch (CarpoolException e) {
+            LOG.info("Cannot copy cells from a peer hub, and lists its offers again: {}", e.getMessage());
+            cursor = Cursor.START;
+        } finally {
+            taken.forEach(offers.offers()::remove);
+            pending.computeIfPresent(definition, (_, current) -> current.offers().isEmpty() ? null : current);
+            offers.copyLock().unlock();
+        }
+    }
+
+    private void copyPartitions(StoredAggregate aggregate, Collection<PartitionOffer> offers) {
+        Map<PartitionKey, Revision> held = new HashMap<>();
+        List<Pin> pins = new ArrayList<>();
+        offers.forEach(offer -> store.getTimeline(offer.siteId()).observeIncarnation(offer.incarnation()));
+        aggregate.visitPartitions((partition, newest) -> {
+            held.put(new PartitionKey(partition.siteId, partition.dates), newest);
+            pins.add(aggregate.pin(newest.segments()));
+        });
+        try {
+            Map<PartitionOffer, List<Segment>> copies = new HashMap<>();
+            Map<Segment, Segment> missing = new LinkedHashMap<>();
+            for (PartitionOffer offer : offers) {
+                Revision local = held.get(new PartitionKey(offer.siteId(), offer.dates()));
+                if ((local == null || local.version() < offer.version()) && aggregate.canAdopt(offer.siteId(), offer.dates(), offer.incarnation())) {
+                    copies.put(offer, offer.segments().stream().map(segment -> findLocalSegment(segment, local, missing)).toList());
+                }
+            }
+            pins.add(aggregate.pin(List.copyOf(missing.values())));
+            aggregate.register(List.copyOf(missing.values()));
+            copySegments(aggregate.table, missing);
+            copies.forEach((offer, segments) -> aggregate.adopt(
+                    offer.siteId(), offer.dates(), offer.incarnation(), offer.transferBytes(), new Revision(offer.version(), offer.referenceVersion(), segments)));
+        } finally {
+            pins.forEach(Pin::close);
+        }
+    }
+
+    /** Returns this hub's copy of a segment, and adds it to {@code missing} if that has yet to be made. */
+    private Segment findLocalSegment(Segment remote, @Nullable Revision local, Map<Segment, Segment> missing) {
+        return Stream.ofNullable(local)
+                .flatMap(revision -> revision.segments().stream())
+                .filter(segment -> segment.globalId() == remote.globalId())
+                .findFirst()
+                .orElseGet(() -> missing.computeIfAbsent(remote, _ -> remote.withId(store.sequence.incrementAndGet())));
+    }
+
+    private void copySegments(CellTable table, Map<Segment, Segment> localByRemote) {
+        Map<Segment, Segment> batch = new HashMap<>();
+        for (Map.Entry<Segment, Segment> entry : localByRemote.entrySet()) {
+            if (Segment.countRows(batch.keySet()) + entry.getKey().rowCount() > PAGE_ROWS) {
+                copyBatch(table, batch);
+                batch.clear();
+            }
+            batch.put(entry.getKey(), entry.getValue());
+        }
+        copyBatch(table, batch);
+    }
+
+    private void copyBatch(CellTable table, Map<Segment, Segment> localByRemote) {
+        long rowCount = Segment.countRows(localByRemote.keySet());
+        if (rowCount == 0) {
+            return;
+        }
+        Set<Long> globalIds = localByRemote.keySet().stream().map(Segment::globalId).collect(Collectors.toSet());
+        String mapping = localByRemote.entrySet().stream()
+                .map(entry -> "(%d, %d)".formatted(entry.getKey().id(), entry.getValue().id()))
+                .collect(Collectors.joining(", "));
+        int pageCount = Math.toIntExact(Math.ceilDiv(rowCount, PAGE_ROWS));
+        for (int pageIndex = 0; pageIndex < pageCount; pageIndex++) {
+            CellRequest request = new CellRequest(table.definition, globalIds, pageIndex, pageCount);
+            List<byte[]> chunks = SqlWorkers.await(peer.get().call(StandbyProtocol.READ_CELLS, request, PAGE_TIMEOUT)).chunks();
+            try (ChunkScan scan = ChunkScan.open(table.getColumns(), chunks)) {
+                String selectSql = "SELECT local_id, page.* EXCLUDE (%1$s) FROM %2$s page JOIN (VALUES %3$s) ids(remote_id, local_id) ON %1$s = remote_id"
+                        .formatted(CellTable.SEGMENT_SQL, scan.getRelationSql(), mapping);
+                store.workers.run(rowCount / pageCount, () -> table.insert(selectSql, ChunkCodec.getRowCount(chunks)));
+            }
+        }
+        List<Segment> expected = List.copyOf(localByRemote.values());
+        if (!store.workers.call(0, () -> table.countRows(expected)).equals(expected)) {
+            throw new CarpoolException(ErrorCode.SNAPSHOT_TOO_OLD, "The peer no longer has the offered segments: globalIds=" + globalIds);
+        }
+    }
+}

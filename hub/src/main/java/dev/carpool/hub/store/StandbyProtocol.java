@@ -1,0 +1,45 @@
+package dev.carpool.hub.store;
+
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.transport.rpc.Priority;
+import dev.carpool.transport.rpc.RpcMethod;
+import java.util.List;
+import java.util.Set;
+
+/** The calls with which a hub copies the partitions of the sites that it shares with another hub. */
+final class StandbyProtocol {
+    static final RpcMethod<OfferRequest, OfferList> LIST_OFFERS =
+            new RpcMethod<>(96, "store.list_offers", OfferRequest.class, OfferList.class, Priority.DELTA);
+    static final RpcMethod<CellRequest, CellPage> READ_CELLS =
+            new RpcMethod<>(97, "store.read_cells", CellRequest.class, CellPage.class, Priority.BULK);
+
+    private StandbyProtocol() {}
+
+    /** A position in a hub's offers. The epoch changes when the hub restarts. */
+    record Cursor(long epoch, long sequence) {
+        static final Cursor START = new Cursor(0, 0);
+    }
+
+    record OfferRequest(Cursor after, IntRanges sites) {}
+
+    record OfferList(Cursor cursor, List<AggregateOffer> aggregates) {}
+
+    record AggregateOffer(AggregateDefinition definition, List<PartitionOffer> partitions) {}
+
+    /** The newest revision of a partition. Segment ids are those of the offering hub. */
+    record PartitionOffer(
+            int siteId,
+            IntRanges dates,
+            long incarnation,
+            long transferBytes,
+            long version,
+            long referenceVersion,
+            List<Segment> segments) {}
+
+    /** Selects the rows of some segments whose hash modulo pageCount is pageIndex. */
+    record CellRequest(AggregateDefinition definition, Set<Long> globalIds, int pageIndex, int pageCount) {}
+
+    /** The columns of the cell table, with the offering hub's segment ids. Segments that are gone have no rows. */
+    record CellPage(List<byte[]> chunks) {}
+}

@@ -1,0 +1,101 @@
+package dev.carpool.hub.store;
+
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.Slice;
+import dev.carpool.core.config.NodeAddress;
+import dev.carpool.core.config.TlsFiles;
+import dev.carpool.transport.rpc.RpcClient;
+import dev.carpool.transport.rpc.RpcHandlers;
+import dev.carpool.transport.rpc.RpcOptions;
+import dev.carpool.transport.rpc.RpcServer;
+import dev.carpool.transport.security.CertificateAuthority;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+import static dev.carpool.hub.store.TestingHub.SITES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.carpool.hub.store.TestingGateway.Fetch;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Copies partitions between two stores over real RPC. */
+class StandbyTest {
+    private static final List<Slice> COVERS = Stream.of(TestingDefinitions.FINE, TestingDefinitions.DAILY_MAX, TestingDefinitions.BY_CATEGORY)
+            .map(definition -> new Slice(definition, SITES, IntRanges.ALL))
+            .toList();
+
+    private final TestingSources sources = new TestingSources(1, SITES, 100);
+
+    @TempDir
+    private Path directory;
+
+    @Test
+    void standbyTakesOverWithDiffsAndARestartedHubRefillsFromIt() {
+        try (TestingHub standby = createHub("standby")) {
+            try (TestingHub primary = createHub("primary")) {
+                readWhileCommitting(primary, 10);
+                copy(primary, standby);
+                assertThat(standby.store.getRetained()).containsExactlyInAnyOrderElementsOf(COVERS);
+
+                readWhileCommitting(primary, 2);
+                copy(primary, standby);
+                readWhileCommitting(primary, 1);
+            }
+            readWhileCommitting(standby, 2);
+            assertThat(standby.gateway.fetches).isNotEmpty().allMatch(Fetch::isDiff);
+
+            try (TestingHub restarted = createHub("primary")) {
+                copy(standby, restarted);
+                readWhileCommitting(restarted, 0);
+                assertThat(restarted.gateway.fetches).isEmpty();
+            }
+        }
+    }
+
+    @Test
+    void cellsOfAnOldIncarnationAreNotCopied() {
+        try (TestingHub primary = createHub("primary");
+                TestingHub standby = createHub("standby")) {
+            readWhileCommitting(primary, 1);
+            sources.restore(1);
+            standby.verifyRead(new Slice(TestingDefinitions.TOTAL, SITES, IntRanges.ALL), sources.getVersion());
+            standby.gateway.fetches.clear();
+
+            copy(primary, standby);
+            readWhileCommitting(standby, 0);
+
+            assertThat(standby.gateway.fetches.stream().filter(fetch -> !fetch.isDiff()).map(Fetch::siteId)).containsExactly(1, 1, 1);
+        }
+    }
+
+    private void readWhileCommitting(TestingHub hub, int commitCount) {
+        for (int index = 0; index <= commitCount; index++) {
+            if (index > 0) {
+                SITES.stream().forEach(siteId -> sources.change(siteId, siteId == 1));
+            }
+            COVERS.forEach(cover -> hub.verifyRead(cover, sources.getVersion()));
+            hub.store.getMaintenance().run();
+        }
+    }
+
+    private TestingHub createHub(String name) {
+        return new TestingHub(sources, TestingHub.RETAINING, directory.resolve(name));
+    }
+
+    private void copy(TestingHub from, TestingHub to) {
+        TlsFiles tls = CertificateAuthority.loadOrCreate(directory.resolve("ca")).issue("hub-1", List.of("127.0.0.1"), directory.resolve("tls"));
+        RpcOptions options = RpcOptions.of("hub-1", tls);
+        RpcHandlers handlers = new RpcHandlers();
+        new StandbyService(from.context, from.store.getRegistry()).register(handlers);
+        try (RpcServer server = RpcServer.start("127.0.0.1", 0, options, handlers);
+                RpcClient client = RpcClient.start(new NodeAddress("hub-1", "127.0.0.1", server.getPort(), 0, "north"), options, new RpcHandlers())) {
+            client.awaitConnection(Duration.ofSeconds(60)).join();
+            StandbyCopier copier = new StandbyCopier(to.context, to.store.getRegistry(), () -> client, SITES);
+            copier.listOffers();
+            copier.copyAll();
+        }
+    }
+}
