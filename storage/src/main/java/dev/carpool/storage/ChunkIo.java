@@ -12,6 +12,8 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -24,8 +26,10 @@ import org.duckdb.DuckDBTableFunctionBuilder;
 
 /** Moves rows between DuckDB and chunks. An empty result has no chunks. */
 public final class ChunkIo {
-    private static final int CHUNK_ROWS = 65_536;
+    private static final int CHUNK_ROWS = 131_072;
     private static final int CHUNK_TEXT_LENGTH = 4 << 20;
+
+    private static final String UNSORTED_CELLS = "\"$unsorted_cells\"";
 
     private ChunkIo() {}
 
@@ -63,8 +67,29 @@ public final class ChunkIo {
     public static long exportCells(
             Connection connection, String selectSql, AggregateDefinition definition, Consumer<byte[]> consumer)
             throws SQLException {
-        String sortedSql = "SELECT * FROM (%s) ORDER BY ALL".formatted(selectSql);
-        return export(connection, sortedSql, Cells.getTypes(definition), Compression.COMPACT, consumer);
+        List<SqlType> types = Cells.getTypes(definition);
+        int keyCount = definition.keys().size();
+        if (keyCount < 2) {
+            return export(
+                    connection,
+                    "FROM (%s) ORDER BY 1 NULLS FIRST".formatted(selectSql),
+                    types,
+                    Compression.COMPACT,
+                    consumer);
+        }
+        Database.execute(
+                connection, "CREATE OR REPLACE TEMPORARY TABLE %s AS FROM (%s)".formatted(UNSORTED_CELLS, selectSql));
+        String order = chooseKeyOrder(connection, types.subList(0, keyCount)).stream()
+                .map(index -> (index + 1) + " NULLS FIRST")
+                .collect(Collectors.joining(", "));
+        long rowCount = export(
+                connection,
+                "FROM %s ORDER BY %s".formatted(UNSORTED_CELLS, order),
+                types,
+                Compression.COMPACT,
+                consumer);
+        Database.execute(connection, "DROP TABLE " + UNSORTED_CELLS);
+        return rowCount;
     }
 
     /** Passes the rows of a query, in their order and cast to types, to consumer. Returns the row count. */
@@ -125,6 +150,25 @@ public final class ChunkIo {
         } catch (ReflectiveOperationException e) {
             throw e.getCause() instanceof SQLException failure ? failure : new SQLException(e);
         }
+    }
+
+    /**
+     * Puts the key with the most values first and dates next, so that the history of one product or customer is a run
+     * of rows from which the codec learns its prices and its rate.
+     */
+    private static List<Integer> chooseKeyOrder(Connection connection, List<SqlType> keyTypes) throws SQLException {
+        String sql = IntStream.rangeClosed(1, keyTypes.size())
+                .mapToObj("approx_count_distinct(#%d)"::formatted)
+                .collect(Collectors.joining(", ", "SELECT unnest([", "]) FROM " + UNSORTED_CELLS));
+        List<Long> distinctCounts = Database.query(connection, sql, row -> row.getLong(1));
+        List<Integer> order = IntStream.range(0, keyTypes.size())
+                .boxed()
+                .sorted(Comparator.<Integer, Long>comparing(distinctCounts::get).reversed())
+                .collect(Collectors.toCollection(ArrayList::new));
+        if (keyTypes.get(order.getFirst()).equals(SqlType.DATE)) {
+            Collections.swap(order, 0, 1);
+        }
+        return order;
     }
 
     private static int appendVectors(DuckDBDataChunkReader vectors, List<VectorBuilder> builders) {

@@ -107,6 +107,6 @@ final class AggregateRegistry {
 
     private void drop(Entry entry) {
         entry.rollups.dropAll();
- store.workers.run(0, entry.aggregate.table::drop);
+        store.workers.run(0, entry.aggregate.table::drop);
     }
 }

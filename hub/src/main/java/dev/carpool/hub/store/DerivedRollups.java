@@ -4,8 +4,12 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.Measure;
 import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.expression.Expressions;
+import dev.carpool.hub.link.ReferenceStore.ReferenceSnapshot;
+import dev.carpool.hub.store.StoredAggregate.Pin;
+import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -22,10 +26,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-
-import dev.carpool.hub.link.ReferenceStore.ReferenceSnapshot;
-import dev.carpool.hub.store.StoredAggregate.Pin;
-import io.micrometer.core.instrument.Metrics;
 
 /**
  * The coarser aggregates that a hub derives from one cover to save CPU. Each mirrors the cover's base segments under
@@ -51,6 +51,10 @@ final class DerivedRollups {
         private final long referenceVersion;
         private final Map<Long, Segment> segments = new HashMap<>();
         private int readerCount;
+
+        /** Set while a build runs, and left set if it fails, since its rows may be in the table without being listed. */
+        private boolean hasUnlistedRows;
+
         private long usedNanos = System.nanoTime();
 
         DerivedTable(CellTable cells, Map<String, Set<String>> lookups, long referenceVersion) {
@@ -60,7 +64,9 @@ final class DerivedRollups {
         }
 
         boolean isValidAt(@Nullable ReferenceSnapshot references) {
-            return lookups.isEmpty() || (references != null && DefinitionInputs.getLastChangeVersion(lookups, references) == referenceVersion);
+            return lookups.isEmpty()
+                    || (references != null
+                            && DefinitionInputs.getLastChangeVersion(lookups, references) == referenceVersion);
         }
     }
 
@@ -100,24 +106,34 @@ final class DerivedRollups {
         }
         try {
             String inputSql = CellSql.selectRows(ancestor.table().cells, scan.segments(), scan.dates());
-            return executor.apply(ancestor.rollup().toSql(inputSql, store.catalog, DefinitionInputs.getTableSql(scan.references())));
+            return executor.apply(
+                    ancestor.rollup().toSql(inputSql, store.catalog, DefinitionInputs.getTableSql(scan.references())));
         } finally {
             release(ancestor.table());
         }
     }
 
     synchronized long estimateBytes() {
-        return tables.stream().mapToLong(table -> table.cells.estimateBytes(Segment.countRows(table.segments.values()))).sum();
+        return tables.stream()
+                .mapToLong(table -> table.cells.estimateBytes(Segment.countRows(table.segments.values())))
+                .sum();
     }
 
     /** Drops the tables that are idle, beyond the limit, or mostly made of segments that the cover has replaced. */
     void dropObsolete() {
         Set<Long> currentIds = new HashSet<>();
-        cover.visitPartitions((_, newest) -> currentIds.add(newest.segments().getFirst().id()));
+        cover.visitPartitions(
+                (_, newest) -> currentIds.add(newest.segments().getFirst().id()));
         drop(table -> System.nanoTime() - table.usedNanos > IDLE_TIMEOUT_NANOS
                 || tables.indexOf(table) < tables.size() - MAX_TABLES
-                || 2 * table.segments.keySet().stream().filter(currentIds::contains).count() <= table.segments.size()
-                || tables.stream().anyMatch(other -> other.cells.definition.equals(table.cells.definition) && other.referenceVersion > table.referenceVersion));
+                || 2
+                                * table.segments.keySet().stream()
+                                        .filter(currentIds::contains)
+                                        .count()
+                        <= table.segments.size()
+                || tables.stream()
+                        .anyMatch(other -> other.cells.definition.equals(table.cells.definition)
+                                && other.referenceVersion > table.referenceVersion));
     }
 
     void dropAll() {
@@ -127,10 +143,13 @@ final class DerivedRollups {
     private synchronized Optional<Ancestor> findSmallestAncestor(FragmentScan scan) {
         List<Ancestor> ancestors = new ArrayList<>();
         for (DerivedTable table : tables) {
-            List<Segment> mirrors = scan.segments().stream().flatMap(segment -> Stream.ofNullable(table.segments.get(segment.id()))).toList();
+            List<Segment> mirrors = scan.segments().stream()
+                    .flatMap(segment -> Stream.ofNullable(table.segments.get(segment.id())))
+                    .toList();
             if (mirrors.size() == scan.segments().size() && table.isValidAt(scan.references())) {
                 Rollup.fromCells(table.cells.definition, scan.rollup().target(), store.catalog)
-                        .ifPresent(rollup -> ancestors.add(new Ancestor(table, rollup, cover.table.estimateRows(mirrors, scan.dates()))));
+                        .ifPresent(rollup -> ancestors.add(
+                                new Ancestor(table, rollup, cover.table.estimateRows(mirrors, scan.dates()))));
             }
         }
         return ancestors.stream().min(Comparator.comparingLong(Ancestor::rowCount));
@@ -139,13 +158,14 @@ final class DerivedRollups {
     /** The scan that makes a build due runs it, so a burst's queued fragments find the table when their turn comes. */
     private void chargeScan(FragmentScan scan) {
         long rowCount = scan.estimateRows();
-        if (rowCount < store.settings.minRollupCells() || !scan.segments().stream().allMatch(Segment::isBase)  || scan.rollup().terms().stream().anyMatch(DerivedRollups::readsNonAdditiveMeasure)) {
+        if (rowCount < store.settings.minRollupCells()
+                || !scan.segments().stream().allMatch(Segment::isBase)
+                || scan.rollup().terms().stream().anyMatch(DerivedRollups::readsNonAdditiveMeasure)) {
             return;
         }
         advisor.recordScan(scan.rollup(), rowCount);
         try (Pin pin = cover.pinBaseSegments()) {
             synchronized (this) {
-                
                 if (isBuilding || pin.segments.isEmpty() || !advisor.isBuildDue(Segment.countRows(pin.segments))) {
                     return;
                 }
@@ -169,49 +189,70 @@ final class DerivedRollups {
 
     private void build(List<Segment> bases, @Nullable ReferenceSnapshot references) {
         Segment largest = Collections.max(bases, Comparator.comparingLong(Segment::rowCount));
-        AggregateDefinition definition = advisor.chooseRollup(references != null, candidate -> sampleSizeRatio(candidate, largest, references));
+        AggregateDefinition definition =
+                advisor.chooseRollup(references != null, candidate -> sampleSizeRatio(candidate, largest, references));
         if (definition == null) {
             return;
         }
-        Rollup rollup = Rollup.fromCells(cover.definition, definition, store.catalog).orElseThrow();
+        Rollup rollup =
+                Rollup.fromCells(cover.definition, definition, store.catalog).orElseThrow();
         DerivedTable table = openTable(rollup, references);
         try {
             List<Segment> missing;
             synchronized (this) {
-                missing = bases.stream().filter(segment -> !table.segments.containsKey(segment.id())).toList();
+                table.hasUnlistedRows = true;
+                missing = bases.stream()
+                        .filter(segment -> !table.segments.containsKey(segment.id()))
+                        .toList();
             }
             String selectSql = rollup.prependKeys(List.of(CellTable.SEGMENT, Cells.SITE))
-                    .toSql(CellSql.selectRows(cover.table, missing, IntRanges.ALL), store.catalog, DefinitionInputs.getTableSql(references));
+                    .toSql(
+                            CellSql.selectRows(cover.table, missing, IntRanges.ALL),
+                            store.catalog,
+                            DefinitionInputs.getTableSql(references));
             table.cells.insert(selectSql, Segment.countRows(missing));
             List<Segment> mirrors = table.cells.countRows(missing);
             synchronized (this) {
                 mirrors.forEach(mirror -> table.segments.put(mirror.id(), mirror));
+                table.hasUnlistedRows = false;
             }
-            LOG.info("Derived a roll-up: keys={}, coverCellCount={}, cellCount={}",
-                    definition.keys().stream().map(Expressions::toSql).toList(), Segment.countRows(missing), Segment.countRows(mirrors));
+            LOG.info(
+                    "Derived a roll-up: keys={}, coverCellCount={}, cellCount={}",
+                    definition.keys().stream().map(Expressions::toSql).toList(),
+                    Segment.countRows(missing),
+                    Segment.countRows(mirrors));
         } finally {
             release(table);
         }
     }
 
-    private double sampleSizeRatio(AggregateDefinition candidate, Segment segment, @Nullable ReferenceSnapshot references) {
-        Rollup rollup = Rollup.fromCells(cover.definition, candidate, store.catalog).orElseThrow();
-        
-        String sampleSql = "(FROM %s LIMIT %d)".formatted(CellSql.selectRows(cover.table, List.of(segment), IntRanges.ALL), SAMPLE_ROWS);
+    private double sampleSizeRatio(
+            AggregateDefinition candidate, Segment segment, @Nullable ReferenceSnapshot references) {
+        Rollup rollup =
+                Rollup.fromCells(cover.definition, candidate, store.catalog).orElseThrow();
+
+        String sampleSql = "(FROM %s LIMIT %d)"
+                .formatted(CellSql.selectRows(cover.table, List.of(segment), IntRanges.ALL), SAMPLE_ROWS);
         String cellsSql = rollup.toSql(sampleSql, store.catalog, DefinitionInputs.getTableSql(references));
-        return (double) store.database.queryLong("SELECT count(*) FROM (%s)".formatted(cellsSql)) / Math.min(SAMPLE_ROWS, segment.rowCount());
+        return (double) store.database.queryLong("SELECT count(*) FROM (%s)".formatted(cellsSql))
+                / Math.min(SAMPLE_ROWS, segment.rowCount());
     }
 
     private synchronized DerivedTable openTable(Rollup rollup, @Nullable ReferenceSnapshot references) {
         AggregateDefinition definition = rollup.target();
         DerivedTable table = tables.stream()
-                .filter(candidate -> candidate.cells.definition.equals(definition) && candidate.isValidAt(references))
+                .filter(candidate -> !candidate.hasUnlistedRows
+                        && candidate.cells.definition.equals(definition)
+                        && candidate.isValidAt(references))
                 .findFirst()
                 .orElse(null);
         if (table == null) {
             Map<String, Set<String>> lookups = DefinitionInputs.findLookups(rollup.streamExpressions());
             table = new DerivedTable(
-                    new CellTable(store, definition, DefinitionInputs.of(definition, store.catalog).dateKey()),
+                    new CellTable(
+                            store,
+                            definition,
+                            DefinitionInputs.of(definition, store.catalog).dateKey()),
                     lookups,
                     DefinitionInputs.getLastChangeVersion(lookups, references));
             tables.add(table);
@@ -231,7 +272,9 @@ final class DerivedRollups {
     private void drop(Predicate<DerivedTable> isObsolete) {
         List<DerivedTable> dropped;
         synchronized (this) {
-            dropped = tables.stream().filter(table -> table.readerCount == 0 && isObsolete.test(table)).toList();
+            dropped = tables.stream()
+                    .filter(table -> table.readerCount == 0 && isObsolete.test(table))
+                    .toList();
             tables.removeAll(dropped);
         }
         dropped.forEach(table -> store.workers.run(0, table.cells::drop));

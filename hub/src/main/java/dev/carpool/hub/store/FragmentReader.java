@@ -1,5 +1,4 @@
 package dev.carpool.hub.store;
-import java.util.concurrent.CompletableFuture;
 
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -13,6 +12,7 @@ import io.micrometer.core.instrument.Metrics;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -66,7 +66,9 @@ final class FragmentReader {
                     computation.completeExceptionally(e);
                 }
             }
-            try { return SqlWorkers.await(result); } catch (CancellationException e) {
+            try {
+                return SqlWorkers.await(result);
+            } catch (CancellationException e) {
                 if (isCancelled.getAsBoolean()) {
                     throw e;
                 }

@@ -1,18 +1,11 @@
 package dev.carpool.hub.store;
-import dev.carpool.core.aggregate.AggregateDefinition;
-import dev.carpool.core.config.SiteLink;
-import dev.carpool.core.config.NodeAddress;
-import dev.carpool.core.IntRanges;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
-import java.util.Set;
-import java.util.HashMap;
-import java.util.Map;
 
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Slice;
+import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
+import dev.carpool.core.config.SiteLink;
 import dev.carpool.hub.link.ReferenceStore;
 import dev.carpool.hub.link.SiteGateway;
 import dev.carpool.planner.WindowPlan.Cover;
@@ -22,11 +15,16 @@ import dev.carpool.transport.rpc.RpcHandlers;
 import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,7 +44,8 @@ public final class HubAggregateStore implements AggregateStore, AutoCloseable {
     private final FragmentReader reader;
     private final StoreMaintenance maintenance;
     private final Map<StandbyCopier, CompletableFuture<?>> firstListings = new ConcurrentHashMap<>();
-    private final ExecutorService background = Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("aggregate-store-background").factory());
+    private final ExecutorService background = Executors.newThreadPerTaskExecutor(
+            Thread.ofVirtual().name("aggregate-store-background").factory());
 
     /** Attaches a file for the cells, under the hub's data directory, to the database with the reference tables. */
     public HubAggregateStore(
@@ -65,9 +64,12 @@ public final class HubAggregateStore implements AggregateStore, AutoCloseable {
                 references));
         Metrics.gauge("carpool.store.held.bytes", maintenance, StoreMaintenance::getHeldBytes);
         if (store.settings.isRetaining()) {
-            Set<String> hubNames = config.topology().hubs().stream().map(NodeAddress::name).collect(Collectors.toSet());
+            Set<String> hubNames =
+                    config.topology().hubs().stream().map(NodeAddress::name).collect(Collectors.toSet());
             new StandbyService(store, registry).register(handlers.restrictTo(hubNames::contains));
-            findSharedSites(config).forEach((peer, sites) -> startCopier(new StandbyCopier(store, registry, () -> peerHubs.apply(peer), sites)));
+            findSharedSites(config)
+                    .forEach((peer, sites) ->
+                            startCopier(new StandbyCopier(store, registry, () -> peerHubs.apply(peer), sites)));
         }
         schedule(maintenance::run, MAINTENANCE_INTERVAL);
     }
@@ -101,7 +103,9 @@ public final class HubAggregateStore implements AggregateStore, AutoCloseable {
                 .toList();
     }
 
-    AggregateRegistry getRegistry() { return registry; }
+    AggregateRegistry getRegistry() {
+        return registry;
+    }
 
     StoreMaintenance getMaintenance() {
         return maintenance;
@@ -128,16 +132,18 @@ public final class HubAggregateStore implements AggregateStore, AutoCloseable {
     private void startCopier(StandbyCopier copier) {
         firstListings.put(copier, CompletableFuture.runAsync(copier::listOffers, background));
         schedule(copier::listOffers, STANDBY_INTERVAL);
-        schedule(() -> {
-            if (maintenance.getHeldBytes() < (1 - RESERVED_BUDGET_SHARE) * store.settings.budgetBytes()) {
-                copier.copyAll();
-            }
-        }, STANDBY_INTERVAL);
+        schedule(
+                () -> {
+                    if (maintenance.getHeldBytes() < (1 - RESERVED_BUDGET_SHARE) * store.settings.budgetBytes()) {
+                        copier.copyAll();
+                    }
+                },
+                STANDBY_INTERVAL);
     }
 
     private void copyFromPeers(AggregateDefinition definition) {
         firstListings.forEach((copier, firstListing) -> {
-            firstListing.join();
+            firstListing.exceptionally(_ -> null).join();
             copier.copy(definition);
         });
     }

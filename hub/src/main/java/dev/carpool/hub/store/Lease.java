@@ -66,7 +66,9 @@ final class Lease implements AggregateStore.CoverLease {
             try {
                 Slice slice = cover.slice();
                 slice.sites().stream().forEach(this::confirm);
-                if (aggregate.isMissing(slice.sites(), slice.dates())) { copyFromPeers.run(); }
+                if (aggregate.isMissing(slice.sites(), slice.dates())) {
+                    copyFromPeers.run();
+                }
                 ReadContext newContext = new ReadContext(
                         version,
                         cover.queryIds(),

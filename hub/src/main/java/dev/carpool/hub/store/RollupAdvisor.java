@@ -5,6 +5,9 @@ import dev.carpool.core.aggregate.Cells;
 import dev.carpool.core.aggregate.Measure;
 import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Call;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.core.expression.Expression.Lookup;
 import dev.carpool.core.expression.Expressions;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -14,10 +17,6 @@ import java.util.Set;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-
-import dev.carpool.core.expression.Expression.Call;
-import dev.carpool.core.expression.Expression.Column;
-import dev.carpool.core.expression.Expression.Lookup;
 
 /**
  * Decides which roll-up of a cover to materialize, by the rent-or-buy rule: once the cells scanned for fragments that
@@ -47,13 +46,16 @@ final class RollupAdvisor {
         Set<Expression> keys = new HashSet<>();
         Stream.ofNullable(dateColumn).forEach(keys::add);
         rollup.streamExpressions().map(this::toSourceExpression).forEach(expression -> addKeys(expression, keys));
-        if (!keys.containsAll(cover.keys()) && !rejectedKeys.contains(keys) && scannedRowsByKeys.size() < MAX_CANDIDATES) {
+        if (!keys.containsAll(cover.keys())
+                && !rejectedKeys.contains(keys)
+                && scannedRowsByKeys.size() < MAX_CANDIDATES) {
             scannedRowsByKeys.merge(keys, rowCount, Long::sum);
         }
     }
 
     synchronized boolean isBuildDue(long coverRowCount) {
-        return scannedRowsByKeys.values().stream().mapToLong(rows -> rows).sum() >= BUILD_COST_IN_SCANS * Math.max(1, coverRowCount);
+        return scannedRowsByKeys.values().stream().mapToLong(rows -> rows).sum()
+                >= BUILD_COST_IN_SCANS * Math.max(1, coverRowCount);
     }
 
     /**
@@ -63,13 +65,15 @@ final class RollupAdvisor {
      * @param canLookUp whether the reference tables are at hand
      * @param sizeRatio estimates the cells of a roll-up for each cell of the cover
      */
-    @Nullable AggregateDefinition chooseRollup(boolean canLookUp, ToDoubleFunction<AggregateDefinition> sizeRatio) {
+    @Nullable
+    AggregateDefinition chooseRollup(boolean canLookUp, ToDoubleFunction<AggregateDefinition> sizeRatio) {
         List<Set<Expression>> candidates;
         synchronized (this) {
             candidates = scannedRowsByKeys.entrySet().stream()
                     .sorted(Map.Entry.<Set<Expression>, Long>comparingByValue().reversed())
                     .map(Map.Entry::getKey)
-                    .limit(1 + MAX_WIDENING_TRIALS).toList();
+                    .limit(1 + MAX_WIDENING_TRIALS)
+                    .toList();
             if (!canLookUp && needsLookups(candidates.getFirst())) {
                 return null;
             }
@@ -86,7 +90,9 @@ final class RollupAdvisor {
         double maxRatio = Math.clamp(2 * ratio, NEGLIGIBLE_SIZE_RATIO, MAX_SIZE_RATIO);
         for (Set<Expression> candidate : candidates) {
             Set<Expression> union = new HashSet<>(keys);
-            if (union.addAll(candidate) && (canLookUp || !needsLookups(union)) && sizeRatio.applyAsDouble(define(union)) <= maxRatio) {
+            if (union.addAll(candidate)
+                    && (canLookUp || !needsLookups(union))
+                    && sizeRatio.applyAsDouble(define(union)) <= maxRatio) {
                 keys = union;
             }
         }
@@ -97,22 +103,30 @@ final class RollupAdvisor {
     }
 
     private boolean needsLookups(Set<Expression> keys) {
-        return keys.stream().anyMatch(key -> !cover.keys().contains(key) && Expressions.streamLookups(key).findAny().isPresent());
+        return keys.stream()
+                .anyMatch(key -> !cover.keys().contains(key)
+                        && Expressions.streamLookups(key).findAny().isPresent());
     }
 
     private AggregateDefinition define(Set<Expression> keys) {
         return new AggregateDefinition(
-                cover.source(), cover.predicate(), List.copyOf(keys), cover.measures().stream().filter(Measure::isAdditive).toList());
+                cover.source(),
+                cover.predicate(),
+                List.copyOf(keys),
+                cover.measures().stream().filter(Measure::isAdditive).toList());
     }
 
     /** Adds the coarsest values that an expression needs. Those that the site and the date determine are free. */
     private void addKeys(Expression expression, Set<Expression> keys) {
-        if (Expressions.streamColumns(expression).allMatch(column -> column.equals(Cells.SITE) || column.equals(dateColumn))
-                && cover.keys().stream().noneMatch(key -> expression.streamNodes().anyMatch(key::equals) && !key.equals(dateColumn))) {
+        if (Expressions.streamColumns(expression)
+                        .allMatch(column -> column.equals(Cells.SITE) || column.equals(dateColumn))
+                && cover.keys().stream()
+                        .noneMatch(key -> expression.streamNodes().anyMatch(key::equals) && !key.equals(dateColumn))) {
             return;
         }
         // An inner join tests its key for NULL, which needs two values rather than every key.
-        boolean isNullTest = expression instanceof Call call && (call.name().equals("is_not_null") || call.name().equals("is_null"));
+        boolean isNullTest = expression instanceof Call call
+                && (call.name().equals("is_not_null") || call.name().equals("is_null"));
         if (isNullTest || expression instanceof Lookup || cover.keys().contains(expression)) {
             keys.add(expression);
         } else {

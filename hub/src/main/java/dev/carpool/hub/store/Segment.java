@@ -26,9 +26,11 @@ record Segment(long id, long globalId, int siteId, IntRanges dates, boolean isBa
         return segments.stream().map(Segment::id).toList();
     }
 
-    Segment withId(long localId) { return new Segment(localId, globalId, siteId, dates, isBase, rowCount); }
+    Segment withId(long localId) {
+        return new Segment(localId, globalId, siteId, dates, isBase, rowCount);
+    }
 
- Segment withRowCount(long actualRowCount) {
+    Segment withRowCount(long actualRowCount) {
         return new Segment(id, globalId, siteId, dates, isBase, actualRowCount);
     }
 }

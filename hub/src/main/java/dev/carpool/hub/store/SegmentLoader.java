@@ -54,9 +54,11 @@ final class SegmentLoader {
         batches.forEach(batch -> SqlWorkers.await(batch.loaded));
     }
 
-    synchronized boolean isLoaded(Segment segment) { return !unfinishedBatches.containsKey(segment.id()); }
+    synchronized boolean isLoaded(Segment segment) {
+        return !unfinishedBatches.containsKey(segment.id());
+    }
 
- synchronized boolean hasFailed(Segment segment) {
+    synchronized boolean hasFailed(Segment segment) {
         Batch batch = unfinishedBatches.get(segment.id());
         return batch != null && batch.loaded.isCompletedExceptionally();
     }

@@ -4,6 +4,14 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.hub.store.Partition.Revision;
+import dev.carpool.hub.store.StandbyProtocol.AggregateOffer;
+import dev.carpool.hub.store.StandbyProtocol.CellRequest;
+import dev.carpool.hub.store.StandbyProtocol.Cursor;
+import dev.carpool.hub.store.StandbyProtocol.OfferList;
+import dev.carpool.hub.store.StandbyProtocol.OfferRequest;
+import dev.carpool.hub.store.StandbyProtocol.PartitionOffer;
+import dev.carpool.hub.store.StoredAggregate.Pin;
 import dev.carpool.storage.ChunkScan;
 import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.rpc.RpcCaller;
@@ -16,22 +24,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-
-import dev.carpool.hub.store.Partition.Revision;
-import dev.carpool.hub.store.StandbyProtocol.AggregateOffer;
-import dev.carpool.hub.store.StandbyProtocol.CellRequest;
-import dev.carpool.hub.store.StandbyProtocol.Cursor;
-import dev.carpool.hub.store.StandbyProtocol.OfferList;
-import dev.carpool.hub.store.StandbyProtocol.OfferRequest;
-import dev.carpool.hub.store.StandbyProtocol.PartitionOffer;
-import dev.carpool.hub.store.StoredAggregate.Pin;
-import java.util.concurrent.locks.ReentrantLock;
 
 /**
  * Copies, over the backbone, the partitions that one peer hub holds of the sites that both serve. Both hubs run one
@@ -64,16 +63,25 @@ final class StandbyCopier {
     /** Learns what the peer has gained since the last call. An unreachable peer offers nothing. */
     void listOffers() {
         try {
-            OfferList list = SqlWorkers.await(peer.get().call(StandbyProtocol.LIST_OFFERS, new OfferRequest(cursor, sharedSites), LIST_TIMEOUT));
+            OfferList list = SqlWorkers.await(
+                    peer.get().call(StandbyProtocol.LIST_OFFERS, new OfferRequest(cursor, sharedSites), LIST_TIMEOUT));
             for (AggregateOffer aggregate : list.aggregates()) {
                 pending.compute(aggregate.definition(), (_, existing) -> {
-                    PendingOffers offers = existing != null ? existing : new PendingOffers(new ConcurrentHashMap<>(), new ReentrantLock());
-                    aggregate.partitions().forEach(offer -> offers.offers().put(new PartitionKey(offer.siteId(), offer.dates()), offer));
+                    PendingOffers offers = existing != null
+                            ? existing
+                            : new PendingOffers(new ConcurrentHashMap<>(), new ReentrantLock());
+                    aggregate
+                            .partitions()
+                            .forEach(offer ->
+                                    offers.offers().put(new PartitionKey(offer.siteId(), offer.dates()), offer));
                     return offers;
                 });
             }
             cursor = list.cursor();
         } catch (CarpoolException e) {
+            if (e.getCode() != ErrorCode.CONNECTION_FAILURE) {
+                throw e;
+            }
             LOG.debug("Cannot list the offers of a peer hub: sites={}", sharedSites, e);
         }
     }
@@ -98,7 +106,8 @@ final class StandbyCopier {
             cursor = Cursor.START;
         } finally {
             taken.forEach(offers.offers()::remove);
-            pending.computeIfPresent(definition, (_, current) -> current.offers().isEmpty() ? null : current);
+            pending.computeIfPresent(
+                    definition, (_, current) -> current.offers().isEmpty() ? null : current);
             offers.copyLock().unlock();
         }
     }
@@ -116,15 +125,24 @@ final class StandbyCopier {
             Map<Segment, Segment> missing = new LinkedHashMap<>();
             for (PartitionOffer offer : offers) {
                 Revision local = held.get(new PartitionKey(offer.siteId(), offer.dates()));
-                if ((local == null || local.version() < offer.version()) && aggregate.canAdopt(offer.siteId(), offer.dates(), offer.incarnation())) {
-                    copies.put(offer, offer.segments().stream().map(segment -> findLocalSegment(segment, local, missing)).toList());
+                if ((local == null || local.version() < offer.version())
+                        && aggregate.canAdopt(offer.siteId(), offer.dates(), offer.incarnation())) {
+                    copies.put(
+                            offer,
+                            offer.segments().stream()
+                                    .map(segment -> findLocalSegment(segment, local, missing))
+                                    .toList());
                 }
             }
             pins.add(aggregate.pin(List.copyOf(missing.values())));
             aggregate.register(List.copyOf(missing.values()));
             copySegments(aggregate.table, missing);
             copies.forEach((offer, segments) -> aggregate.adopt(
-                    offer.siteId(), offer.dates(), offer.incarnation(), offer.transferBytes(), new Revision(offer.version(), offer.referenceVersion(), segments)));
+                    offer.siteId(),
+                    offer.dates(),
+                    offer.incarnation(),
+                    offer.transferBytes(),
+                    new Revision(offer.version(), offer.referenceVersion(), segments)));
         } finally {
             pins.forEach(Pin::close);
         }
@@ -156,23 +174,28 @@ final class StandbyCopier {
         if (rowCount == 0) {
             return;
         }
-        Set<Long> globalIds = localByRemote.keySet().stream().map(Segment::globalId).collect(Collectors.toSet());
+        Set<Long> globalIds =
+                localByRemote.keySet().stream().map(Segment::globalId).collect(Collectors.toSet());
         String mapping = localByRemote.entrySet().stream()
-                .map(entry -> "(%d, %d)".formatted(entry.getKey().id(), entry.getValue().id()))
+                .map(entry -> "(%d, %d)"
+                        .formatted(entry.getKey().id(), entry.getValue().id()))
                 .collect(Collectors.joining(", "));
         int pageCount = Math.toIntExact(Math.ceilDiv(rowCount, PAGE_ROWS));
         for (int pageIndex = 0; pageIndex < pageCount; pageIndex++) {
             CellRequest request = new CellRequest(table.definition, globalIds, pageIndex, pageCount);
-            List<byte[]> chunks = SqlWorkers.await(peer.get().call(StandbyProtocol.READ_CELLS, request, PAGE_TIMEOUT)).chunks();
+            List<byte[]> chunks = SqlWorkers.await(peer.get().call(StandbyProtocol.READ_CELLS, request, PAGE_TIMEOUT))
+                    .chunks();
             try (ChunkScan scan = ChunkScan.open(table.getColumns(), chunks)) {
-                String selectSql = "SELECT local_id, page.* EXCLUDE (%1$s) FROM %2$s page JOIN (VALUES %3$s) ids(remote_id, local_id) ON %1$s = remote_id"
-                        .formatted(CellTable.SEGMENT_SQL, scan.getRelationSql(), mapping);
+                String selectSql =
+                        "SELECT local_id, page.* EXCLUDE (%1$s) FROM %2$s page JOIN (VALUES %3$s) ids(remote_id, local_id) ON %1$s = remote_id"
+                                .formatted(CellTable.SEGMENT_SQL, scan.getRelationSql(), mapping);
                 store.workers.run(rowCount / pageCount, () -> table.insert(selectSql, ChunkCodec.getRowCount(chunks)));
             }
         }
         List<Segment> expected = List.copyOf(localByRemote.values());
         if (!store.workers.call(0, () -> table.countRows(expected)).equals(expected)) {
-            throw new CarpoolException(ErrorCode.SNAPSHOT_TOO_OLD, "The peer no longer has the offered segments: globalIds=" + globalIds);
+            throw new CarpoolException(
+                    ErrorCode.SNAPSHOT_TOO_OLD, "The peer no longer has the offered segments: globalIds=" + globalIds);
         }
     }
 }

@@ -3,12 +3,6 @@ package dev.carpool.hub.store;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.SqlText;
 import dev.carpool.core.catalog.SqlType;
-import dev.carpool.storage.ChunkIo;
-import dev.carpool.transport.rpc.RpcHandlers;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.stream.Collectors;
-
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.hub.store.StandbyProtocol.AggregateOffer;
 import dev.carpool.hub.store.StandbyProtocol.CellPage;
@@ -18,7 +12,12 @@ import dev.carpool.hub.store.StandbyProtocol.OfferList;
 import dev.carpool.hub.store.StandbyProtocol.OfferRequest;
 import dev.carpool.hub.store.StandbyProtocol.PartitionOffer;
 import dev.carpool.hub.store.StoredAggregate.Pin;
+import dev.carpool.storage.ChunkIo;
+import dev.carpool.transport.rpc.RpcHandlers;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
 
 /** Serves this hub's partitions to the {@link StandbyCopier} of another hub. */
 final class StandbyService {
@@ -40,13 +39,19 @@ final class StandbyService {
         Cursor cursor = new Cursor(epoch, store.sequence.get());
         long afterSequence = request.after().epoch() == epoch ? request.after().sequence() : 0;
         List<AggregateOffer> offers = new ArrayList<>();
-        for (AggregateRegistry.Entry entry : cursor.equals(request.after()) ? List.<AggregateRegistry.Entry>of() : registry.getEntries()) {
+        for (AggregateRegistry.Entry entry :
+                cursor.equals(request.after()) ? List.<AggregateRegistry.Entry>of() : registry.getEntries()) {
             List<PartitionOffer> partitions = new ArrayList<>();
             entry.aggregate.visitPartitions((partition, newest) -> {
                 if (partition.offerSequence > afterSequence && request.sites().contains(partition.siteId)) {
                     partitions.add(new PartitionOffer(
-                            partition.siteId, partition.dates, partition.incarnation, partition.transferBytes,
-                            newest.version(), newest.referenceVersion(), newest.segments()));
+                            partition.siteId,
+                            partition.dates,
+                            partition.incarnation,
+                            partition.transferBytes,
+                            newest.version(),
+                            newest.referenceVersion(),
+                            newest.segments()));
                 }
             });
             if (!partitions.isEmpty()) {
@@ -69,10 +74,15 @@ final class StandbyService {
                     .map(column -> SqlText.quoteIdentifier(column.name()))
                     .collect(Collectors.joining(", "));
             String sql = "FROM %s WHERE hash(%s) %% %d = %d"
-                    .formatted(CellSql.selectRows(table, pin.segments, IntRanges.ALL), hashedColumns, request.pageCount(), request.pageIndex());
+                    .formatted(
+                            CellSql.selectRows(table, pin.segments, IntRanges.ALL),
+                            hashedColumns,
+                            request.pageCount(),
+                            request.pageIndex());
             List<SqlType> types = table.getColumns().stream().map(Column::type).toList();
             return new CellPage(store.workers.call(
-                    Segment.countRows(pin.segments) / request.pageCount(), () -> store.database.call(connection -> ChunkIo.export(connection, sql, types))));
+                    Segment.countRows(pin.segments) / request.pageCount(),
+                    () -> store.database.call(connection -> ChunkIo.export(connection, sql, types))));
         }
     }
 }

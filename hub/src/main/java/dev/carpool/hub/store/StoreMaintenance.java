@@ -57,7 +57,7 @@ final class StoreMaintenance {
                 mergePatches(entry.aggregate);
                 removeGarbage(entry.aggregate, false);
                 entry.rollups.dropObsolete();
- usages.add(measure(entry));
+                usages.add(measure(entry));
             }
         }
         evict(usages, connectedSites);

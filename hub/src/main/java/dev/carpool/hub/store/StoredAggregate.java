@@ -144,7 +144,9 @@ final class StoredAggregate {
         }
     }
 
-    synchronized boolean canAdopt(int siteId, IntRanges dates, long incarnation) { return store.getTimeline(siteId).observeIncarnation(incarnation) && findPartitions(siteId, dates).stream().allMatch(partition -> partition.dates.equals(dates));
+    synchronized boolean canAdopt(int siteId, IntRanges dates, long incarnation) {
+        return store.getTimeline(siteId).observeIncarnation(incarnation)
+                && findPartitions(siteId, dates).stream().allMatch(partition -> partition.dates.equals(dates));
     }
 
     /** Records segments that are in the table, so that they are removed once nothing refers to them. */
@@ -196,12 +198,16 @@ final class StoredAggregate {
     synchronized Pin pinBaseSegments() {
         List<Segment> bases = new ArrayList<>();
         visitPartitions((_, newest) -> bases.add(newest.segments().getFirst()));
-        return pin(bases.stream().filter(base -> base.rowCount() > 0 && loader.isLoaded(base)).toList());
+        return pin(bases.stream()
+                .filter(base -> base.rowCount() > 0 && loader.isLoaded(base))
+                .toList());
     }
 
     /** Returns whether some of the sites and dates are neither held nor in flight. */
     synchronized boolean isMissing(IntRanges sites, IntRanges dates) {
-        return sites.stream().anyMatch(siteId -> !findMissingDates(findPartitions(siteId, dates), dates).isEmpty());
+        return sites.stream()
+                .anyMatch(siteId ->
+                        !findMissingDates(findPartitions(siteId, dates), dates).isEmpty());
     }
 
     /** Pins the stored segments with some global ids. */

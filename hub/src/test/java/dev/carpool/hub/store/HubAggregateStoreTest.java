@@ -1,7 +1,4 @@
 package dev.carpool.hub.store;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.micrometer.core.instrument.Metrics;
-import java.util.stream.IntStream;
 
 import static dev.carpool.hub.store.TestingDefinitions.BY_CATEGORY;
 import static dev.carpool.hub.store.TestingDefinitions.DAILY_CATEGORY;
@@ -19,6 +16,8 @@ import dev.carpool.hub.link.SitesUnavailableException;
 import dev.carpool.hub.store.AggregateStore.CoverLease;
 import dev.carpool.hub.store.AggregateStore.FragmentCells;
 import dev.carpool.hub.store.TestingGateway.Fetch;
+import io.micrometer.core.instrument.Metrics;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -26,6 +25,7 @@ import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -231,11 +231,17 @@ class HubAggregateStoreTest {
         try {
             Slice categories = new Slice(BY_CATEGORY, IntRanges.of(1, 3), IntRanges.ALL);
             hub.verifyRead(FINE_SLICE, categories, sources.change(1, true));
-            assertThat(meters.counter("carpool.store.scanned.cells", "source", "derived").count()).isPositive();
-            assertThat(meters.counter("carpool.store.scanned.cells", "source", "cover").count()).isZero();
+            assertThat(meters.counter("carpool.store.scanned.cells", "source", "derived")
+                            .count())
+                    .isPositive();
+            assertThat(meters.counter("carpool.store.scanned.cells", "source", "cover")
+                            .count())
+                    .isZero();
 
             hub.verifyRead(FINE_SLICE, categories, sources.moveProduct());
-            assertThat(meters.counter("carpool.store.scanned.cells", "source", "cover").count()).isPositive();
+            assertThat(meters.counter("carpool.store.scanned.cells", "source", "cover")
+                            .count())
+                    .isPositive();
         } finally {
             Metrics.removeRegistry(meters);
         }

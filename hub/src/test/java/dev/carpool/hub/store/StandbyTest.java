@@ -1,9 +1,13 @@
 package dev.carpool.hub.store;
 
+import static dev.carpool.hub.store.TestingHub.SITES;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.TlsFiles;
+import dev.carpool.hub.store.TestingGateway.Fetch;
 import dev.carpool.transport.rpc.RpcClient;
 import dev.carpool.transport.rpc.RpcHandlers;
 import dev.carpool.transport.rpc.RpcOptions;
@@ -14,16 +18,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-
-import static dev.carpool.hub.store.TestingHub.SITES;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import dev.carpool.hub.store.TestingGateway.Fetch;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Copies partitions between two stores over real RPC. */
 class StandbyTest {
-    private static final List<Slice> COVERS = Stream.of(TestingDefinitions.FINE, TestingDefinitions.DAILY_MAX, TestingDefinitions.BY_CATEGORY)
+    private static final List<Slice> COVERS = Stream.of(
+                    TestingDefinitions.FINE, TestingDefinitions.DAILY_MAX, TestingDefinitions.BY_CATEGORY)
             .map(definition -> new Slice(definition, SITES, IntRanges.ALL))
             .toList();
 
@@ -67,7 +67,10 @@ class StandbyTest {
             copy(primary, standby);
             readWhileCommitting(standby, 0);
 
-            assertThat(standby.gateway.fetches.stream().filter(fetch -> !fetch.isDiff()).map(Fetch::siteId)).containsExactly(1, 1, 1);
+            assertThat(standby.gateway.fetches.stream()
+                            .filter(fetch -> !fetch.isDiff())
+                            .map(Fetch::siteId))
+                    .containsExactly(1, 1, 1);
         }
     }
 
@@ -86,12 +89,16 @@ class StandbyTest {
     }
 
     private void copy(TestingHub from, TestingHub to) {
-        TlsFiles tls = CertificateAuthority.loadOrCreate(directory.resolve("ca")).issue("hub-1", List.of("127.0.0.1"), directory.resolve("tls"));
+        TlsFiles tls = CertificateAuthority.loadOrCreate(directory.resolve("ca"))
+                .issue("hub-1", List.of("127.0.0.1"), directory.resolve("tls"));
         RpcOptions options = RpcOptions.of("hub-1", tls);
         RpcHandlers handlers = new RpcHandlers();
         new StandbyService(from.context, from.store.getRegistry()).register(handlers);
         try (RpcServer server = RpcServer.start("127.0.0.1", 0, options, handlers);
-                RpcClient client = RpcClient.start(new NodeAddress("hub-1", "127.0.0.1", server.getPort(), 0, "north"), options, new RpcHandlers())) {
+                RpcClient client = RpcClient.start(
+                        new NodeAddress("hub-1", "127.0.0.1", server.getPort(), 0, "north"),
+                        options,
+                        new RpcHandlers())) {
             client.awaitConnection(Duration.ofSeconds(60)).join();
             StandbyCopier copier = new StandbyCopier(to.context, to.store.getRegistry(), () -> client, SITES);
             copier.listOffers();

@@ -14,17 +14,35 @@ import java.util.zip.CRC32C;
  */
 public final class ChunkCodec {
     private static final byte PLANE_FORMAT = 1;
+    private static final byte PREDICTIVE_FORMAT = 2;
+
+    /** Below this, an adaptive model may cost more to learn than it saves. */
+    private static final int MIN_ADAPTIVE_ROWS = 256;
 
     private ChunkCodec() {}
 
     public static byte[] encode(ColumnBatch batch, Compression compression) {
         List<IntegerColumn> columns =
                 batch.columns().stream().map(IntegerColumn::from).toList();
+        if (compression == Compression.FAST || !PredictiveFormat.canWrite(columns)) {
+            return encode(PLANE_FORMAT, batch.rowCount(), columns);
+        }
+        byte[] predictive = encode(PREDICTIVE_FORMAT, batch.rowCount(), columns);
+        byte[] planes =
+                batch.rowCount() < MIN_ADAPTIVE_ROWS ? encode(PLANE_FORMAT, batch.rowCount(), columns) : predictive;
+        return planes.length < predictive.length ? planes : predictive;
+    }
+
+    private static byte[] encode(byte format, int rowCount, List<IntegerColumn> columns) {
         ByteArrayOutputStream output = new ByteArrayOutputStream();
-        output.write(PLANE_FORMAT);
-        Varints.write(output, batch.rowCount());
+        output.write(format);
+        Varints.write(output, rowCount);
         Varints.write(output, columns.size());
-        PlaneFormat.write(output, columns);
+        if (format == PLANE_FORMAT) {
+            PlaneFormat.write(output, columns);
+        } else {
+            PredictiveFormat.write(output, columns);
+        }
         byte[] chunk = Arrays.copyOf(output.toByteArray(), output.size() + Integer.BYTES);
         ByteBuffer.wrap(chunk).putInt(output.size(), computeChecksum(chunk, output.size()));
         return chunk;
@@ -39,6 +57,7 @@ public final class ChunkCodec {
         int columnCount = Varints.readInt(input);
         List<IntegerColumn> columns = switch (format) {
             case PLANE_FORMAT -> PlaneFormat.read(input, rowCount, columnCount);
+            case PREDICTIVE_FORMAT -> PredictiveFormat.read(input, rowCount, columnCount);
             default -> throw new CarpoolException(ErrorCode.DATA_CORRUPTED, "Unknown chunk format: format=" + format);
         };
         return new ColumnBatch(

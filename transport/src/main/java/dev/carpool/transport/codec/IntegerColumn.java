@@ -6,9 +6,10 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,18 +97,25 @@ final class IntegerColumn {
         return new IntegerColumn(quotients, longs.nulls, divisor, null);
     }
 
+    /** The dictionary is sorted, so sorted texts have sorted indexes, and neighbours share prefixes. */
     private static IntegerColumn buildDictionary(ColumnVector.Texts texts) {
-        Map<String, Integer> indexes = new LinkedHashMap<>();
+        Map<@Nullable String, Integer> indexes = new HashMap<>();
+        for (int row = 0; row < texts.size(); row++) {
+            indexes.put(texts.get(row), 0);
+        }
+        List<String> dictionary =
+                indexes.keySet().stream().filter(Objects::nonNull).sorted().toList();
+        for (int index = 0; index < dictionary.size(); index++) {
+            indexes.put(dictionary.get(index), index);
+        }
         long[] values = new long[texts.size()];
         BitSet nulls = new BitSet();
         for (int row = 0; row < values.length; row++) {
-            String text = texts.get(row);
-            if (text == null) {
+            values[row] = Objects.requireNonNull(indexes.get(texts.get(row)));
+            if (texts.isNull(row)) {
                 nulls.set(row);
-            } else {
-                values[row] = indexes.computeIfAbsent(text, _ -> indexes.size());
             }
         }
-        return new IntegerColumn(values, nulls, 1, List.copyOf(indexes.keySet()));
+        return new IntegerColumn(values, nulls, 1, dictionary);
     }
 }

@@ -1,0 +1,92 @@
+package dev.carpool.transport.codec;
+
+/** Runs a {@link Predictor} down a column. A group that loses its slot to another starts again from the last group. */
+final class PredictorState {
+    private static final double MEAN_DECAY = 0.875;
+
+    private final ColumnPlan plan;
+    private final Predictor predictor;
+    private final long[][] columns;
+    private final int hashShift;
+    private final long[] groupHashes;
+    private final long[] lastValues;
+    private final double[] numerators;
+    private final double[] denominators;
+    private int slot;
+    private int previousSlot;
+    private boolean isNewGroup;
+    private long prediction;
+
+    PredictorState(ColumnPlan plan, long[][] columns) {
+        this.plan = plan;
+        this.predictor = plan.predictor();
+        this.columns = columns;
+        int tableBits = predictor.firstGroup() == Predictor.NONE
+                ? 1
+                : Math.min(IntegerModel.getLength(columns[0].length) + 1, 13);
+        this.hashShift = Long.SIZE - tableBits;
+        this.groupHashes = new long[1 << tableBits];
+        this.lastValues = new long[1 << tableBits];
+        this.numerators = new double[1 << tableBits];
+        this.denominators = new double[1 << tableBits];
+    }
+
+    /** Returns whether the last prediction was for a group without earlier rows. */
+    boolean isNewGroup() {
+        return isNewGroup;
+    }
+
+    /** {@code isRestart} says that the column is a sort key and an earlier sort key has changed. */
+    long predict(int row, boolean isRestart) {
+        long hash =
+                ((getValue(predictor.firstGroup(), row) * 0x9e3779b97f4a7c15L + getValue(predictor.secondGroup(), row))
+                                * 0xbf58476d1ce4e5b9L)
+                        | 1;
+        slot = (int) (hash >>> hashShift);
+        isNewGroup = groupHashes[slot] != hash;
+        int source = isNewGroup ? previousSlot : slot;
+        prediction = switch (predictor.kind()) {
+            case ORIGIN -> plan.origin();
+            case DELTA -> isRestart || row == 0 ? plan.origin() : lastValues[source];
+            case REPEAT -> lastValues[source];
+            case SCALED -> getValue(predictor.base(), row) * plan.unit();
+            case RATIO, MEAN_RATIO ->
+                getOffset(row)
+                        + (denominators[source] == 0
+                                ? 0
+                                : Math.round(
+                                        getValue(predictor.base(), row) * numerators[source] / denominators[source]));
+        };
+        groupHashes[slot] = hash;
+        return prediction;
+    }
+
+    /** Learns from the value of the row that was predicted last. */
+    void update(int row) {
+        long value = columns[plan.column()][row];
+        previousSlot = slot;
+        lastValues[slot] = value;
+        if (predictor.kind() == Predictor.Kind.RATIO || predictor.kind() == Predictor.Kind.MEAN_RATIO) {
+            double base = (double) getValue(predictor.base(), row);
+            double decay = isNewGroup ? 0 : base == 0 ? 1 : getDecay((double) (value - prediction), Math.abs(base));
+            numerators[slot] = decay * numerators[slot] + Math.signum(base) * (double) (value - getOffset(row));
+            denominators[slot] = decay * denominators[slot] + Math.abs(base);
+        }
+    }
+
+    /** A ratio grows more precise while errors stay within rounding, and is replaced after a larger one. */
+    private double getDecay(double error, double base) {
+        if (predictor.kind() == Predictor.Kind.MEAN_RATIO) {
+            return MEAN_DECAY;
+        }
+        return error == 0 ? 1 : Math.abs(error) <= 2 + base / denominators[slot] ? 0.5 : 0;
+    }
+
+    private long getOffset(int row) {
+        return predictor.offsetSign() * getValue(predictor.offset(), row);
+    }
+
+    private long getValue(int column, int row) {
+        return column == Predictor.NONE ? 1 : columns[column][row];
+    }
+}

@@ -1,0 +1,122 @@
+package dev.carpool.transport.codec;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Random;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class ChunkCodecTest {
+    private static final long[] EXTREMES = {Long.MIN_VALUE, Long.MIN_VALUE + 1, -1, 0, 1, Long.MAX_VALUE};
+
+    @ParameterizedTest
+    @EnumSource(Compression.class)
+    void randomBatchesSurviveARoundTrip(Compression compression) {
+        Random random = new Random(1);
+        for (int round = 0; round < 1000; round++) {
+            int rowCount = random.nextInt(1 << random.nextInt(13));
+            List<ColumnVector> columns = new ArrayList<>();
+            for (int remaining = random.nextInt(8); remaining > 0; remaining--) {
+                columns.add(createColumn(random, rowCount, columns));
+            }
+            ColumnBatch batch = new ColumnBatch(rowCount, columns);
+            List<List<Object>> expected = toLists(batch);
+
+            byte[] chunk = ChunkCodec.encode(batch, compression);
+
+            assertThat(ChunkCodec.getRowCount(chunk)).isEqualTo(rowCount);
+            assertThat(toLists(ChunkCodec.decode(chunk))).as("round %d", round).isEqualTo(expected);
+        }
+    }
+
+    @Test
+    void oneCellCostsAFewBytes() {
+        ColumnBatch batch = new ColumnBatch(1, List.of(ColumnVector.Longs.of(3), ColumnVector.Longs.of(1299)));
+        assertThat(ChunkCodec.encode(batch, Compression.COMPACT).length).isLessThanOrEqualTo(14);
+    }
+
+    @Test
+    void amountsThatFollowFromAQuantityAndAKeyCostAlmostNothing() {
+        Random random = new Random(1);
+        long[] prices = random.longs(200, 50, 5000).toArray();
+        long[] quantities = random.longs(20_000, 1, 9).toArray();
+        List<ColumnVector> columns = new ArrayList<>();
+        for (IntToLongFunction value : List.<IntToLongFunction>of(
+                row -> row / 100,
+                row -> row % 100,
+                row -> quantities[row] * prices[row / 100],
+                row -> quantities[row])) {
+            columns.add(ColumnVector.Longs.of(
+                    IntStream.range(0, quantities.length).mapToLong(value).toArray()));
+        }
+        double entropyBytes = (3.0 * quantities.length + 12.3 * prices.length) / Byte.SIZE;
+
+        byte[] chunk = ChunkCodec.encode(new ColumnBatch(quantities.length, columns), Compression.COMPACT);
+
+        assertThat((double) chunk.length).isLessThan(1.15 * entropyBytes);
+    }
+
+    @ParameterizedTest
+    @EnumSource(Compression.class)
+    void everyFlippedBitIsDetected(Compression compression) {
+        byte[] chunk = ChunkCodec.encode(new ColumnBatch(3, List.of(ColumnVector.Longs.of(5, 70, 900))), compression);
+        for (int bit = 0; bit < chunk.length * Byte.SIZE; bit++) {
+            byte[] corrupt = chunk.clone();
+            corrupt[bit / Byte.SIZE] ^= (byte) (1 << bit % Byte.SIZE);
+            assertThatThrownBy(() -> ChunkCodec.decode(corrupt))
+                    .isInstanceOfSatisfying(
+                            CarpoolException.class,
+                            error -> assertThat(error.getCode()).isEqualTo(ErrorCode.DATA_CORRUPTED));
+        }
+    }
+
+    private static ColumnVector createColumn(Random random, int rowCount, List<ColumnVector> earlier) {
+        int runLength = 1 + random.nextInt(50);
+        long factor = random.nextLong() >> random.nextInt(64);
+        IntToLongFunction value = switch (random.nextInt(7)) {
+            case 0 -> _ -> factor;
+            case 1 -> row -> row / runLength;
+            case 2 -> row -> row % runLength * factor;
+            case 3 -> _ -> EXTREMES[random.nextInt(EXTREMES.length)];
+            case 4 -> _ -> random.nextInt(20) == 0 ? random.nextInt() : 1000L * random.nextInt(5);
+            case 5 ->
+                row -> !earlier.isEmpty() && earlier.getLast() instanceof ColumnVector.Longs last
+                        ? last.get(row) * runLength + row % 2
+                        : 0;
+            default -> _ -> random.nextLong() >> random.nextInt(64);
+        };
+        double nullShare = List.of(0.0, 0.0, 0.0, 0.3, 1.0).get(random.nextInt(5));
+        BitSet nulls = new BitSet();
+        IntStream.range(0, rowCount).forEach(row -> nulls.set(row, random.nextDouble() < nullShare));
+        long[] values = IntStream.range(0, rowCount)
+                .mapToLong(row -> nulls.get(row) ? 0 : value.applyAsLong(row))
+                .toArray();
+        return random.nextInt(5) > 0
+                ? new ColumnVector.Longs(values, nulls)
+                : new ColumnVector.Texts(IntStream.range(0, rowCount)
+                        .mapToObj(row -> nulls.get(row) ? null : values[row] == 0 ? "" : "é" + values[row])
+                        .toList());
+    }
+
+    private static List<List<Object>> toLists(ColumnBatch batch) {
+        return batch.columns().stream()
+                .map(column -> IntStream.range(0, batch.rowCount())
+                        .<Object>mapToObj(row -> column.isNull(row)
+                                ? null
+                                : switch (column) {
+                                    case ColumnVector.Longs longs -> longs.get(row);
+                                    case ColumnVector.Texts texts -> texts.get(row);
+                                })
+                        .toList())
+                .toList();
+    }
+}
