@@ -7,6 +7,7 @@ import static dev.carpool.hub.link.TestingDefinitions.DATE;
 import static dev.carpool.hub.link.TestingDefinitions.MAX_AMOUNT;
 import static dev.carpool.hub.link.TestingDefinitions.ON_HAND;
 import static dev.carpool.hub.link.TestingDefinitions.PRODUCT;
+import static dev.carpool.hub.link.TestingDefinitions.RECEIPT;
 import static dev.carpool.hub.link.TestingDefinitions.RECEIPT_COUNT;
 import static dev.carpool.hub.link.TestingDefinitions.REVENUE;
 import static dev.carpool.hub.link.TestingDefinitions.SALES;
@@ -63,7 +64,10 @@ class CellDiffTest {
             groupSales(List.of(CATEGORY), REVENUE),
             groupSales(List.of(DATE, COUNTRY, CATEGORY), REVENUE),
             groupSales(List.of(DATE, COUNTRY), MAX_AMOUNT, RECEIPT_COUNT),
-            groupSales(List.of(CATEGORY), RECEIPT_COUNT),
+            groupSales(List.of(COUNTRY), RECEIPT_COUNT, Measure.of(Measure.Kind.COUNT_DISTINCT, PRODUCT), REVENUE),
+            groupSales(List.of(CATEGORY), MAX_AMOUNT, Measure.of(Measure.Kind.MIN, RECEIPT)),
+            groupSales(List.of(PRODUCT), Measure.of(Measure.Kind.MAX, COUNTRY)),
+            groupSales(List.of(), Measure.of(Measure.Kind.COUNT_DISTINCT, CATEGORY)),
             groupSales(List.of(PRODUCT), Measure.of(Measure.Kind.SUM, ON_HAND)),
             new AggregateDefinition(SALES, List.of(isGreater(ON_HAND, 1)), List.of(DATE), List.of(MAX_AMOUNT)),
             new AggregateDefinition(

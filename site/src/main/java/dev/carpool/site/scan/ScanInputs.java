@@ -15,7 +15,6 @@ import dev.carpool.site.reference.ReferenceView;
 import dev.carpool.storage.version.StoreReader;
 import java.util.Optional;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /** Generates the relations that one definition reads at a site. */
 public record ScanInputs(
@@ -39,14 +38,13 @@ public record ScanInputs(
     }
 
     /** Returns a SELECT of the definition's cells over some rows, with its lookups at a version. */
-    String getCellsSql(String rowsSql, @Nullable Column weight, long lookupVersion) {
-        return Rollup.fromRows(definition, weight).toSql(rowsSql, catalog, table -> getTableSql(table, lookupVersion));
+    String getCellsSql(String rowsSql, long lookupVersion) {
+        return Rollup.fromRows(definition, null).toSql(rowsSql, catalog, table -> getTableSql(table, lookupVersion));
     }
 
     /** Returns a SELECT of the non-empty cells at a version. */
-    public String getSnapshotCellsSql(long version, IntRanges dates) {
-        return "SELECT * FROM (%s) WHERE row_count > 0"
-                .formatted(getCellsSql(getRowsSql(version, dates), null, version));
+    String getSnapshotCellsSql(long version, IntRanges dates) {
+        return "SELECT * FROM (%s) WHERE row_count > 0".formatted(getCellsSql(getRowsSql(version, dates), version));
     }
 
     LookupJoins createJoins(long version) {

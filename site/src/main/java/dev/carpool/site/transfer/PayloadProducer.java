@@ -1,21 +1,17 @@
 package dev.carpool.site.transfer;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
-import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.site.reference.ReferenceReplica;
 import dev.carpool.site.reference.ReferenceView;
-import dev.carpool.site.scan.CellDiff;
+import dev.carpool.site.scan.CellScanner;
 import dev.carpool.site.scan.DependencyVerifier;
 import dev.carpool.site.scan.ScanInputs;
 import dev.carpool.site.transfer.Spool.Payload;
-import dev.carpool.storage.ChunkIo;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.replica.HistoryTable;
 import dev.carpool.storage.version.ClosedVersion;
@@ -40,7 +36,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Computes the payloads of requests. Its methods block, and are called on virtual threads. */
@@ -54,8 +49,7 @@ final class PayloadProducer {
     private final ReferenceReplica replica;
     private final DependencyVerifier verifier;
     private final AtomicLong closedVersion = new AtomicLong();
-    private final Cache<VersionRange, Map<String, IntRanges>> changedDatesCache =
-            Caffeine.newBuilder().maximumSize(256).executor(Runnable::run).build();
+    private final CellScanner scanner;
     private final Map<SpoolKey, Computation> computations = new HashMap<>();
 
     /** The consumer of a payload. */
@@ -72,8 +66,6 @@ final class PayloadProducer {
     /** A payload, and the key under which it may be spooled. */
     record Result(Object key, Payload payload) {}
 
-    private record VersionRange(long incarnation, long earlierVersion, long laterVersion) {}
-
     private record SpoolKey(long incarnation, TransferKey transfer) {}
 
     private record Computation(List<Requester> requesters, CompletableFuture<Payload> payload) {}
@@ -86,6 +78,7 @@ final class PayloadProducer {
         this.pools = pools;
         this.spool = spool;
         this.replica = new ReferenceReplica(catalog, database, pools.getChangeExecutor(), store::getOldestVersion);
+        this.scanner = new CellScanner(database);
         this.verifier = new DependencyVerifier(database, store);
     }
 
@@ -164,16 +157,13 @@ final class PayloadProducer {
         try (StoreReader reader = openReader(transfer.getEarlierVersion(), requester)) {
             ScanInputs inputs = new ScanInputs(config.siteId(), catalog, transfer.definition(), reader, references);
             verifier.verify(inputs, transfer);
-            Optional<String> cellsSql = transfer.isDiff()
-                    ? new CellDiff(
-                                    database,
-                                    inputs,
-                                    transfer,
-                                    getChangedDates(reader, transfer.getEarlierVersion(), transfer.getLaterVersion()))
-                            .findSql()
-                    : Optional.of(inputs.getSnapshotCellsSql(transfer.toVersion(), transfer.dates()));
             return spool.write(
-                    key, output -> cellsSql.ifPresent(sql -> exportCells(sql, transfer.definition(), output)));
+                    key,
+                    output -> scanner.scanCells(inputs, transfer, chunk -> {
+                        WireWriter frame = new WireWriter();
+                        frame.writeBytes(chunk);
+                        output.accept(frame.toByteArray());
+                    }));
         } finally {
             synchronized (computations) {
                 computations.remove(key);
@@ -181,38 +171,24 @@ final class PayloadProducer {
         }
     }
 
-    private void exportCells(String sql, AggregateDefinition definition, Consumer<byte[]> output) {
-        database.run(connection -> ChunkIo.exportCells(connection, sql, definition, chunk -> {
-            WireWriter frame = new WireWriter();
-            frame.writeBytes(chunk);
-            output.accept(frame.toByteArray());
-        }));
-    }
-
     private List<TableReport> readChanges(Advance advance, Requester requester) {
         try (StoreReader reader = openReader(advance.fromVersion(), requester)) {
             List<TableReport> reports = new ArrayList<>();
-            getChangedDates(reader, advance.fromVersion(), advance.toVersion()).forEach((table, dates) -> {
-                List<String> columns = advance.changeColumns().get(table);
-                List<byte[]> chunks = columns == null
-                        ? List.of()
-                        : HistoryTable.exportNetChanges(
-                                database,
-                                reader.getChangesSql(table, advance.fromVersion(), advance.toVersion()),
-                                columns.stream()
-                                        .map(catalog.getTable(table)::getColumn)
-                                        .toList());
-                reports.add(new TableReport(table, dates, chunks));
-            });
+            scanner.getChangedDates(reader, advance.fromVersion(), advance.toVersion())
+                    .forEach((table, dates) -> {
+                        List<String> columns = advance.changeColumns().get(table);
+                        List<byte[]> chunks = columns == null
+                                ? List.of()
+                                : HistoryTable.exportNetChanges(
+                                        database,
+                                        reader.getChangesSql(table, advance.fromVersion(), advance.toVersion()),
+                                        columns.stream()
+                                                .map(catalog.getTable(table)::getColumn)
+                                                .toList());
+                        reports.add(new TableReport(table, dates, chunks));
+                    });
             return reports;
         }
-    }
-
-    /** An advance and the diffs that follow it have the same versions, so the result is cached. */
-    private Map<String, IntRanges> getChangedDates(StoreReader reader, long earlierVersion, long laterVersion) {
-        return changedDatesCache.get(
-                new VersionRange(reader.getIncarnation(), earlierVersion, laterVersion),
-                _ -> reader.findChangedDates(earlierVersion, laterVersion));
     }
 
     private ClosedVersion closeVersion(long version) {

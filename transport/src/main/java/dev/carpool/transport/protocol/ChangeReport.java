@@ -26,7 +26,7 @@ public record ChangeReport(long latestCommitVersion, long omittedAgeMs, long bas
         output.writeUnsigned(omittedAgeMs);
         output.writeUnsigned(baseVersion);
         for (TableReport report : tables) {
-            output.writeUnsigned(catalog.tables().indexOf(catalog.getTable(report.table())));
+            output.writeElement(catalog.tables(), catalog.getTable(report.table()));
             output.writeRanges(report.dates());
             output.writeList(report.chunks(), WireWriter::writeBytes);
         }

@@ -100,7 +100,7 @@ final class DefinitionCodec {
     }
 
     private void writeMeasure(WireWriter output, Measure measure) {
-        output.writeUnsigned(measure.kind().ordinal());
+        output.writeElement(List.of(Measure.Kind.values()), measure.kind());
         output.writeList(measure.arguments(), expressions::write);
         output.writeList(measure.filter(), expressions::write);
     }
@@ -181,7 +181,7 @@ final class DefinitionCodec {
     }
 
     private static void writeType(WireWriter output, SqlType type) {
-        output.writeUnsigned(type.kind().ordinal());
+        output.writeElement(List.of(SqlType.Kind.values()), type.kind());
         output.writeSigned(type.precision());
         output.writeSigned(type.scale());
     }

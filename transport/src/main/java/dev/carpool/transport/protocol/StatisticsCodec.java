@@ -24,7 +24,7 @@ public final class StatisticsCodec {
         statisticsByTable.forEach((tableName, statistics) -> {
             TableSchema table = catalog.getTable(tableName);
             List<String> names = getColumnNames(table);
-            output.writeUnsigned(catalog.tables().indexOf(table));
+            output.writeElement(catalog.tables(), table);
             output.writeUnsigned(statistics.rowCount());
             output.writeRanges(statistics.dates());
             for (String name : names) {
@@ -34,8 +34,8 @@ public final class StatisticsCodec {
                 output.writeUnsigned(Math.round(column.entropyBits() * ENTROPY_SCALE));
                 output.writeUnsigned(Math.round(column.nullFraction() * FRACTION_SCALE));
             }
-            output.writeList(statistics.determinant(), (out, name) -> out.writeUnsigned(names.indexOf(name)));
-            output.writeList(statistics.determinedColumns(), (out, name) -> out.writeUnsigned(names.indexOf(name)));
+            output.writeList(statistics.determinant(), (out, name) -> out.writeElement(names, name));
+            output.writeList(statistics.determinedColumns(), (out, name) -> out.writeElement(names, name));
         });
         return output.toByteArray();
     }

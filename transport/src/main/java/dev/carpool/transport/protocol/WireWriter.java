@@ -27,6 +27,11 @@ public final class WireWriter {
         writeUnsigned((value << 1) ^ (value >> 63));
     }
 
+    /** Writes the index of a value among candidates that the reader knows too. */
+    public <T> void writeElement(List<T> candidates, T value) {
+        writeUnsigned(candidates.indexOf(value));
+    }
+
     public void writeBoolean(boolean value) {
         writeUnsigned(value ? 1 : 0);
     }

@@ -1,0 +1,151 @@
+package dev.carpool.site.scan;
+
+import static dev.carpool.core.SqlText.quoteIdentifier;
+
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.SqlText;
+import dev.carpool.core.aggregate.LookupJoins;
+import dev.carpool.core.aggregate.Source;
+import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.core.expression.Expression.Lookup;
+import dev.carpool.core.expression.Expressions;
+import dev.carpool.storage.Database;
+import dev.carpool.transport.protocol.TransferKey;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The source rows whose contribution to a definition can differ between two versions: those that changed, and those
+ * with a lookup whose key has changed cells. All other rows contribute equally at both versions.
+ */
+final class AffectedRows {
+    private final Database database;
+    private final ScanInputs inputs;
+    private final TransferKey key;
+    private final Map<String, IntRanges> changedDatesByTable;
+    private final Map<String, Optional<String>> changedKeysSqlByTable = new HashMap<>();
+
+    /** {@code changedDatesByTable} has the site tables that changed between the key's versions. */
+    AffectedRows(Database database, ScanInputs inputs, TransferKey key, Map<String, IntRanges> changedDatesByTable) {
+        this.database = database;
+        this.inputs = inputs;
+        this.key = key;
+        this.changedDatesByTable = changedDatesByTable;
+    }
+
+    boolean isEmpty() {
+        boolean hasSourceChanged = switch (key.definition().source()) {
+            case Source.Table _ -> !getChangedDates().isEmpty();
+            case Source.Derived derived -> derived.inputs().keySet().stream().anyMatch(this::hasChanged);
+        };
+        return !hasSourceChanged && !haveLookupsChanged();
+    }
+
+    /** Returns the affected rows of a table source as they are at one of the two versions. */
+    String getRowsSql(long version) {
+        String differenceSql = inputs.reader().getDifferenceSql(getSourceTable(), key.fromVersion(), key.toVersion());
+        String changedSql = inputs.restrictRows(
+                "(SELECT * EXCLUDE (\"$weight\") FROM %s AS d WHERE \"$weight\" %s 0)"
+                        .formatted(differenceSql, version == key.toVersion() ? ">" : "<"),
+                getChangedDates());
+        return haveLookupsChanged()
+                ? "(%s UNION ALL %s)"
+                        .formatted(
+                                filterByChangedLookups(changedSql, false),
+                                filterByChangedLookups(inputs.getRowsSql(version, key.dates()), true))
+                : changedSql;
+    }
+
+    /** Returns the dates of the affected rows of a table source. */
+    IntRanges getDates(Column dateColumn) {
+        if (!haveLookupsChanged()) {
+            return getChangedDates();
+        }
+        String sql = "SELECT DISTINCT %s - DATE '1970-01-01' FROM %s AS r"
+                .formatted(quoteIdentifier(dateColumn.name()), getRowsSql(key.fromVersion()));
+        return IntRanges.from(database.query(sql, row -> row.getInt(1)).stream().mapToInt(Integer::intValue))
+                .union(getChangedDates());
+    }
+
+    private String getSourceTable() {
+        return ((Source.Table) key.definition().source()).name();
+    }
+
+    private IntRanges getChangedDates() {
+        return changedDatesByTable
+                .getOrDefault(getSourceTable(), IntRanges.EMPTY)
+                .intersect(key.dates());
+    }
+
+    private boolean haveLookupsChanged() {
+        return streamLookups()
+                .anyMatch(lookup -> findChangedKeysSql(lookup.table()).isPresent());
+    }
+
+    /**
+     * Selects the rows that have, or have not, a lookup whose key has changed cells. Evaluating the keys at fromVersion suffices: a key
+     * can differ at toVersion only if a lookup inside it changed, and that lookup selects the row.
+     */
+    private String filterByChangedLookups(String rowsSql, boolean hasChangedLookup) {
+        LookupJoins joins = inputs.createJoins(key.fromVersion());
+        String conditionSql = streamLookups()
+                .flatMap(lookup -> findChangedKeysSql(lookup.table())
+                        .map(keysSql -> "(%s) IN (%s)"
+                                .formatted(
+                                        lookup.key().stream().map(joins::toSql).collect(Collectors.joining(", ")),
+                                        keysSql))
+                        .stream())
+                .distinct()
+                .collect(Collectors.joining(" OR "));
+        // DuckDB plans a bare IN as a semi-join, and pushes its keys into the scan.
+        return "(SELECT i.*%s WHERE (%s) %s)"
+                .formatted(joins.getFromSql(rowsSql), conditionSql, hasChangedLookup ? "" : "IS NOT TRUE");
+    }
+
+    private Optional<String> findChangedKeysSql(String table) {
+        return changedKeysSqlByTable.computeIfAbsent(
+                table,
+                _ -> hasChanged(table) ? createChangedKeysSql(inputs.catalog().getTable(table)) : Optional.empty());
+    }
+
+    private Optional<String> createChangedKeysSql(TableSchema table) {
+        String keySql = joinNames(table.primaryKey().stream());
+        if (table.isReference()) {
+            return Optional.of(getReferenceChangesSql(table.name()).stream()
+                    .map(changesSql -> "SELECT %s FROM %s AS c".formatted(keySql, changesSql))
+                    .collect(Collectors.joining(" UNION ")));
+        }
+        Stream<String> columns = streamLookups()
+                .filter(lookup -> lookup.table().equals(table.name()))
+                .map(Lookup::column);
+        String sql = "SELECT %s FROM %s AS c GROUP BY %s HAVING sum(\"$weight\") <> 0"
+                .formatted(
+                        keySql,
+                        inputs.reader().getDifferenceSql(table.name(), key.fromVersion(), key.toVersion()),
+                        joinNames(Stream.concat(table.primaryKey().stream(), columns)));
+        return Optional.of(sql).filter(_ -> database.queryLong("SELECT count(*) FROM (" + sql + ")") > 0);
+    }
+
+    private boolean hasChanged(String table) {
+        return inputs.catalog().getTable(table).isReference()
+                ? !getReferenceChangesSql(table).isEmpty()
+                : changedDatesByTable.containsKey(table);
+    }
+
+    private List<String> getReferenceChangesSql(String table) {
+        return inputs.references().getChangesSql(table, key.getEarlierVersion(), key.getLaterVersion());
+    }
+
+    private Stream<Lookup> streamLookups() {
+        return key.definition().streamExpressions().flatMap(Expressions::streamLookups);
+    }
+
+    private static String joinNames(Stream<String> names) {
+        return names.distinct().map(SqlText::quoteIdentifier).collect(Collectors.joining(", "));
+    }
+}

@@ -1,0 +1,195 @@
+package dev.carpool.site.scan;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.LookupJoins;
+import dev.carpool.core.aggregate.Measure;
+import dev.carpool.core.aggregate.Source;
+import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.core.expression.Expressions;
+import dev.carpool.storage.ChunkIo;
+import dev.carpool.storage.ChunkScan;
+import dev.carpool.storage.Database;
+import dev.carpool.storage.version.StoreReader;
+import dev.carpool.transport.protocol.TransferKey;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/**
+ * Computes the chunks of aggregate transfers. A diff reads as few rows as its definition allows:
+ *
+ * <ul>
+ *   <li>Additive cells come from the affected rows alone.
+ *   <li>Other cells that have the date as a key are recomputed on the affected dates.
+ *   <li>Other cells of a table are updated from the affected rows and the cached cells of fromVersion.
+ *   <li>Cells of a derived source are recomputed, and compared with the cached ones.
+ * </ul>
+ */
+public final class CellScanner {
+    private static final long CELL_CACHE_BYTES = 16 << 20;
+    private static final int CACHE_ENTRY_OVERHEAD_BYTES = 1024;
+
+    private final Database database;
+    private final Cache<VersionRange, Map<String, IntRanges>> changedDatesCache =
+            Caffeine.newBuilder().maximumSize(256).executor(Runnable::run).build();
+    private final Cache<SliceKey, CachedCells> cellCache = Caffeine.newBuilder()
+            .maximumWeight(CELL_CACHE_BYTES)
+            .weigher((SliceKey _, CachedCells cells) -> CACHE_ENTRY_OVERHEAD_BYTES
+                    + Math.toIntExact(Math.min(
+                            CELL_CACHE_BYTES,
+                            cells.chunks().stream()
+                                    .mapToLong(chunk -> chunk.length)
+                                    .sum())))
+            .expireAfterAccess(Duration.ofHours(1))
+            .executor(Runnable::run)
+            .build();
+
+    private record VersionRange(long incarnation, long earlierVersion, long laterVersion) {}
+
+    private record SliceKey(
+            long incarnation, long referenceIncarnation, AggregateDefinition definition, IntRanges dates) {}
+
+    private record CachedCells(long version, List<byte[]> chunks) {}
+
+    public CellScanner(Database database) {
+        this.database = database;
+    }
+
+    /** Returns the changed tables with their changed dates. An advance and the diffs after it share the result. */
+    public Map<String, IntRanges> getChangedDates(StoreReader reader, long earlierVersion, long laterVersion) {
+        return changedDatesCache.get(
+                new VersionRange(reader.getIncarnation(), earlierVersion, laterVersion),
+                _ -> reader.findChangedDates(earlierVersion, laterVersion));
+    }
+
+    public void scanCells(ScanInputs inputs, TransferKey key, Consumer<byte[]> output) {
+        AggregateDefinition definition = key.definition();
+        if (!key.isDiff()) {
+            exportCells(inputs.getSnapshotCellsSql(key.toVersion(), key.dates()), definition, output);
+            return;
+        }
+        AffectedRows affected = new AffectedRows(
+                database,
+                inputs,
+                key,
+                getChangedDates(inputs.reader(), key.getEarlierVersion(), key.getLaterVersion()));
+        if (affected.isEmpty()) {
+            findCachedCells(inputs, key).ifPresent(chunks -> cacheCells(inputs, key, chunks));
+            return;
+        }
+        Optional<Column> dateKey = inputs.findDateColumn().filter(definition.keys()::contains);
+        if (definition.isAdditive() && definition.source() instanceof Source.Table) {
+            exportDiff(key, version -> inputs.getCellsSql(affected.getRowsSql(version), version), output);
+        } else if (dateKey.isPresent()) {
+            IntRanges dates = affected.getDates(dateKey.get());
+            exportDiff(key, version -> inputs.getSnapshotCellsSql(version, dates), output);
+        } else {
+            exportDiffFromCache(inputs, key, affected, output);
+        }
+    }
+
+    private void exportDiffFromCache(
+            ScanInputs inputs, TransferKey key, AffectedRows affected, Consumer<byte[]> output) {
+        AggregateDefinition definition = key.definition();
+        List<byte[]> oldChunks = findCachedCells(inputs, key)
+                .orElseGet(
+                        () -> materializeCells(inputs.getSnapshotCellsSql(key.fromVersion(), key.dates()), definition));
+        try (ChunkScan oldCells = ChunkScan.open(Cells.getColumns(definition), oldChunks)) {
+            String oldSql = "FROM " + oldCells.getRelationSql();
+            List<byte[]> newChunks = materializeCells(
+                    findUpdatedCellsSql(inputs, key, affected, oldSql)
+                            .orElseGet(() -> inputs.getSnapshotCellsSql(key.toVersion(), key.dates())),
+                    definition);
+            cacheCells(inputs, key, newChunks);
+            try (ChunkScan newCells = ChunkScan.open(Cells.getColumns(definition), newChunks)) {
+                exportCells(
+                        new CellAlgebra(definition).getDiffSql(oldSql, "FROM " + newCells.getRelationSql()),
+                        definition,
+                        output);
+            }
+        }
+    }
+
+    /** Returns the cells at toVersion, unless the old cells and the affected rows do not determine them. */
+    private Optional<String> findUpdatedCellsSql(
+            ScanInputs inputs, TransferKey key, AffectedRows affected, String oldSql) {
+        AggregateDefinition definition = key.definition();
+        List<List<Expression>> countedValues = definition.measures().stream()
+                .filter(measure -> measure.kind() == Measure.Kind.COUNT_DISTINCT)
+                .map(Measure::arguments)
+                .distinct()
+                .toList();
+        if (definition.source() instanceof Source.Derived
+                || countedValues.stream()
+                        .flatMap(List::stream)
+                        .flatMap(Expressions::streamLookups)
+                        .findAny()
+                        .isPresent()) {
+            return Optional.empty();
+        }
+        CellAlgebra algebra = new CellAlgebra(definition);
+        List<Long> versions = List.of(key.fromVersion(), key.toVersion());
+        List<String> operands = new ArrayList<>(List.of(oldSql));
+        versions.forEach(version -> operands.add(inputs.getCellsSql(affected.getRowsSql(version), version)));
+        if (algebra.findLostExtremaSql(oldSql, operands.get(1), operands.get(2))
+                .filter(sql -> database.queryLong("SELECT count(*) FROM (" + sql + ")") > 0)
+                .isPresent()) {
+            return Optional.empty();
+        }
+        if (!countedValues.isEmpty()) {
+            String affectedSql =
+                    versions.stream().map(affected::getRowsSql).collect(Collectors.joining(" UNION ALL ", "(", ")"));
+            LookupJoins joins = inputs.createJoins(key.toVersion());
+            String conditionSql = countedValues.stream()
+                    .map(arguments -> "(%1$s) IN (SELECT %1$s%2$s)"
+                            .formatted(
+                                    arguments.stream().map(joins::toSql).collect(Collectors.joining(", ")),
+                                    joins.getFromSql(affectedSql)))
+                    .collect(Collectors.joining(" OR "));
+            for (long version : versions) {
+                String rowsSql = "(SELECT *%s WHERE %s)"
+                        .formatted(joins.getFromSql(inputs.getRowsSql(version, key.dates())), conditionSql);
+                operands.add(inputs.getCellsSql(rowsSql, version));
+            }
+        }
+        return Optional.of(algebra.getUpdatedCellsSql(operands));
+    }
+
+    private Optional<List<byte[]>> findCachedCells(ScanInputs inputs, TransferKey key) {
+        return Optional.ofNullable(cellCache.getIfPresent(createSliceKey(inputs, key)))
+                .filter(cells -> cells.version() == key.fromVersion())
+                .map(CachedCells::chunks);
+    }
+
+    private void cacheCells(ScanInputs inputs, TransferKey key, List<byte[]> chunks) {
+        cellCache.put(createSliceKey(inputs, key), new CachedCells(key.toVersion(), chunks));
+    }
+
+    private List<byte[]> materializeCells(String sql, AggregateDefinition definition) {
+        return database.call(connection -> ChunkIo.export(connection, sql, Cells.getTypes(definition)));
+    }
+
+    private void exportDiff(TransferKey key, Function<Long, String> cellsSql, Consumer<byte[]> output) {
+        String sql = new CellAlgebra(key.definition())
+                .getDiffSql(cellsSql.apply(key.fromVersion()), cellsSql.apply(key.toVersion()));
+        exportCells(sql, key.definition(), output);
+    }
+
+    private void exportCells(String sql, AggregateDefinition definition, Consumer<byte[]> output) {
+        database.run(connection -> ChunkIo.exportCells(connection, sql, definition, output));
+    }
+
+    private static SliceKey createSliceKey(ScanInputs inputs, TransferKey key) {
+        return new SliceKey(inputs.reader().getIncarnation(), key.stamp().incarnation(), key.definition(), key.dates());
+    }
+}
