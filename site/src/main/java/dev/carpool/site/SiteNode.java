@@ -2,6 +2,7 @@ package dev.carpool.site;
 
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.Settings;
+import dev.carpool.site.postgres.PostgresSource;
 import dev.carpool.site.source.EmbeddedSource;
 import dev.carpool.site.source.SiteSource;
 import dev.carpool.site.transfer.HubLinks;
@@ -61,7 +62,10 @@ public final class SiteNode implements AutoCloseable {
         Routes routes = new Routes().addMetrics();
         Database database = register(Database.open(getDatabaseOptions(config)));
         database.run(PostgresFunctions::install);
-        SiteSource source = register(EmbeddedSource.open(config, database));
+        SiteSource source = register(config.settings()
+                .find("source." + config.siteId())
+                .<SiteSource>map(url -> PostgresSource.start(config, database, url))
+                .orElseGet(() -> EmbeddedSource.open(config, database)));
         VersionedStore store = source.getStore();
         source.addRoutes(routes);
         HubLinks links = register(HubLinks.start(config, database, store));

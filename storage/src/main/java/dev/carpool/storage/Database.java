@@ -203,6 +203,16 @@ public final class Database implements AutoCloseable {
         }
     }
 
+    /** Returns the text of each column of the current row, from the column with the 1-based {@code firstIndex} on. */
+    public static List<@Nullable String> getTexts(ResultSet row, int firstIndex) throws SQLException {
+        int columnCount = row.getMetaData().getColumnCount();
+        List<@Nullable String> texts = new ArrayList<>(columnCount);
+        for (int index = firstIndex; index <= columnCount; index++) {
+            texts.add(row.getString(index));
+        }
+        return texts;
+    }
+
     /** Closes all pooled connections, which interrupts their running statements. */
     @Override
     public void close() {

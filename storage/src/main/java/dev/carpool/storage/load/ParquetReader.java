@@ -117,13 +117,7 @@ final class ParquetReader {
         return Database.query(
                 connection,
                 "SELECT file_row_number + 1, %s FROM %s f WHERE %s".formatted(columns, scanSql, conditionSql),
-                row -> {
-                    List<@Nullable String> texts = new ArrayList<>();
-                    for (int index = 0; index < fields.size(); index++) {
-                        texts.add(row.getString(index + 2));
-                    }
-                    return new TextRow(row.getLong(1), texts);
-                });
+                row -> new TextRow(row.getLong(1), Database.getTexts(row, 2)));
     }
 
     private List<@Nullable String> parseRow(TextRow row) {

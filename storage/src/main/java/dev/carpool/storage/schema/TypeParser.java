@@ -8,16 +8,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the name of a column's type. */
-public final class TypeParser {
+final class TypeParser {
     private static final int MICROSECOND_DIGITS = 6;
     private static final int MAX_REAL_BITS = 24;
 
     private TypeParser() {}
-
-    /** Parses a type name such as {@code numeric(10,2)}, as PostgreSQL's {@code format_type} writes it. */
-    public static SqlType parse(String typeName, String columnName) {
-        return read(new TokenStream(typeName), columnName);
-    }
 
     static SqlType read(TokenStream tokens, String columnName) {
         String name = tokens.readQualifiedName();

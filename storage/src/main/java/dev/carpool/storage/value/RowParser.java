@@ -26,14 +26,22 @@ public final class RowParser {
 
     /** Returns the canonical text of a row, given a value or null for each column. */
     public List<@Nullable String> parseRow(List<@Nullable String> texts) {
+        return parseRow(texts, List.of());
+    }
+
+    /** Like {@link #parseRow(List)}, but the columns at {@code omittedIndexes} are not checked, and are null. */
+    public List<@Nullable String> parseRow(List<@Nullable String> texts, List<Integer> omittedIndexes) {
         List<@Nullable String> values = new ArrayList<>(texts.size());
         for (int index = 0; index < texts.size(); index++) {
-            values.add(parseValue(table.columns().get(index), texts.get(index)));
+            values.add(
+                    omittedIndexes.contains(index)
+                            ? null
+                            : parseValue(table.columns().get(index), texts.get(index)));
         }
         return values;
     }
 
-    /** Like {@link #parseRow}, but a column outside the primary key may be missing, and is null in the result. */
+    /** Like {@link #parseRow(List)}, but a column outside the primary key may be missing, and is null in the result. */
     public List<@Nullable String> parseKey(List<@Nullable String> texts) {
         List<@Nullable String> values = new ArrayList<>(texts.size());
         for (int index = 0; index < texts.size(); index++) {

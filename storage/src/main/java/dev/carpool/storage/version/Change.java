@@ -1,9 +1,8 @@
 package dev.carpool.storage.version;
 
 import dev.carpool.core.catalog.TableSchema;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,9 +10,27 @@ import org.jspecify.annotations.Nullable;
  *
  * @param values one for each column, in the canonical text of {@code ValueParser}. A delete has only its key columns
  *     set, and a truncation has no values.
+ * @param unchanged the values of an upsert that the source did not send; null if it sent all
  */
-public record Change(String table, Operation operation, List<@Nullable String> values) {
+public record Change(
+        String table,
+        Operation operation,
+        List<@Nullable String> values,
+        @Nullable Unchanged unchanged) {
     private static final int OBJECT_OVERHEAD_BYTES = 48;
+    private static final int ASSUMED_UNCHANGED_VALUE_BYTES = 16 << 10;
+
+    /**
+     * Columns that keep the values of the row that an update replaced. If the update changed the key, the delete of that
+     * row must be in the same batch.
+     *
+     * @param previousRow a value for each column, of which only the key is read
+     */
+    public record Unchanged(List<Integer> columnIndexes, List<@Nullable String> previousRow) {}
+
+    public Change(String table, Operation operation, List<@Nullable String> values) {
+        this(table, operation, values, null);
+    }
 
     /** What a change does. */
     public enum Operation {
@@ -23,30 +40,20 @@ public record Change(String table, Operation operation, List<@Nullable String> v
         TRUNCATE
     }
 
-    /** Returns whether this change replaces or removes the row that has the key of {@code rowValues}. */
-    public boolean affectsRow(TableSchema schema, List<@Nullable String> rowValues) {
-        if (!table.equals(schema.name())) {
-            return false;
+    /** Returns the values of a row's primary key. */
+    public static List<@Nullable String> getKey(TableSchema schema, List<@Nullable String> row) {
+        List<@Nullable String> key = new ArrayList<>();
+        for (String column : schema.primaryKey()) {
+            key.add(row.get(schema.columns().indexOf(schema.getColumn(column))));
         }
-        for (int index = 0; operation != Operation.TRUNCATE && index < values.size(); index++) {
-            if (!Objects.equals(values.get(index), rowValues.get(index))
-                    && schema.primaryKey().contains(schema.columns().get(index).name())) {
-                return false;
-            }
-        }
-        return true;
-    }
-
-    /** Returns the row that this change leaves. */
-    public Optional<List<@Nullable String>> findRow() {
-        return operation == Operation.UPSERT ? Optional.of(values) : Optional.empty();
+        return key;
     }
 
     /** Returns the approximate heap size of the changes. */
     public static long estimateBytes(List<Change> changes) {
         long bytes = 0;
         for (Change change : changes) {
-            bytes += OBJECT_OVERHEAD_BYTES;
+            bytes += change.unchanged == null ? OBJECT_OVERHEAD_BYTES : ASSUMED_UNCHANGED_VALUE_BYTES;
             for (String value : change.values) {
                 bytes += value == null ? 0 : OBJECT_OVERHEAD_BYTES + value.length();
             }

@@ -4,10 +4,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.UUID;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -123,14 +121,6 @@ final class CommitQueue {
 
     long getPendingBytes() {
         return pendingBytes;
-    }
-
-    /** Returns the newest pending change that matches. */
-    synchronized Optional<Change> findLastChange(Predicate<Change> predicate) {
-        return pending.reversed().stream()
-                .flatMap(commit -> commit.changes().reversed().stream())
-                .filter(predicate)
-                .findFirst();
     }
 
     synchronized Batch takeBatch() {

@@ -8,7 +8,6 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Json;
 import dev.carpool.core.SqlText;
-import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.version.TableWriter.VersionedChange;
@@ -22,12 +21,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Collectors;
 import org.duckdb.DuckDBAppender;
 import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
@@ -160,31 +157,6 @@ final class StoreTables {
                     WHERE version <= (SELECT version FROM store.idempotency_keys ORDER BY version DESC LIMIT 1 OFFSET %d)""".formatted(idempotencyKeyCount));
             return state.withOldestVersion(oldestVersion);
         });
-    }
-
-    /** Returns the current row with the key of {@code values}, as text that casts back to the same values. */
-    Optional<List<@Nullable String>> findLiveRow(VersionedTable table, List<@Nullable String> values) {
-        List<ColumnSchema> columns = table.getSchema().columns();
-        String condition = table.getKeyColumns().stream()
-                .map(key -> "%s = CAST(? AS %s)"
-                        .formatted(
-                                SqlText.quoteIdentifier(key.name()), key.type().getDuckDbType()))
-                .collect(Collectors.joining(" AND "));
-        return database
-                .query(
-                        "SELECT CAST(COLUMNS(*) AS VARCHAR) FROM %s WHERE %s".formatted(table.getLiveSql(), condition),
-                        row -> {
-                            List<@Nullable String> texts = new ArrayList<>();
-                            for (int index = 1; index <= columns.size(); index++) {
-                                texts.add(row.getString(index));
-                            }
-                            return texts;
-                        },
-                        table.getKeyColumns().stream()
-                                .map(key -> values.get(columns.indexOf(key)))
-                                .toArray())
-                .stream()
-                .findFirst();
     }
 
     private void applyChanges(DuckDBConnection connection, List<Commit> commits, Map<String, Long> lastChangeVersions)

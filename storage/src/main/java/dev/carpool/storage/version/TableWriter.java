@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
@@ -76,9 +75,10 @@ final class TableWriter {
         if (changes.isEmpty()) {
             return;
         }
+        List<VersionedChange> completeChanges = UnchangedValues.fill(connection, table, changes);
         StagingTable staging = new StagingTable(connection, stagedColumns);
         long sequence = 0;
-        for (VersionedChange entry : changes) {
+        for (VersionedChange entry : completeChanges) {
             boolean isDelete = entry.change().operation() == Change.Operation.DELETE;
             staging.append(entry.change().values(), entry.version(), sequence++, isDelete ? 1 : 0);
         }
@@ -103,9 +103,7 @@ final class TableWriter {
                 SELECT *, lead(%s) OVER by_key AS %s, row_number() OVER by_key = 1 AS %s FROM %s s
                 WINDOW by_key AS (PARTITION BY %s ORDER BY %s)""".formatted(ADDED, REMOVED, IS_FIRST, stagedSql, partition, SEQUENCE));
         if (lookupFilter.isPresent()) {
-            String match = table.getKeyColumns().stream()
-                    .map(key -> VersionedTable.getKeySql("t", key) + " = " + VersionedTable.getKeySql("s", key))
-                    .collect(Collectors.joining(" AND ", "s." + IS_FIRST + " AND " + lookupFilter.get() + " AND ", ""));
+            String match = "s." + IS_FIRST + " AND " + lookupFilter.get() + " AND " + table.getKeyJoinSql("t", "s");
             Database.execute(
                     connection,
                     "INSERT INTO %s SELECT t.*, s.%s FROM %s t, temp.images s WHERE %s AND t.%2$s < s.%2$s"

@@ -106,9 +106,7 @@ public final class VersionedStore implements AutoCloseable {
     /** Commits a transaction, and returns its version once it is durable. A known key returns its first version. */
     public long commit(Transaction transaction) {
         if (source != null) {
-            throw new CarpoolException(
-                    ErrorCode.READ_ONLY_SQL_TRANSACTION,
-                    "Site %d follows a PostgreSQL database; write there instead".formatted(options.siteId()));
+            throw new IllegalStateException("A replica's store accepts only replicated transactions");
         }
         flushIfFull();
         String key = transaction.idempotencyKey();
@@ -151,18 +149,6 @@ public final class VersionedStore implements AutoCloseable {
     /** Returns the position after the last durable transaction of the external source; empty before the first copy. */
     public Optional<String> getSourcePosition() {
         return Optional.ofNullable(tables.getState().progress().sourcePosition());
-    }
-
-    /** Returns the newest image of the row with the key of {@code values}, including pending commits. */
-    public Optional<List<@Nullable String>> findRow(String tableName, List<@Nullable String> values) {
-        VersionedTable table = tables.getTable(tableName);
-        writeLock.lock();
-        try {
-            Optional<Change> pending = queue.findLastChange(change -> change.affectsRow(table.getSchema(), values));
-            return pending.isPresent() ? pending.get().findRow() : tables.findLiveRow(table, values);
-        } finally {
-            writeLock.unlock();
-        }
     }
 
     /** Makes a version readable, and durably promises that no later commit gets a version at or below it. */

@@ -71,13 +71,7 @@ public final class VersionedTable {
                     connection,
                     "SELECT %s FROM %s t WHERE %s GROUP BY %s HAVING count(*) > 1 LIMIT 1"
                             .formatted(textSql, liveSql, filter, keySql),
-                    row -> {
-                        List<String> values = new ArrayList<>();
-                        for (int index = 1; index <= schema.primaryKey().size(); index++) {
-                            values.add(row.getString(index));
-                        }
-                        return values;
-                    });
+                    row -> Database.getTexts(row, 1));
             if (!keys.isEmpty()) {
                 return Optional.of(keys.getFirst());
             }
@@ -138,6 +132,12 @@ public final class VersionedTable {
                 selectSql(addition, liveSql, getRangeSql(ADDED, low, high)),
                 selectSql(addition, historySql, getRangeSql(ADDED, low, high) + " AND " + REMOVED + " > " + high),
                 selectSql(removal, historySql, getRangeSql(REMOVED, low, high) + " AND " + ADDED + " <= " + low));
+    }
+
+    String getKeyJoinSql(String leftAlias, String rightAlias) {
+        return getKeyColumns().stream()
+                .map(key -> getKeySql(leftAlias, key) + " = " + getKeySql(rightAlias, key))
+                .collect(Collectors.joining(" AND "));
     }
 
     List<ColumnSchema> getKeyColumns() {

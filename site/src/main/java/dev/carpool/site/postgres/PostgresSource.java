@@ -1,0 +1,193 @@
+package dev.carpool.site.postgres;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.config.NodeConfig;
+import dev.carpool.site.source.SiteSource;
+import dev.carpool.storage.Database;
+import dev.carpool.storage.version.StoreOptions;
+import dev.carpool.storage.version.VersionedStore;
+import dev.carpool.transport.http.Access;
+import dev.carpool.transport.http.HttpResponse;
+import dev.carpool.transport.http.Routes;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Follows a PostgreSQL database: an initial copy, then logical replication. It reconnects and copies again as needed. */
+public final class PostgresSource implements SiteSource {
+    private static final Logger LOGGER = LoggerFactory.getLogger(PostgresSource.class);
+    private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(500);
+    private static final Duration MAX_RETRY_DELAY = Duration.ofMinutes(30);
+
+    /** After a copy failed at the site, wait this many times its duration, to keep the load on the source low. */
+    private static final int FAILED_COPY_DELAY_FACTOR = 5;
+
+    private final SourceAddress address;
+    private final StoreOptions options;
+    private final Path spillFile;
+    private final Heartbeats heartbeats = new Heartbeats();
+    private final VersionedStore store;
+    private final CountDownLatch closed = new CountDownLatch(1);
+    private final Thread thread =
+            Thread.ofPlatform().name("postgres-source").daemon().unstarted(this::followSource);
+    private volatile @Nullable ReplicationSession session;
+    private volatile @Nullable String copyError;
+
+    record CommitVersionResponse(long commitVersion) {}
+
+    private PostgresSource(SourceAddress address, StoreOptions options, Path dataDirectory, Database database) {
+        this.address = address;
+        this.options = options;
+        this.spillFile = dataDirectory.resolve("transaction.spill");
+        this.store = VersionedStore.openReplica(database, options, heartbeats);
+    }
+
+    public static PostgresSource start(NodeConfig config, Database database, String url) {
+        return start(StoreOptions.of(config), config.dataDirectory(), database, url);
+    }
+
+    /** Starts to follow in the background. A site's first start fails at once if the preflight check does. */
+    static PostgresSource start(StoreOptions options, Path dataDirectory, Database database, String url) {
+        SourceAddress address = new SourceAddress(url, options.siteId());
+        if (!Files.exists(options.markerFile())) {
+            try (Connection connection = address.connect()) {
+                Preflight.prepare(connection, options.getTables(), address.getSlotName(), List.of());
+            } catch (SQLException | CarpoolException e) {
+                throw new CarpoolException(
+                        ErrorCode.CONFIG_FILE_ERROR,
+                        "Site %d cannot follow PostgreSQL at %s: %s"
+                                .formatted(options.siteId(), address, e.getMessage()),
+                        e);
+            }
+        }
+        PostgresSource source = new PostgresSource(address, options, dataDirectory, database);
+        source.thread.start();
+        return source;
+    }
+
+    @Override
+    public VersionedStore getStore() {
+        return store;
+    }
+
+    @Override
+    public Optional<String> findUnavailableReason() {
+        String reason = Stream.of(
+                        store.findUnavailableReason(),
+                        heartbeats.findOutageReason().map(outage -> "PostgreSQL at %s: %s.".formatted(address, outage)),
+                        Optional.ofNullable(copyError).map(error -> "The last copy failed: " + error))
+                .flatMap(Optional::stream)
+                .collect(Collectors.joining(" "));
+        return reason.isEmpty() ? Optional.empty() : Optional.of(reason);
+    }
+
+    @Override
+    public void addRoutes(Routes routes) {
+        routes.add(
+                "GET",
+                "/v1/commit_version",
+                Access.WRITE,
+                _ -> HttpResponse.json(200, new CommitVersionResponse(awaitCommitVersion())));
+        routes.add("POST", "/v1/transactions", Access.WRITE, _ -> {
+            throw new CarpoolException(
+                    ErrorCode.READ_ONLY_SQL_TRANSACTION,
+                    "Site %d follows a PostgreSQL database; write there instead".formatted(options.siteId()));
+        });
+    }
+
+    /** Returns a version whose snapshot has everything that the source committed before this call. */
+    long awaitCommitVersion() {
+        heartbeats.awaitCommits();
+        store.flush();
+        return store.getLatestCommitVersion();
+    }
+
+    @Override
+    public void close() {
+        closed.countDown();
+        Optional.ofNullable(session).ifPresent(ReplicationSession::abort);
+        try {
+            thread.join();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+        store.close();
+    }
+
+    private void followSource() {
+        store.addIncarnationListener(() -> copyError = null);
+        String lastError = "";
+        try {
+            Duration delay = Duration.ZERO;
+            while (!closed.await(delay.toMillis(), TimeUnit.MILLISECONDS)) {
+                long startNanos = System.nanoTime();
+                Exception error = runSession();
+                String message = String.valueOf(error.getMessage());
+                heartbeats.setOutageReason(message);
+                if (closed.getCount() > 0 && !message.equals(lastError)) {
+                    LOGGER.error(
+                            "Stopped following PostgreSQL at {}: {}",
+                            address,
+                            message,
+                            isExpected(error) ? null : error);
+                }
+                lastError = message;
+                delay = handleError(error, Duration.ofNanos(System.nanoTime() - startNanos));
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private Exception runSession() {
+        ReplicationSession current = new ReplicationSession(address, options, store, heartbeats, spillFile);
+        session = current;
+        if (closed.getCount() == 0) {
+            current.abort();
+        }
+        try {
+            current.run();
+            return new IllegalStateException("The replication session returned");
+        } catch (Exception e) {
+            return e;
+        }
+    }
+
+    /** Fences the store if it needs a new copy, and returns the delay before the next session. */
+    private Duration handleError(Exception error, Duration sessionDuration) {
+        ErrorCode code = CarpoolException.from(error).getCode();
+        if (error instanceof CopyRequiredException || code == ErrorCode.DATA_CORRUPTED) {
+            try {
+                store.fence(String.valueOf(error.getMessage()));
+            } catch (CarpoolException e) {
+                LOGGER.error("Cannot persist the need for a new copy", e);
+            }
+        } else if (error instanceof CarpoolException && code != ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE && code != ErrorCode.CANNOT_CONNECT_NOW && store.findUnavailableReason().isPresent()) {
+            copyError = error.getMessage();
+            Duration delay = MIN_RETRY_DELAY.plus(sessionDuration.multipliedBy(FAILED_COPY_DELAY_FACTOR));
+            return Collections.min(List.of(delay, MAX_RETRY_DELAY));
+        }
+        return MIN_RETRY_DELAY;
+    }
+
+    private static boolean isExpected(Exception error) {
+        return error instanceof SQLException
+                || error instanceof IOException
+                || error instanceof CarpoolException
+                || error instanceof CopyRequiredException;
+    }
+}

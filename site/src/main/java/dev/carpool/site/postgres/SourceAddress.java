@@ -1,0 +1,99 @@
+package dev.carpool.site.postgres;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.storage.Database;
+import java.net.URLDecoder;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Properties;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** A site's PostgreSQL database, from a URL of the form {@code postgresql://user:password@host:port/database?option=value}. */
+final class SourceAddress {
+    private static final Pattern URL = Pattern.compile(
+            "postgres(?:ql)?://(?:(?<user>[^:@/?]*)(?::(?<password>[^@/]*))?@)?(?<location>[^@/?]+/[^@/?]+)(?:\\?(?<options>.*))?");
+    private static final Pattern SLOT_NAME = Pattern.compile("[a-z0-9_]{1,63}");
+
+    /** Fixes the text format of values, and makes a row security policy an error instead of a filter. */
+    private static final String SESSION_SQL = """
+            SET TimeZone = 'UTC'; SET IntervalStyle = postgres; SET extra_float_digits = 3; SET row_security = off;
+            SET statement_timeout = 0; SET idle_in_transaction_session_timeout = 0; SET synchronous_commit = local""";
+
+    private final String location;
+    private final String slotName;
+    private final Properties properties = new Properties();
+
+    /** The option {@code slot} names the slot and the publication. The other options are those of pgjdbc. */
+    SourceAddress(String url, int siteId) {
+        Matcher parts = URL.matcher(url);
+        if (!parts.matches()) {
+            // The message omits the URL, which may hold a password.
+            throw new CarpoolException(
+                    ErrorCode.CONFIG_FILE_ERROR,
+                    "Setting source.%d is not of the form postgresql://user:password@host:port/database"
+                            .formatted(siteId));
+        }
+        location = parts.group("location");
+        properties.putAll(Map.of("ApplicationName", "carpool", "tcpKeepAlive", "true", "binaryTransfer", "false"));
+        for (String name : List.of("user", "password")) {
+            Optional.ofNullable(parts.group(name)).ifPresent(value -> properties.setProperty(name, decode(value)));
+        }
+        for (String option : Objects.toString(parts.group("options"), "").split("&", -1)) {
+            int separator = option.indexOf('=');
+            if (separator > 0) {
+                properties.setProperty(option.substring(0, separator), decode(option.substring(separator + 1)));
+            }
+        }
+        slotName = Objects.toString(properties.remove("slot"), "carpool_site_" + siteId);
+        if (!SLOT_NAME.matcher(slotName).matches()) {
+            throw new CarpoolException(
+                    ErrorCode.CONFIG_FILE_ERROR,
+                    "Setting source.%d: slot=%s does not match %s".formatted(siteId, slotName, SLOT_NAME));
+        }
+    }
+
+    /** Returns the name of both the replication slot and the publication. It needs no escaping. */
+    String getSlotName() {
+        return slotName;
+    }
+
+    Connection connect() throws SQLException {
+        return connect(Map.of());
+    }
+
+    Connection connectForReplication() throws SQLException {
+        return connect(Map.of("replication", "database", "assumeMinServerVersion", "15", "preferQueryMode", "simple"));
+    }
+
+    @Override
+    public String toString() {
+        return location;
+    }
+
+    private Connection connect(Map<String, String> extraProperties) throws SQLException {
+        Properties allProperties = new Properties();
+        allProperties.putAll(properties);
+        allProperties.putAll(extraProperties);
+        Connection connection = DriverManager.getConnection("jdbc:postgresql://" + location, allProperties);
+        try {
+            Database.execute(connection, SESSION_SQL);
+            return connection;
+        } catch (SQLException e) {
+            connection.close();
+            throw e;
+        }
+    }
+
+    private static String decode(String text) {
+        return URLDecoder.decode(text.replace("+", "%2B"), UTF_8);
+    }
+}
