@@ -176,7 +176,10 @@ public final class PostgresSource implements SiteSource {
             } catch (CarpoolException e) {
                 LOGGER.error("Cannot persist the need for a new copy", e);
             }
-        } else if (error instanceof CarpoolException && code != ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE && code != ErrorCode.CANNOT_CONNECT_NOW && store.findUnavailableReason().isPresent()) {
+        } else if (error instanceof CarpoolException
+                && code != ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE
+                && code != ErrorCode.CANNOT_CONNECT_NOW
+                && store.findUnavailableReason().isPresent()) {
             copyError = error.getMessage();
             Duration delay = MIN_RETRY_DELAY.plus(sessionDuration.multipliedBy(FAILED_COPY_DELAY_FACTOR));
             return Collections.min(List.of(delay, MAX_RETRY_DELAY));
