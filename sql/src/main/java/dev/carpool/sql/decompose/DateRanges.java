@@ -1,0 +1,134 @@
+package dev.carpool.sql.decompose;
+
+import java.util.function.BinaryOperator;
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.expression.Expression;
+import dev.carpool.sql.function.Comparisons;
+import dev.carpool.sql.function.ExpressionFactory;
+import dev.carpool.sql.function.Literals;
+import dev.carpool.sql.value.Types;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+import dev.carpool.core.expression.Expression.Call;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.core.expression.Expression.Literal;
+import java.math.BigDecimal;
+import java.time.DayOfWeek;
+import java.time.LocalDateTime;
+import java.time.temporal.IsoFields;
+import java.util.function.IntFunction;
+
+/**
+ * Converts comparisons between a literal and a non-decreasing function of a NOT NULL date column into ranges of days.
+ * A binary search finds the bounds, so each function is only ever evaluated forwards.
+ */
+record DateRanges(Column dateColumn) {
+    private static final int MIN_DAY = (int) LocalDate.of(2, 1, 1).toEpochDay();
+    private static final int MAX_DAY = (int) LocalDate.of(99_999, 12, 31).toEpochDay();
+    private static final long SECONDS_PER_DAY = 86_400;
+
+    /** Returns exactly the days for which predicate is true, if it has a supported form. It is false for the rest. */
+    Optional<IntRanges> findDates(Expression predicate) {
+        if (predicate.equals(ExpressionFactory.TRUE) || predicate.equals(ExpressionFactory.FALSE)) {
+            return Optional.of(predicate.equals(ExpressionFactory.TRUE) ? IntRanges.ALL : IntRanges.EMPTY);
+        }
+        if (!(predicate instanceof Call call)) {
+            return Optional.empty();
+        }
+        List<Expression> arguments = call.arguments();
+        return switch (call.name()) {
+            case "and" -> combine(arguments.stream().map(this::findDates), IntRanges::intersect);
+            case "or" -> combine(arguments.stream().map(this::findDates), IntRanges::union);
+            case "not" -> findDates(arguments.getFirst()).map(IntRanges.ALL::subtract);
+            case "in" -> combine(arguments.stream().skip(1).map(bound -> compare("=", arguments.getFirst(), bound)), IntRanges::union);
+            default -> Comparisons.isComparison(call.name()) ? compare(call.name(), arguments.getFirst(), arguments.getLast()) : Optional.empty();
+        };
+    }
+
+    /** Returns whether a cast is independent of the time zone. */
+    static boolean isNativeCast(Call call) {
+        return call.template().equals("CAST({0} AS " + call.type().getDuckDbType() + ")");
+    }
+
+    private static Optional<IntRanges> combine(Stream<Optional<IntRanges>> terms, BinaryOperator<IntRanges> operator) {
+        return terms.reduce((left, right) -> left.flatMap(first -> right.map(second -> operator.apply(first, second)))).orElseThrow();
+    }
+
+    private Optional<IntRanges> compare(String operator, Expression value, Expression bound) {
+        IntFunction<Object> function = findFunction(value);
+        Object boundValue = function == null || !(bound instanceof Literal) ? null : Literals.findValue(bound);
+        if (function == null || boundValue == null) {
+            return Optional.empty();
+        }
+        IntPredicate isAtLeast = day -> toNumber(function.apply(day)).compareTo(toNumber(boundValue)) >= 0;
+        IntPredicate isAbove = day -> toNumber(function.apply(day)).compareTo(toNumber(boundValue)) > 0;
+        if ((boundValue instanceof Double number && !Double.isFinite(number)) || isAtLeast.test(MIN_DAY) || !isAbove.test(MAX_DAY)) {
+            return Optional.empty();
+        }
+        int start = findFirstDay(isAtLeast);
+        int end = findFirstDay(isAbove);
+        return Optional.of(switch (operator) {
+            case "=" -> IntRanges.range(start, end);
+            case "<>" -> IntRanges.ALL.subtract(IntRanges.range(start, end));
+            case "<" -> IntRanges.range(Integer.MIN_VALUE, start);
+            case "<=" -> IntRanges.range(Integer.MIN_VALUE, end);
+            case ">" -> IntRanges.range(end, Integer.MAX_VALUE);
+            default -> IntRanges.range(start, Integer.MAX_VALUE);
+        });
+    }
+
+    private static int findFirstDay(IntPredicate condition) {
+        int low = MIN_DAY;
+        int high = MAX_DAY;
+        while (low < high) {
+            int middle = low + (high - low) / 2;
+            if (condition.test(middle)) {
+                high = middle;
+            } else {
+                low = middle + 1;
+            }
+        }
+        return low;
+    }
+
+    /** Returns value as a function from a day to a date or a number. A timestamp at midnight is held as its date. */
+    private @Nullable IntFunction<Object> findFunction(Expression value) {
+        if (value.equals(dateColumn)) {
+            return LocalDate::ofEpochDay;
+        }
+        if (!(value instanceof Call call) || call.arguments().size() != 1) {
+            return null;
+        }
+        IntFunction<Object> input = findFunction(call.arguments().getFirst());
+        if (call.name().equals("cast")) {
+            boolean keepsValue = Types.getCategory(call.type()) == Types.Category.DATETIME ? call.type().kind() != SqlType.Kind.TIME : call.type().isExactNumber() || call.type().equals(SqlType.DOUBLE);
+            return keepsValue && isNativeCast(call) ? input : null;
+        }
+        Function<LocalDate, Object> step = switch (call.name()) {
+            case "extract_year" -> date -> (long) date.getYear();
+            case "extract_isoyear" -> date -> (long) date.get(IsoFields.WEEK_BASED_YEAR);
+            case "extract_epoch" -> date -> date.toEpochDay() * SECONDS_PER_DAY;
+            case "date_trunc_year" -> date -> date.withDayOfYear(1);
+            case "date_trunc_quarter" -> date -> date.with(IsoFields.DAY_OF_QUARTER, 1);
+            case "date_trunc_month" -> date -> date.withDayOfMonth(1);
+            case "date_trunc_week" -> date -> date.with(DayOfWeek.MONDAY);
+            default -> null;
+        };
+        return input == null || step == null ? null : day -> step.apply((LocalDate) input.apply(day));
+    }
+
+    private static BigDecimal toNumber(Object value) {
+        return switch (value) {
+            case LocalDate date -> BigDecimal.valueOf(date.toEpochDay() * SECONDS_PER_DAY);
+            case LocalDateTime timestamp -> toNumber(timestamp.toLocalDate()).add(BigDecimal.valueOf(timestamp.toLocalTime().toNanoOfDay(), 9));
+            default -> new BigDecimal(value.toString());
+        };
+    }
+}

@@ -1,0 +1,196 @@
+package dev.carpool.sql.decompose;
+
+import dev.carpool.core.aggregate.Fragment;
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.expression.Expression;
+import dev.carpool.sql.function.ExpressionFactory;
+import dev.carpool.sql.plan.Relation;
+import dev.carpool.sql.rewrite.ColumnAllocator;
+import dev.carpool.sql.rewrite.Predicates;
+import dev.carpool.sql.rewrite.Relations;
+import dev.carpool.sql.rewrite.SelectBlock;
+import dev.carpool.sql.rewrite.Substitution;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.core.expression.Expression.Lookup;
+import dev.carpool.sql.plan.Relation.Scan;
+import dev.carpool.sql.plan.Relation.Filter;
+import dev.carpool.sql.plan.Relation.Project;
+import dev.carpool.sql.plan.Relation.Join;
+import dev.carpool.sql.plan.Relation.Apply;
+import dev.carpool.sql.plan.Relation.SortKey;
+import dev.carpool.sql.plan.Relation.Aggregate;
+import dev.carpool.sql.plan.Relation.SetKind;
+import dev.carpool.sql.plan.Relation.SetOperation;
+import dev.carpool.sql.plan.Relation.Sort;
+
+/**
+ * Replaces the site tables of one normalized query with fragments. Each operator asks its inputs for partial
+ * aggregates, so every scan of a site table ends in a fragment, at worst one that counts equal rows.
+ */
+public final class Decomposer {
+    private final Catalog catalog;
+    private final ColumnAllocator allocator;
+    private final SiteLocality locality;
+    private final FragmentBuilder fragmentBuilder;
+
+    public Decomposer(Catalog catalog, ColumnAllocator allocator) {
+        this.catalog = catalog;
+        this.allocator = allocator;
+        this.locality = new SiteLocality(catalog);
+        this.fragmentBuilder = new FragmentBuilder(catalog, allocator);
+    }
+
+    /** Returns a relation with the same output and rows that reads only reference tables and {@link #getFragments}. */
+    public Relation decompose(Relation relation) {
+        return rewrite(relation, true);
+    }
+
+    public List<Fragment> getFragments() {
+        return fragmentBuilder.getFragments();
+    }
+
+    Catalog getCatalog() {
+        return catalog;
+    }
+
+    ColumnAllocator getAllocator() {
+        return allocator;
+    }
+
+    SiteLocality getLocality() {
+        return locality;
+    }
+
+    FragmentBuilder getFragmentBuilder() {
+        return fragmentBuilder;
+    }
+
+    boolean readsSiteTable(Relation relation) {
+        return Relations.readsSiteTable(relation, catalog);
+    }
+
+    /** Unless keepsDuplicates is set, the result can repeat a row any positive number of times. */
+    Relation rewrite(Relation relation, boolean keepsDuplicates) {
+        if (!readsSiteTable(relation)) {
+            return relation;
+        }
+        SelectBlock block = SelectBlock.of(relation);
+        return project(aggregatePartially(block.getFilteredBase(), PartialRequest.ofKeys(findSiteValues(block))), block, keepsDuplicates);
+    }
+
+    PartialRows aggregatePartially(Relation relation, PartialRequest request) {
+        if (!readsSiteTable(relation)) {
+            return PartialRows.ofRows(relation, request);
+        }
+        if (!isAggregatable(relation)) {
+            return PartialRows.ofRows(rewriteOperator(relation), request);
+        }
+        RequestSplit split = new RequestSplit(request, List.of(Relations.getOutputSet(relation)));
+        PartialRows rows = pushRequest(relation, split.getRequest(0));
+        return split.combine(rows.relation(), List.of(rows));
+    }
+
+    /** Returns whether a request can pass the top operator, or become a fragment there. */
+    boolean isAggregatable(Relation relation) {
+        return !Relations.isVolatile(relation)
+                && switch (relation) {
+                    case Scan _, Filter _, Project _, Join _, Apply _ -> true;
+                    case SetOperation operation -> operation.kind() == SetKind.UNION && operation.isAll();
+                    default -> locality.findSiteRows(relation).isPresent();
+                };
+    }
+
+    /** No expression of the request can fail or is correlated. */
+    private PartialRows pushRequest(Relation relation, PartialRequest request) {
+        Optional<SiteRows> siteRows = locality.findSiteRows(relation);
+        if (siteRows.isPresent()) {
+            return fragmentBuilder.build(siteRows.get(), request);
+        }
+        return switch (relation) {
+            case Project project -> {
+                Substitution inlining = Substitution.of(project.assignments());
+                yield aggregatePartially(project.input(), request.map(inlining)).unmap(request, inlining);
+            }
+            case Filter filter -> pushThroughFilter(filter, request);
+            case Join join -> new JoinAggregator(this).aggregateJoin(join, request);
+            case Apply apply -> new JoinAggregator(this).aggregateApply(apply, request);
+            case SetOperation union -> pushThroughUnion(union, request);
+            default -> throw new IllegalArgumentException("The operator is not aggregatable: " + relation);
+        };
+    }
+
+    private PartialRows pushThroughFilter(Filter filter, PartialRequest request) {
+        List<Expression> conjuncts = new ArrayList<>(Predicates.splitConjuncts(filter.predicate()));
+        Relation input = filter.input();
+        if (locality.findSiteRows(input).isPresent()) {
+            Set<Column> columns = Relations.getOutputSet(input);
+            input = Relations.createFilter(input, Predicates.extract(conjuncts, conjunct -> Predicates.isSafeOver(conjunct, columns)));
+        }
+        Expression predicate = ExpressionFactory.and(conjuncts);
+        PartialRows rows = aggregatePartially(input, request.addKeys(List.of(predicate)));
+        return rows.withRelation(new Filter(rows.relation(), rows.getKey(predicate)));
+    }
+
+    private PartialRows pushThroughUnion(SetOperation union, PartialRequest request) {
+        List<Relation> inputs = new ArrayList<>();
+        for (Relation input : Relations.getInputs(union)) {
+            Substitution renaming = Substitution.of(union.output(), input.getOutput());
+            inputs.add(aggregatePartially(input, request.map(renaming)).unmap(request, renaming).materialize(request, allocator).relation());
+        }
+        List<Column> output = inputs.getFirst().getOutput().stream().map(column -> allocator.createColumn(column.type())).toList();
+        return PartialRows.ofColumns(Relations.createUnionAll(inputs, output, allocator), request);
+    }
+
+    /** Evaluates the top operator in the residual, on its original input rows. */
+    private Relation rewriteOperator(Relation relation) {
+        return switch (relation) {
+            case Aggregate aggregate -> new AggregateDecomposer(this).decompose(aggregate);
+            case Sort sort -> new Sort(limitAtSites(sort).orElseGet(() -> rewrite(sort.input(), true)), sort.keys(), sort.limit(), sort.offset());
+            case SetOperation operation -> Relations.mapInputs(operation, input -> rewrite(input, operation.isAll()));
+            default -> Relations.mapInputs(relation, input -> rewrite(input, true));
+        };
+    }
+
+    /** Returns the input of sort, reduced to the first rows of each site. */
+    private Optional<Relation> limitAtSites(Sort sort) {
+        SelectBlock block = SelectBlock.of(sort.input());
+        List<SortKey> keys = new ArrayList<>(Relations.mapSortKeys(sort.keys(), block.getInlining()));
+        Set<Column> columns = Relations.getOutputSet(block.base());
+        long rowLimit = sort.limit() + sort.offset();
+        if (sort.limit() < 0 || rowLimit < 0 || !keys.stream().allMatch(key -> Predicates.isSafeOver(key.value(), columns))) {
+            return Optional.empty();
+        }
+        return locality.findSiteRows(block.getFilteredBase()).map(rows -> {
+            // A total order makes the rows a function of the snapshot, which deltas and retries rely on.
+            List<Expression> values = findSiteValues(block);
+            values.forEach(value -> keys.add(new SortKey(value, false, false)));
+            keys.removeIf(key -> Predicates.usesOnly(key.value(), List.of()));
+            Relation limited = new Sort(block.getFilteredBase(), keys.stream().distinct().toList(), rowLimit, 0);
+            SiteRows limitedRows = new SiteRows(limited, rows.siteColumns(), List.of());
+            return project(fragmentBuilder.build(limitedRows, PartialRequest.ofKeys(values)), block, true);
+        });
+    }
+
+    private Relation project(PartialRows rows, SelectBlock block, boolean keepsDuplicates) {
+        Relation input = keepsDuplicates ? Partials.expand(rows, allocator) : rows.relation();
+        return Relations.createProject(input, Substitution.of(rows.keys()).applyToValues(block.assignments()));
+    }
+
+    /** Returns the columns and site table lookups from which the residual can compute the block's output. */
+    private List<Expression> findSiteValues(SelectBlock block) {
+        Set<Column> columns = Relations.getOutputSet(block.base());
+        return Relations.getValues(block.assignments()).stream().flatMap(value -> streamSiteValues(value, columns)).distinct().toList();
+    }
+
+    private Stream<Expression> streamSiteValues(Expression value, Set<Column> columns) {
+        boolean isSiteValue = (value instanceof Column column && columns.contains(column))
+                || (value instanceof Lookup lookup && !catalog.getTable(lookup.table()).isReference());
+        return isSiteValue ? Stream.of(value) : value.getChildren().stream().flatMap(child -> streamSiteValues(child, columns));
+    }
+}

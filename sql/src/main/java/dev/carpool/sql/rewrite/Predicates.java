@@ -1,0 +1,195 @@
+package dev.carpool.sql.rewrite;
+
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expressions;
+import dev.carpool.sql.function.Comparisons;
+import dev.carpool.sql.function.ExpressionFactory;
+import dev.carpool.sql.value.Types;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+import dev.carpool.core.expression.Expression.Call;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.core.expression.Expression.Literal;
+
+/** Analysis of predicates in positions where NULL and false both reject a row. */
+public final class Predicates {
+    private static final String IS_TRUE = "$is_true";
+
+    private Predicates() {}
+
+    /** An equality conjunct, read in one direction. */
+    public record Equality(Expression left, Expression right, Expression conjunct) {}
+
+    public static boolean isCall(Expression expression, String name) {
+        return expression instanceof Call call && call.name().equals(name);
+    }
+
+    /** Returns whether two evaluations can differ, as for {@code random()}. */
+    public static boolean isVolatile(Expression expression) {
+        return expression instanceof Call call && call.arguments().isEmpty()
+                ? call.canFail()
+                : expression.getChildren().stream().anyMatch(Predicates::isVolatile);
+    }
+
+    public static boolean usesOnly(Expression expression, Collection<Column> columns) {
+        return expression instanceof Column column
+                ? columns.contains(column)
+                : expression.getChildren().stream().allMatch(child -> usesOnly(child, columns));
+    }
+
+    public static boolean usesAny(Expression expression, Collection<Column> columns) {
+        return expression instanceof Column column
+                ? columns.contains(column)
+                : expression.getChildren().stream().anyMatch(child -> usesAny(child, columns));
+    }
+
+    /** Returns whether expression cannot fail and reads nothing but the columns and lookups. */
+    public static boolean isSafeOver(Expression expression, Collection<Column> columns) {
+        return usesOnly(expression, columns) && !Expressions.canFail(expression);
+    }
+
+    /** Returns whether expression cannot fail and is a function of one column and the reference tables. */
+    public static boolean dependsOnlyOn(Expression expression, Column column, Catalog catalog) {
+        return isSafeOver(expression, List.of(column))
+                && Expressions.streamLookups(expression).allMatch(lookup -> catalog.getTable(lookup.table()).isReference());
+    }
+
+    /** Returns a predicate that is false where the argument is NULL. */
+    public static Expression isTrue(Expression predicate) {
+        return isCall(predicate, "is_not_null") || isCall(predicate, "is_null") || predicate.equals(ExpressionFactory.TRUE)
+                ? predicate
+                : new Call(IS_TRUE, "({0} IS TRUE)", List.of(predicate), SqlType.BOOLEAN, false);
+    }
+
+    /** Returns whether a conjunct is the constant false or NULL. */
+    public static boolean isContradiction(Collection<Expression> conjuncts) {
+        return conjuncts.stream().anyMatch(conjunct -> conjunct instanceof Literal && !conjunct.equals(ExpressionFactory.TRUE));
+    }
+
+    public static List<Expression> splitConjuncts(Expression predicate) {
+        return splitConjuncts(List.of(predicate));
+    }
+
+    /** Returns distinct conjuncts, with those that all branches of an OR share factored out of it. */
+    public static List<Expression> splitConjuncts(Collection<Expression> predicates) {
+        Set<Expression> conjuncts = new LinkedHashSet<>();
+        for (Expression predicate : predicates) {
+            if (isCall(predicate, "and") || isCall(predicate, IS_TRUE)) {
+                conjuncts.addAll(splitConjuncts(predicate.getChildren()));
+            } else if (isCall(predicate, "or") && !Expressions.canFail(predicate)) {
+                conjuncts.addAll(factorDisjunction(predicate.getChildren()));
+            } else if (isCall(predicate, "=") && predicate.getChildren().getLast().equals(ExpressionFactory.TRUE)) {
+                conjuncts.addAll(splitConjuncts(predicate.getChildren().getFirst()));
+            } else if (isCall(predicate, "=") && predicate.getChildren().getLast().equals(ExpressionFactory.FALSE)) {
+                conjuncts.add(ExpressionFactory.not(predicate.getChildren().getFirst()));
+            } else {
+                conjuncts.add(predicate);
+            }
+        }
+        conjuncts.remove(ExpressionFactory.TRUE);
+        return List.copyOf(conjuncts);
+    }
+
+    private static List<Expression> factorDisjunction(List<Expression> disjuncts) {
+        List<List<Expression>> branches = disjuncts.stream().map(Predicates::splitConjuncts).toList();
+        List<Expression> common = findCommonConjuncts(branches);
+        List<Expression> result = new ArrayList<>(common);
+        result.add(createDisjunction(branches.stream()
+                .map(branch -> ExpressionFactory.and(Expressions.toCanonicalList(subtract(branch, common))))
+                .toList()));
+        return result;
+    }
+
+    /** Returns an OR in canonical order, with the equalities of one operand to literals merged into an IN list. */
+    private static Expression createDisjunction(List<Expression> disjuncts) {
+        Map<Expression, List<Expression>> literalsByOperand = new LinkedHashMap<>();
+        List<Expression> terms = new ArrayList<>();
+        for (Expression disjunct : disjuncts) {
+            List<Expression> operands = disjunct.getChildren();
+            if ((isCall(disjunct, "=") || isCall(disjunct, "in")) && operands.stream().skip(1).allMatch(Literal.class::isInstance)) {
+                literalsByOperand.computeIfAbsent(operands.getFirst(), _ -> new ArrayList<>()).addAll(operands.subList(1, operands.size()));
+            } else {
+                terms.add(disjunct);
+            }
+        }
+        literalsByOperand.forEach((operand, literals) -> terms.add(ExpressionFactory.in(operand, literals)));
+        return ExpressionFactory.or(Expressions.toCanonicalList(terms));
+    }
+
+    public static List<Expression> findCommonConjuncts(List<List<Expression>> conjunctions) {
+        List<Expression> common = new ArrayList<>(conjunctions.getFirst());
+        conjunctions.forEach(common::retainAll);
+        return common;
+    }
+
+    public static List<Expression> subtract(Collection<Expression> conjuncts, Collection<Expression> removed) {
+        return conjuncts.stream().filter(conjunct -> !removed.contains(conjunct)).toList();
+    }
+
+    public static <T> List<T> concat(Collection<? extends T> first, Collection<? extends T> second) {
+        return Stream.<T>concat(first.stream(), second.stream()).toList();
+    }
+
+    /** Removes the conjuncts that satisfy the condition from a mutable list, and returns them. */
+    public static List<Expression> extract(List<Expression> conjuncts, Predicate<Expression> condition) {
+        List<Expression> extracted = conjuncts.stream().filter(condition).toList();
+        conjuncts.removeAll(extracted);
+        return extracted;
+    }
+
+    /**
+     * Returns conjuncts that follow from the given ones and consist of allowed terms only. For example, {@code (a AND
+     * x) OR (b AND y)} implies {@code a OR b}.
+     */
+    public static List<Expression> findImplied(Collection<Expression> conjuncts, Predicate<Expression> isAllowed) {
+        return splitConjuncts(conjuncts.stream().map(conjunct -> weaken(conjunct, isAllowed)).toList());
+    }
+
+    private static Expression weaken(Expression predicate, Predicate<Expression> isAllowed) {
+        if (!isCall(predicate, "and") && !isCall(predicate, "or")) {
+            return isAllowed.test(predicate) ? predicate : ExpressionFactory.TRUE;
+        }
+        List<Expression> terms = predicate.getChildren().stream().map(term -> weaken(term, isAllowed)).toList();
+        return isCall(predicate, "and") ? ExpressionFactory.and(terms) : ExpressionFactory.or(terms);
+    }
+
+    /** Returns each equality in both directions, without casts that change no value. */
+    public static List<Equality> findEqualities(Collection<Expression> conjuncts) {
+        List<Equality> equalities = new ArrayList<>();
+        for (Expression conjunct : conjuncts) {
+            if (isCall(conjunct, "=")) {
+                Expression left = removeWidening(conjunct.getChildren().getFirst());
+                Expression right = removeWidening(conjunct.getChildren().getLast());
+                equalities.add(new Equality(left, right, conjunct));
+                equalities.add(new Equality(right, left, conjunct));
+            }
+        }
+        return equalities;
+    }
+
+    /** Removes the casts between exact numbers that can neither fail nor round. */
+    public static Expression removeWidening(Expression value) {
+        if (value instanceof Call call && isCall(call, "cast") && !call.canFail() && call.type().isExactNumber()) {
+            Expression input = call.arguments().getFirst();
+            if (input.type().isExactNumber() && input.type().scale() <= call.type().scale()) {
+                return removeWidening(input);
+            }
+        }
+        return value;
+    }
+
+    /** Returns whether equal values of the type are indistinguishable, unlike 0 and -0, or 1 day and 24 hours. */
+    public static boolean hasExactEquality(SqlType type) {
+        return !Comparisons.needsKey(type) && !Types.isFloat(type);
+    }
+}
