@@ -1,11 +1,15 @@
 package dev.carpool.sql;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.core.query.QueryContext;
+import dev.carpool.core.query.QueryContext.Parameter;
+import dev.carpool.sql.bind.Binder;
 import dev.carpool.sql.decompose.Decomposer;
 import dev.carpool.sql.function.BindingSession;
 import dev.carpool.sql.function.TextFormat;
@@ -19,11 +23,6 @@ import dev.carpool.sql.write.RelationWriter;
 import java.util.List;
 import java.util.OptionalLong;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
-import dev.carpool.core.query.QueryContext.Parameter;
-import dev.carpool.sql.bind.Binder;
-
 /** Compiles SQL into fragments and a residual query. Thread-safe. */
 public final class SqlCompiler {
     /** Bounds the cache by the characters of SQL in it, to which the size of a compiled query is proportional. */
@@ -32,13 +31,18 @@ public final class SqlCompiler {
     private final Catalog catalog;
     private final Cache<CacheKey, CompiledQuery> cache = Caffeine.newBuilder()
             .maximumWeight(MAX_CACHED_CHARACTERS)
-            .weigher((CacheKey key, CompiledQuery query) -> key.getLength() + query.residualSql().length())
+            .weigher((CacheKey key, CompiledQuery query) ->
+                    key.getLength() + query.residualSql().length())
             .build();
 
     /** The component nowMicros is present only for a query that reads {@code now()}. */
     private record CacheKey(String sql, String timeZone, List<Parameter> parameters, OptionalLong nowMicros) {
         int getLength() {
-            return sql.length() + parameters.stream().mapToInt(parameter -> String.valueOf(parameter.text()).length()).sum();
+            return sql.length()
+                    + parameters.stream()
+                            .mapToInt(parameter ->
+                                    String.valueOf(parameter.text()).length())
+                            .sum();
         }
     }
 
@@ -49,7 +53,8 @@ public final class SqlCompiler {
     /** Throws a {@link CarpoolException} with an SQLSTATE if {@code sql} is invalid or unsupported. */
     public CompiledQuery compile(String sql, QueryContext context) {
         CacheKey key = new CacheKey(sql, context.timeZone(), context.parameters(), OptionalLong.empty());
-        CacheKey timedKey = new CacheKey(sql, context.timeZone(), context.parameters(), OptionalLong.of(context.nowMicros()));
+        CacheKey timedKey =
+                new CacheKey(sql, context.timeZone(), context.parameters(), OptionalLong.of(context.nowMicros()));
         CompiledQuery cached = cache.getIfPresent(key);
         if (cached == null) {
             cached = cache.getIfPresent(timedKey);
@@ -59,7 +64,8 @@ public final class SqlCompiler {
         }
         try {
             BoundQuery bound = new Binder(catalog).bind(sql, context);
-            CompiledQuery compiled = new BindingSession(context.timeZone(), context.nowMicros()).run(() -> decompose(bound, context.timeZone()));
+            CompiledQuery compiled = new BindingSession(context.timeZone(), context.nowMicros())
+                    .run(() -> decompose(bound, context.timeZone()));
             cache.put(bound.dependsOnTime() ? timedKey : key, compiled);
             return compiled;
         } catch (StackOverflowError error) {
@@ -77,11 +83,17 @@ public final class SqlCompiler {
         ColumnAllocator allocator = new ColumnAllocator();
         List<Expression.Column> output = bound.root().getOutput();
         OrderedRelation ordered = OrderedRelation.of(bound.root(), allocator);
-        Relation normalized = Normalizer.normalize(ordered.relation(), Predicates.concat(output, ordered.getKeyColumns()), catalog);
+        Relation normalized =
+                Normalizer.normalize(ordered.relation(), Predicates.concat(output, ordered.getKeyColumns()), catalog);
         Decomposer decomposer = new Decomposer(catalog, allocator);
         Relation residual = decomposer.decompose(normalized);
         RelationWriter writer = new RelationWriter(catalog);
-        String residualSql = writer.toQuerySql(residual, output.stream().map(column -> TextFormat.toText(column, timeZone)).toList(), ordered.keys());
+        String residualSql = writer.toQuerySql(
+                residual,
+                output.stream()
+                        .map(column -> TextFormat.toText(column, timeZone))
+                        .toList(),
+                ordered.keys());
         return new CompiledQuery(decomposer.getFragments(), residualSql, writer.getStoredColumns(), bound.columns());
     }
 }

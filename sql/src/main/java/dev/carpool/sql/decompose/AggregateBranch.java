@@ -3,8 +3,14 @@ package dev.carpool.sql.decompose;
 import dev.carpool.core.aggregate.Measure;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.core.expression.Expression.Literal;
 import dev.carpool.sql.function.ExpressionFactory;
 import dev.carpool.sql.plan.Relation;
+import dev.carpool.sql.plan.Relation.AggregateCall;
+import dev.carpool.sql.plan.Relation.Assignment;
+import dev.carpool.sql.plan.Relation.Window;
+import dev.carpool.sql.plan.Relation.WindowCall;
 import dev.carpool.sql.rewrite.CaseBranch;
 import dev.carpool.sql.rewrite.ColumnAllocator;
 import dev.carpool.sql.rewrite.Predicates;
@@ -23,13 +29,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-import dev.carpool.core.expression.Expression.Column;
-import dev.carpool.core.expression.Expression.Literal;
-import dev.carpool.sql.plan.Relation.Assignment;
-import dev.carpool.sql.plan.Relation.AggregateCall;
-import dev.carpool.sql.plan.Relation.WindowCall;
-import dev.carpool.sql.plan.Relation.Window;
-
 /**
  * One input of a final aggregate: the partial rows for calls of one strategy, and the final calls over them. The
  * branch's operand columns are NULL on the rows of other branches.
@@ -43,15 +42,44 @@ final class AggregateBranch {
     private final Map<Column, Expression> results = new HashMap<>();
     private Relation relation;
 
-    AggregateBranch(Decomposer decomposer, CallClassifier classifier, Relation input, List<Expression> groupKeys, CallStrategy strategy, List<AggregateCall> calls) {
+    AggregateBranch(
+            Decomposer decomposer,
+            CallClassifier classifier,
+            Relation input,
+            List<Expression> groupKeys,
+            CallStrategy strategy,
+            List<AggregateCall> calls) {
         this.allocator = decomposer.getAllocator();
         this.groupKeys = groupKeys;
-        Function<AggregateCall, Measure> toDistinctCount = call -> classifier.findSiteDistinctCount(call).orElseThrow();
+        Function<AggregateCall, Measure> toDistinctCount =
+                call -> classifier.findSiteDistinctCount(call).orElseThrow();
         this.rows = switch (strategy) {
-            case MEASURE -> decomposer.aggregatePartially(input, new PartialRequest(groupKeys, calls.stream().flatMap(call -> toMeasures(call).stream()).toList(), !groupKeys.isEmpty()));
+            case MEASURE ->
+                decomposer.aggregatePartially(
+                        input,
+                        new PartialRequest(
+                                groupKeys,
+                                calls.stream()
+                                        .flatMap(call -> toMeasures(call).stream())
+                                        .toList(),
+                                !groupKeys.isEmpty()));
             case SITE_DISTINCT_COUNT ->
-                decomposer.getFragmentBuilder().build(Objects.requireNonNull(classifier.siteRows()), new PartialRequest(groupKeys, calls.stream().map(toDistinctCount).toList(), !groupKeys.isEmpty()));
-            default -> decomposer.aggregatePartially(input, PartialRequest.ofKeys(Predicates.concat(groupKeys, calls.stream().flatMap(Relations::streamOperands).toList())));
+                decomposer
+                        .getFragmentBuilder()
+                        .build(
+                                Objects.requireNonNull(classifier.siteRows()),
+                                new PartialRequest(
+                                        groupKeys,
+                                        calls.stream().map(toDistinctCount).toList(),
+                                        !groupKeys.isEmpty()));
+            default ->
+                decomposer.aggregatePartially(
+                        input,
+                        PartialRequest.ofKeys(Predicates.concat(
+                                groupKeys,
+                                calls.stream()
+                                        .flatMap(Relations::streamOperands)
+                                        .toList())));
         };
         this.relation = strategy == CallStrategy.EXPANDED_ROWS ? Partials.expand(rows, allocator) : rows.relation();
         if (strategy == CallStrategy.WEIGHTED_PERCENTILE) {
@@ -59,15 +87,22 @@ final class AggregateBranch {
             return;
         }
         for (AggregateCall call : calls) {
-            results.put(call.output(), switch (strategy) {
-                case MEASURE -> mergeMeasures(call);
-                case SITE_DISTINCT_COUNT -> mergeCounts(rows.getMeasure(toDistinctCount.apply(call)));
-                case WEIGHTED_SUM -> {
-                    Expression product = Partials.createCall("({0} * CAST({1} AS DOUBLE))", SqlType.DOUBLE, rows.getKey(call.arguments().getFirst()), rows.weight());
-                    yield addFinalCall("sum", CaseBranch.createGuard(getFilter(call), product), call.output().type());
-                }
-                default -> callOnKeys(call);
-            });
+            results.put(
+                    call.output(),
+                    switch (strategy) {
+                        case MEASURE -> mergeMeasures(call);
+                        case SITE_DISTINCT_COUNT -> mergeCounts(rows.getMeasure(toDistinctCount.apply(call)));
+                        case WEIGHTED_SUM -> {
+                            Expression product = Partials.createCall(
+                                    "({0} * CAST({1} AS DOUBLE))",
+                                    SqlType.DOUBLE, rows.getKey(call.arguments().getFirst()), rows.weight());
+                            yield addFinalCall(
+                                    "sum",
+                                    CaseBranch.createGuard(getFilter(call), product),
+                                    call.output().type());
+                        }
+                        default -> callOnKeys(call);
+                    });
         }
     }
 
@@ -88,35 +123,46 @@ final class AggregateBranch {
     Relation toRelation(List<Column> operandColumns) {
         Map<Column, Expression> values = new HashMap<>();
         operands.forEach((value, column) -> values.put(column, value));
-        return Relations.createProject(relation, Stream.concat(
-                        groupKeys.stream().map(rows::getKey),
-                        operandColumns.stream().map(column -> values.getOrDefault(column, ExpressionFactory.nullOf(column.type()))))
-                .map(value -> new Assignment(allocator.createColumn(value.type()), value))
-                .toList());
+        return Relations.createProject(
+                relation,
+                Stream.concat(
+                                groupKeys.stream().map(rows::getKey),
+                                operandColumns.stream()
+                                        .map(column ->
+                                                values.getOrDefault(column, ExpressionFactory.nullOf(column.type()))))
+                        .map(value -> new Assignment(allocator.createColumn(value.type()), value))
+                        .toList());
     }
 
     /** A sum also needs the count of its values, which decides whether it is NULL. */
     private static List<Measure> toMeasures(AggregateCall call) {
         List<Expression> filter = CallClassifier.getConjuncts(call);
-        List<Expression> nullCheck = call.arguments().size() == 1 ? List.of(ExpressionFactory.isNotNull(call.arguments().getFirst())) : List.of();
-        Measure count = new Measure(Measure.Kind.COUNT, List.of(), Predicates.splitConjuncts(Predicates.concat(filter, nullCheck)));
+        List<Expression> nullCheck = call.arguments().size() == 1
+                ? List.of(ExpressionFactory.isNotNull(call.arguments().getFirst()))
+                : List.of();
+        Measure count = new Measure(
+                Measure.Kind.COUNT, List.of(), Predicates.splitConjuncts(Predicates.concat(filter, nullCheck)));
         if (call.name().equals("count")) {
             return List.of(count);
         }
-        Measure measure = new Measure(Measure.Kind.valueOf(call.name().toUpperCase(Locale.ROOT)), call.arguments(), filter);
+        Measure measure =
+                new Measure(Measure.Kind.valueOf(call.name().toUpperCase(Locale.ROOT)), call.arguments(), filter);
         return measure.kind() == Measure.Kind.SUM ? List.of(measure, count) : List.of(measure);
     }
 
     private Expression mergeMeasures(AggregateCall call) {
-        List<Expression> partials = toMeasures(call).stream().map(rows::getMeasure).toList();
+        List<Expression> partials =
+                toMeasures(call).stream().map(rows::getMeasure).toList();
         if (call.name().equals("count")) {
             return mergeCounts(partials.getFirst());
         }
-        Expression merged = addFinalCall(call.name(), partials.getFirst(), call.output().type());
+        Expression merged =
+                addFinalCall(call.name(), partials.getFirst(), call.output().type());
         if (partials.size() == 1) {
             return merged;
         }
-        Expression hasValues = ExpressionFactory.compare(">", addFinalCall("sum", partials.getLast(), SqlType.BIGINT), ExpressionFactory.literal(0));
+        Expression hasValues = ExpressionFactory.compare(
+                ">", addFinalCall("sum", partials.getLast(), SqlType.BIGINT), ExpressionFactory.literal(0));
         return CaseBranch.createGuard(hasValues, Partials.createCall("coalesce({0}, 0)", merged.type(), merged));
     }
 
@@ -127,24 +173,39 @@ final class AggregateBranch {
     private Expression callOnKeys(AggregateCall call) {
         // The filter also rejects the rows of other branches.
         Expression filter = getFilter(call);
-        UnaryOperator<Expression> toOperand = value -> value instanceof Literal ? value : addOperand(CaseBranch.createGuard(filter, rows.getKey(value)));
-        finalCalls.add(new AggregateCall(call.output(), call.name(), call.arguments().stream().map(toOperand).toList(), call.isDistinct(), addOperand(filter), Relations.mapSortKeys(call.orderBy(), toOperand)));
+        UnaryOperator<Expression> toOperand = value ->
+                value instanceof Literal ? value : addOperand(CaseBranch.createGuard(filter, rows.getKey(value)));
+        finalCalls.add(new AggregateCall(
+                call.output(),
+                call.name(),
+                call.arguments().stream().map(toOperand).toList(),
+                call.isDistinct(),
+                addOperand(filter),
+                Relations.mapSortKeys(call.orderBy(), toOperand)));
         return call.output();
     }
 
     /** All calls have the same value and filter. The value at index i is the first whose running weight exceeds i. */
     private void addPercentiles(List<AggregateCall> calls) {
         for (boolean isDescending : List.of(false, true)) {
-            List<AggregateCall> group = calls.stream().filter(call -> call.orderBy().getFirst().isDescending() == isDescending).toList();
+            List<AggregateCall> group = calls.stream()
+                    .filter(call -> call.orderBy().getFirst().isDescending() == isDescending)
+                    .toList();
             if (group.isEmpty()) {
                 continue;
             }
-            Expression value = CaseBranch.createGuard(getFilter(group.getFirst()), rows.getKey(group.getFirst().orderBy().getFirst().value()));
-            WindowCall running = sumWeights(value, " ORDER BY {1}" + (isDescending ? " DESC" : "") + " ROWS UNBOUNDED PRECEDING");
+            Expression value = CaseBranch.createGuard(
+                    getFilter(group.getFirst()),
+                    rows.getKey(group.getFirst().orderBy().getFirst().value()));
+            WindowCall running =
+                    sumWeights(value, " ORDER BY {1}" + (isDescending ? " DESC" : "") + " ROWS UNBOUNDED PRECEDING");
             WindowCall total = sumWeights(value, "");
             relation = new Window(relation, List.of(running, total));
-            UnaryOperator<Expression> findValue = index -> addFinalCall(isDescending ? "max" : "min",
-                    CaseBranch.createGuard(Partials.createCall("({0} > {1})", SqlType.BOOLEAN, running.output(), index), value), value.type());
+            UnaryOperator<Expression> findValue = index -> addFinalCall(
+                    isDescending ? "max" : "min",
+                    CaseBranch.createGuard(
+                            Partials.createCall("({0} > {1})", SqlType.BOOLEAN, running.output(), index), value),
+                    value.type());
             for (AggregateCall call : group) {
                 results.put(call.output(), computePercentile(call, total.output(), findValue));
             }
@@ -154,20 +215,33 @@ final class AggregateBranch {
     private Expression computePercentile(AggregateCall call, Column count, UnaryOperator<Expression> findValue) {
         Expression fraction = call.arguments().getFirst();
         if (call.name().equals("percentile_disc")) {
-            return Partials.cast(findValue.apply(Partials.createCall("(ceil({0} * {1}) - 1)", SqlType.DOUBLE, fraction, count)), call.output().type());
+            return Partials.cast(
+                    findValue.apply(Partials.createCall("(ceil({0} * {1}) - 1)", SqlType.DOUBLE, fraction, count)),
+                    call.output().type());
         }
         Expression position = Partials.createCall("({0} * ({1} - 1))", SqlType.DOUBLE, fraction, count);
-        return Partials.createCall("(CASE WHEN {0} = {1} THEN {0} ELSE {0} + {2} * ({1} - {0}) END)", SqlType.DOUBLE,
+        return Partials.createCall(
+                "(CASE WHEN {0} = {1} THEN {0} ELSE {0} + {2} * ({1} - {0}) END)",
+                SqlType.DOUBLE,
                 findValue.apply(Partials.createCall("floor({0})", SqlType.DOUBLE, position)),
                 findValue.apply(Partials.createCall("ceil({0})", SqlType.DOUBLE, position)),
-                addFinalCall("min", Partials.createCall("({0} - floor({0}))", SqlType.DOUBLE, position), SqlType.DOUBLE));
+                addFinalCall(
+                        "min", Partials.createCall("({0} - floor({0}))", SqlType.DOUBLE, position), SqlType.DOUBLE));
     }
 
     private WindowCall sumWeights(Expression value, String orderSql) {
-        List<Expression> windowOperands = new ArrayList<>(List.of(CaseBranch.createGuard(ExpressionFactory.isNotNull(value), rows.weight()), value));
+        List<Expression> windowOperands = new ArrayList<>(
+                List.of(CaseBranch.createGuard(ExpressionFactory.isNotNull(value), rows.weight()), value));
         groupKeys.forEach(key -> windowOperands.add(rows.getKey(key)));
-        String partition = groupKeys.isEmpty() ? "" : IntStream.range(2, windowOperands.size()).mapToObj(index -> "{" + index + "}").collect(Collectors.joining(", ", "PARTITION BY ", ""));
-        return new WindowCall(allocator.createColumn(SqlType.BIGINT), "CAST(sum({0}) OVER (" + partition + orderSql + ") AS BIGINT)", windowOperands);
+        String partition = groupKeys.isEmpty()
+                ? ""
+                : IntStream.range(2, windowOperands.size())
+                        .mapToObj(index -> "{" + index + "}")
+                        .collect(Collectors.joining(", ", "PARTITION BY ", ""));
+        return new WindowCall(
+                allocator.createColumn(SqlType.BIGINT),
+                "CAST(sum({0}) OVER (" + partition + orderSql + ") AS BIGINT)",
+                windowOperands);
     }
 
     private Expression getFilter(AggregateCall call) {
@@ -182,7 +256,9 @@ final class AggregateBranch {
     private Column addFinalCall(String name, Expression operand, SqlType type) {
         List<Expression> arguments = List.of(addOperand(operand));
         for (AggregateCall call : finalCalls) {
-            if (call.name().equals(name) && call.arguments().equals(arguments) && call.output().type().equals(type)) {
+            if (call.name().equals(name)
+                    && call.arguments().equals(arguments)
+                    && call.output().type().equals(type)) {
                 return call.output();
             }
         }

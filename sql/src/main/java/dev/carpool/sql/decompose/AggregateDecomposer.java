@@ -1,9 +1,16 @@
 package dev.carpool.sql.decompose;
 
 import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expressions;
 import dev.carpool.sql.function.ExpressionFactory;
 import dev.carpool.sql.plan.Relation;
+import dev.carpool.sql.plan.Relation.Aggregate;
+import dev.carpool.sql.plan.Relation.AggregateCall;
+import dev.carpool.sql.plan.Relation.Assignment;
+import dev.carpool.sql.plan.Relation.Project;
+import dev.carpool.sql.plan.Relation.Sort;
+import dev.carpool.sql.plan.Relation.Window;
 import dev.carpool.sql.rewrite.ColumnAllocator;
 import dev.carpool.sql.rewrite.Predicates;
 import dev.carpool.sql.rewrite.Relations;
@@ -16,14 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
-
-import dev.carpool.core.expression.Expression.Column;
-import dev.carpool.sql.plan.Relation.Assignment;
-import dev.carpool.sql.plan.Relation.Project;
-import dev.carpool.sql.plan.Relation.AggregateCall;
-import dev.carpool.sql.plan.Relation.Aggregate;
-import dev.carpool.sql.plan.Relation.Window;
-import dev.carpool.sql.plan.Relation.Sort;
 
 /**
  * Splits an aggregate into partial aggregates and a final one. Calls that need different keys read separate {@link
@@ -48,8 +47,12 @@ final class AggregateDecomposer {
         SelectBlock block = SelectBlock.of(original.input());
         Substitution inlining = block.getInlining();
         Aggregate aggregate = new Aggregate(
-                block.getFilteredBase(), inlining.applyToValues(original.keys()), original.groupingSets(),
-                original.calls().stream().map(call -> isGrouping(call) ? call : Relations.mapOperands(call, inlining)).toList());
+                block.getFilteredBase(),
+                inlining.applyToValues(original.keys()),
+                original.groupingSets(),
+                original.calls().stream()
+                        .map(call -> isGrouping(call) ? call : Relations.mapOperands(call, inlining))
+                        .toList());
         Optional<Aggregate> merged = new AggregateMerger(decomposer).merge(aggregate);
         if (merged.isPresent()) {
             return decompose(merged.get());
@@ -59,23 +62,31 @@ final class AggregateDecomposer {
         }
         Optional<SiteRows> siteRows = decomposer.getLocality().findSiteRows(aggregate.input());
         CallClassifier classifier = new CallClassifier(aggregate, siteRows.orElse(null), decomposer.getCatalog());
-        boolean isRepeatable = Relations.streamNodes(aggregate).noneMatch(node -> Relations.isVolatile(node) || node instanceof Sort || node instanceof Window);
-        if (!Relations.isPlainGroupBy(aggregate) && aggregate.calls().stream().anyMatch(call -> classifier.classify(call).needsOneGroupingSet())) {
+        boolean isRepeatable = Relations.streamNodes(aggregate)
+                .noneMatch(node -> Relations.isVolatile(node) || node instanceof Sort || node instanceof Window);
+        if (!Relations.isPlainGroupBy(aggregate)
+                && aggregate.calls().stream()
+                        .anyMatch(call -> classifier.classify(call).needsOneGroupingSet())) {
             return isRepeatable ? splitGroupingSets(aggregate) : evaluateOnRows(original);
         }
         Map<BranchKey, List<AggregateCall>> callsByBranch = groupCalls(aggregate, classifier);
-        return callsByBranch.size() > 1 && !isRepeatable ? evaluateOnRows(original) : combineBranches(aggregate, callsByBranch, classifier);
+        return callsByBranch.size() > 1 && !isRepeatable
+                ? evaluateOnRows(original)
+                : combineBranches(aggregate, callsByBranch, classifier);
     }
 
     private Relation evaluateOnRows(Aggregate aggregate) {
-        boolean keepsDuplicates = Relations.isVolatile(aggregate) || !aggregate.calls().stream().allMatch(CallClassifier::ignoresDuplicates);
+        boolean keepsDuplicates = Relations.isVolatile(aggregate)
+                || !aggregate.calls().stream().allMatch(CallClassifier::ignoresDuplicates);
         return Relations.mapInputs(aggregate, input -> decomposer.rewrite(input, keepsDuplicates));
     }
 
     private static Map<BranchKey, List<AggregateCall>> groupCalls(Aggregate aggregate, CallClassifier classifier) {
-        List<AggregateCall> calls = aggregate.calls().stream().filter(call -> !isGrouping(call)).toList();
+        List<AggregateCall> calls =
+                aggregate.calls().stream().filter(call -> !isGrouping(call)).toList();
         // A branch may leave out the rows that its filter rejects, if the groups of those rows appear all the same.
-        boolean hasAllGroups = aggregate.keys().isEmpty() || calls.stream().anyMatch(call -> classifier.classify(call) == CallStrategy.MEASURE);
+        boolean hasAllGroups = aggregate.keys().isEmpty()
+                || calls.stream().anyMatch(call -> classifier.classify(call) == CallStrategy.MEASURE);
         Map<BranchKey, List<AggregateCall>> callsByBranch = new LinkedHashMap<>();
         for (AggregateCall call : calls) {
             CallStrategy strategy = classifier.classify(call);
@@ -85,11 +96,19 @@ final class AggregateDecomposer {
                 branchCall = CallClassifier.moveCaseToFilter(call);
                 List<Expression> filter = CallClassifier.getConjuncts(branchCall);
                 if (hasAllGroups && filter.stream().noneMatch(Expressions::canFail)) {
-                    branchCall = new AggregateCall(call.output(), call.name(), branchCall.arguments(), call.isDistinct(), null, branchCall.orderBy());
+                    branchCall = new AggregateCall(
+                            call.output(),
+                            call.name(),
+                            branchCall.arguments(),
+                            call.isDistinct(),
+                            null,
+                            branchCall.orderBy());
                 } else {
                     filter = List.of();
                 }
-                List<Expression> operands = Relations.streamOperands(branchCall).filter(operand -> !(operand instanceof Expression.Literal)).toList();
+                List<Expression> operands = Relations.streamOperands(branchCall)
+                        .filter(operand -> !(operand instanceof Expression.Literal))
+                        .toList();
                 key = new BranchKey(strategy, operands, filter);
             }
             callsByBranch.computeIfAbsent(key, _ -> new ArrayList<>()).add(branchCall);
@@ -100,20 +119,35 @@ final class AggregateDecomposer {
         return callsByBranch;
     }
 
-    private Relation combineBranches(Aggregate aggregate, Map<BranchKey, List<AggregateCall>> callsByBranch, CallClassifier classifier) {
+    private Relation combineBranches(
+            Aggregate aggregate, Map<BranchKey, List<AggregateCall>> callsByBranch, CallClassifier classifier) {
         List<Expression> keyValues = Relations.getValues(aggregate.keys());
         SelectBlock input = SelectBlock.of(aggregate.input());
         List<AggregateBranch> branches = new ArrayList<>();
         callsByBranch.forEach((key, calls) -> {
-            Relation rows = Relations.createFilter(input.base(), Predicates.splitConjuncts(Predicates.concat(input.conjuncts(), key.filter)));
+            Relation rows = Relations.createFilter(
+                    input.base(), Predicates.splitConjuncts(Predicates.concat(input.conjuncts(), key.filter)));
             branches.add(new AggregateBranch(decomposer, classifier, rows, keyValues, key.strategy, calls));
         });
 
-        List<Column> keyColumns = keyValues.stream().map(value -> allocator.createColumn(value.type())).toList();
-        List<Column> operandColumns = branches.stream().flatMap(branch -> branch.getOperandColumns().stream()).toList();
-        Relation union = Relations.createUnionAll(branches.stream().map(branch -> branch.toRelation(operandColumns)).toList(), Predicates.concat(keyColumns, operandColumns), allocator);
-        List<Assignment> keys = IntStream.range(0, keyColumns.size()).mapToObj(index -> new Assignment(aggregate.keys().get(index).output(), keyColumns.get(index))).toList();
-        List<AggregateCall> finalCalls = new ArrayList<>(aggregate.calls().stream().filter(AggregateDecomposer::isGrouping).toList());
+        List<Column> keyColumns = keyValues.stream()
+                .map(value -> allocator.createColumn(value.type()))
+                .toList();
+        List<Column> operandColumns = branches.stream()
+                .flatMap(branch -> branch.getOperandColumns().stream())
+                .toList();
+        Relation union = Relations.createUnionAll(
+                branches.stream()
+                        .map(branch -> branch.toRelation(operandColumns))
+                        .toList(),
+                Predicates.concat(keyColumns, operandColumns),
+                allocator);
+        List<Assignment> keys = IntStream.range(0, keyColumns.size())
+                .mapToObj(index -> new Assignment(aggregate.keys().get(index).output(), keyColumns.get(index)))
+                .toList();
+        List<AggregateCall> finalCalls = new ArrayList<>(aggregate.calls().stream()
+                .filter(AggregateDecomposer::isGrouping)
+                .toList());
         Map<Column, Expression> results = new HashMap<>();
         for (AggregateBranch branch : branches) {
             finalCalls.addAll(branch.getFinalCalls());
@@ -128,9 +162,13 @@ final class AggregateDecomposer {
     private Relation splitGroupingSets(Aggregate aggregate) {
         List<Relation> inputs = new ArrayList<>();
         for (List<Integer> set : aggregate.groupingSets()) {
-            List<Assignment> keys = set.stream().distinct().map(aggregate.keys()::get).toList();
+            List<Assignment> keys =
+                    set.stream().distinct().map(aggregate.keys()::get).toList();
             Map<Column, Expression> constants = new HashMap<>();
-            aggregate.keys().stream().filter(key -> !keys.contains(key)).map(Assignment::output).forEach(key -> constants.put(key, ExpressionFactory.nullOf(key.type())));
+            aggregate.keys().stream()
+                    .filter(key -> !keys.contains(key))
+                    .map(Assignment::output)
+                    .forEach(key -> constants.put(key, ExpressionFactory.nullOf(key.type())));
             List<AggregateCall> calls = new ArrayList<>();
             for (AggregateCall call : aggregate.calls()) {
                 if (isGrouping(call)) {
@@ -138,14 +176,20 @@ final class AggregateDecomposer {
                     for (Expression key : call.arguments()) {
                         mask = 2 * mask + (constants.containsKey((Column) key) ? 1 : 0);
                     }
-                    constants.put(call.output(), new Expression.Literal(Long.toString(mask), call.output().type()));
+                    constants.put(
+                            call.output(),
+                            new Expression.Literal(
+                                    Long.toString(mask), call.output().type()));
                 } else {
                     calls.add(call);
                 }
             }
             inputs.add(new Project(
                     decompose(Relations.createAggregate(aggregate.input(), keys, calls)),
-                    aggregate.getOutput().stream().map(column -> new Assignment(allocator.createColumn(column.type()), constants.getOrDefault(column, column))).toList()));
+                    aggregate.getOutput().stream()
+                            .map(column -> new Assignment(
+                                    allocator.createColumn(column.type()), constants.getOrDefault(column, column)))
+                            .toList()));
         }
         return Relations.createUnionAll(inputs, aggregate.getOutput(), allocator);
     }

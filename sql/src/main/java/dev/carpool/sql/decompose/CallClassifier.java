@@ -4,8 +4,11 @@ import dev.carpool.core.aggregate.Measure;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Literal;
 import dev.carpool.core.expression.Expressions;
 import dev.carpool.sql.function.ExpressionFactory;
+import dev.carpool.sql.plan.Relation.Aggregate;
+import dev.carpool.sql.plan.Relation.AggregateCall;
 import dev.carpool.sql.rewrite.CaseBranch;
 import dev.carpool.sql.rewrite.Nullability;
 import dev.carpool.sql.rewrite.Predicates;
@@ -16,17 +19,14 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-import dev.carpool.core.expression.Expression.Literal;
-import dev.carpool.sql.plan.Relation.AggregateCall;
-import dev.carpool.sql.plan.Relation.Aggregate;
-
 /**
  * Chooses the {@link CallStrategy} of each call of an aggregate.
  *
  * @param siteRows the aggregate's input, if the sites can compute it
  */
 record CallClassifier(Aggregate aggregate, @Nullable SiteRows siteRows, Catalog catalog) {
-    private static final Set<String> IDEMPOTENT_FUNCTIONS = Set.of("min", "max", "arg_min", "arg_max", "any_value", "bool_and", "bool_or", "bit_and", "bit_or", "grouping");
+    private static final Set<String> IDEMPOTENT_FUNCTIONS = Set.of(
+            "min", "max", "arg_min", "arg_max", "any_value", "bool_and", "bool_or", "bit_and", "bit_or", "grouping");
 
     CallStrategy classify(AggregateCall call) {
         List<Expression> arguments = call.arguments();
@@ -34,7 +34,9 @@ record CallClassifier(Aggregate aggregate, @Nullable SiteRows siteRows, Catalog 
             return CallStrategy.MEASURE;
         }
         if (ignoresDuplicates(call)) {
-            return findSiteDistinctCount(call).isPresent() ? CallStrategy.SITE_DISTINCT_COUNT : CallStrategy.DISTINCT_VALUES;
+            return findSiteDistinctCount(call).isPresent()
+                    ? CallStrategy.SITE_DISTINCT_COUNT
+                    : CallStrategy.DISTINCT_VALUES;
         }
         return switch (call.name()) {
             case "count" -> CallStrategy.MEASURE;
@@ -46,7 +48,9 @@ record CallClassifier(Aggregate aggregate, @Nullable SiteRows siteRows, Catalog 
                 yield type.equals(SqlType.DOUBLE) ? CallStrategy.WEIGHTED_SUM : CallStrategy.EXPANDED_ROWS;
             }
             case "percentile_disc", "percentile_cont" ->
-                arguments.getFirst() instanceof Literal && (call.name().equals("percentile_disc") || call.output().type().equals(SqlType.DOUBLE))
+                arguments.getFirst() instanceof Literal
+                                && (call.name().equals("percentile_disc")
+                                        || call.output().type().equals(SqlType.DOUBLE))
                         ? CallStrategy.WEIGHTED_PERCENTILE
                         : CallStrategy.EXPANDED_ROWS;
             default -> CallStrategy.EXPANDED_ROWS;
@@ -61,13 +65,19 @@ record CallClassifier(Aggregate aggregate, @Nullable SiteRows siteRows, Catalog 
         }
         AggregateCall call = moveCaseToFilter(original);
         List<Expression> keys = Relations.getValues(aggregate.keys());
-        List<Expression> arguments = call.arguments().stream().filter(argument -> !rows.isSiteId(argument)).toList();
-        boolean isOneSite = Predicates.findEqualities(rows.conjuncts()).stream().anyMatch(equality -> rows.isSiteId(equality.left()) && equality.right() instanceof Literal);
-        boolean isPerSite = isOneSite || arguments.size() < call.arguments().size() || keys.stream().anyMatch(rows::isSiteId);
+        List<Expression> arguments = call.arguments().stream()
+                .filter(argument -> !rows.isSiteId(argument))
+                .toList();
+        boolean isOneSite = Predicates.findEqualities(rows.conjuncts()).stream()
+                .anyMatch(equality -> rows.isSiteId(equality.left()) && equality.right() instanceof Literal);
+        boolean isPerSite = isOneSite
+                || arguments.size() < call.arguments().size()
+                || keys.stream().anyMatch(rows::isSiteId);
         // A row argument counts even if it contains a NULL, unlike the measure's tuples.
         Nullability nullability = rows.getNullability(catalog).assume(getConjuncts(call));
         boolean countsNulls = call.arguments().size() > 1 && !arguments.stream().allMatch(nullability::isNeverNull);
-        boolean isSafe = Stream.concat(keys.stream(), Relations.streamOperands(call)).allMatch(rows::isSafe);
+        boolean isSafe =
+                Stream.concat(keys.stream(), Relations.streamOperands(call)).allMatch(rows::isSafe);
         return isPerSite && isSafe && !countsNulls && !arguments.isEmpty()
                 ? Optional.of(new Measure(Measure.Kind.COUNT_DISTINCT, arguments, getConjuncts(call)))
                 : Optional.empty();
@@ -83,12 +93,20 @@ record CallClassifier(Aggregate aggregate, @Nullable SiteRows siteRows, Catalog 
 
     /** Rewrites {@code count(DISTINCT CASE WHEN c THEN x END)} with a FILTER clause. */
     static AggregateCall moveCaseToFilter(AggregateCall call) {
-        if (!call.name().equals("count") || call.arguments().size() != 1 || Expressions.canFail(call.arguments().getFirst())) {
+        if (!call.name().equals("count")
+                || call.arguments().size() != 1
+                || Expressions.canFail(call.arguments().getFirst())) {
             return call;
         }
         CaseBranch branch = CaseBranch.findOnlyNonNull(call.arguments().getFirst());
         return branch.conjuncts().isEmpty()
                 ? call
-                : new AggregateCall(call.output(), call.name(), List.of(branch.result()), call.isDistinct(), ExpressionFactory.and(Predicates.concat(branch.conjuncts(), getConjuncts(call))), List.of());
+                : new AggregateCall(
+                        call.output(),
+                        call.name(),
+                        List.of(branch.result()),
+                        call.isDistinct(),
+                        ExpressionFactory.and(Predicates.concat(branch.conjuncts(), getConjuncts(call))),
+                        List.of());
     }
 }

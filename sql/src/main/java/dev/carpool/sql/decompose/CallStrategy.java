@@ -1,6 +1,5 @@
 package dev.carpool.sql.decompose;
 
-
 /** How an aggregate call is computed from partial rows. */
 enum CallStrategy {
     /** The sites compute sums, counts, minimums and maximums. */

@@ -1,29 +1,28 @@
 package dev.carpool.sql.decompose;
 
-import java.util.function.BinaryOperator;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Call;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.core.expression.Expression.Literal;
 import dev.carpool.sql.function.Comparisons;
 import dev.carpool.sql.function.ExpressionFactory;
 import dev.carpool.sql.function.Literals;
 import dev.carpool.sql.value.Types;
+import java.math.BigDecimal;
+import java.time.DayOfWeek;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.temporal.IsoFields;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-
-import dev.carpool.core.expression.Expression.Call;
-import dev.carpool.core.expression.Expression.Column;
-import dev.carpool.core.expression.Expression.Literal;
-import java.math.BigDecimal;
-import java.time.DayOfWeek;
-import java.time.LocalDateTime;
-import java.time.temporal.IsoFields;
-import java.util.function.IntFunction;
 
 /**
  * Converts comparisons between a literal and a non-decreasing function of a NOT NULL date column into ranges of days.
@@ -47,8 +46,14 @@ record DateRanges(Column dateColumn) {
             case "and" -> combine(arguments.stream().map(this::findDates), IntRanges::intersect);
             case "or" -> combine(arguments.stream().map(this::findDates), IntRanges::union);
             case "not" -> findDates(arguments.getFirst()).map(IntRanges.ALL::subtract);
-            case "in" -> combine(arguments.stream().skip(1).map(bound -> compare("=", arguments.getFirst(), bound)), IntRanges::union);
-            default -> Comparisons.isComparison(call.name()) ? compare(call.name(), arguments.getFirst(), arguments.getLast()) : Optional.empty();
+            case "in" ->
+                combine(
+                        arguments.stream().skip(1).map(bound -> compare("=", arguments.getFirst(), bound)),
+                        IntRanges::union);
+            default ->
+                Comparisons.isComparison(call.name())
+                        ? compare(call.name(), arguments.getFirst(), arguments.getLast())
+                        : Optional.empty();
         };
     }
 
@@ -58,7 +63,8 @@ record DateRanges(Column dateColumn) {
     }
 
     private static Optional<IntRanges> combine(Stream<Optional<IntRanges>> terms, BinaryOperator<IntRanges> operator) {
-        return terms.reduce((left, right) -> left.flatMap(first -> right.map(second -> operator.apply(first, second)))).orElseThrow();
+        return terms.reduce((left, right) -> left.flatMap(first -> right.map(second -> operator.apply(first, second))))
+                .orElseThrow();
     }
 
     private Optional<IntRanges> compare(String operator, Expression value, Expression bound) {
@@ -69,19 +75,22 @@ record DateRanges(Column dateColumn) {
         }
         IntPredicate isAtLeast = day -> toNumber(function.apply(day)).compareTo(toNumber(boundValue)) >= 0;
         IntPredicate isAbove = day -> toNumber(function.apply(day)).compareTo(toNumber(boundValue)) > 0;
-        if ((boundValue instanceof Double number && !Double.isFinite(number)) || isAtLeast.test(MIN_DAY) || !isAbove.test(MAX_DAY)) {
+        if ((boundValue instanceof Double number && !Double.isFinite(number))
+                || isAtLeast.test(MIN_DAY)
+                || !isAbove.test(MAX_DAY)) {
             return Optional.empty();
         }
         int start = findFirstDay(isAtLeast);
         int end = findFirstDay(isAbove);
-        return Optional.of(switch (operator) {
-            case "=" -> IntRanges.range(start, end);
-            case "<>" -> IntRanges.ALL.subtract(IntRanges.range(start, end));
-            case "<" -> IntRanges.range(Integer.MIN_VALUE, start);
-            case "<=" -> IntRanges.range(Integer.MIN_VALUE, end);
-            case ">" -> IntRanges.range(end, Integer.MAX_VALUE);
-            default -> IntRanges.range(start, Integer.MAX_VALUE);
-        });
+        return Optional.of(
+                switch (operator) {
+                    case "=" -> IntRanges.range(start, end);
+                    case "<>" -> IntRanges.ALL.subtract(IntRanges.range(start, end));
+                    case "<" -> IntRanges.range(Integer.MIN_VALUE, start);
+                    case "<=" -> IntRanges.range(Integer.MIN_VALUE, end);
+                    case ">" -> IntRanges.range(end, Integer.MAX_VALUE);
+                    default -> IntRanges.range(start, Integer.MAX_VALUE);
+                });
     }
 
     private static int findFirstDay(IntPredicate condition) {
@@ -108,7 +117,9 @@ record DateRanges(Column dateColumn) {
         }
         IntFunction<Object> input = findFunction(call.arguments().getFirst());
         if (call.name().equals("cast")) {
-            boolean keepsValue = Types.getCategory(call.type()) == Types.Category.DATETIME ? call.type().kind() != SqlType.Kind.TIME : call.type().isExactNumber() || call.type().equals(SqlType.DOUBLE);
+            boolean keepsValue = Types.getCategory(call.type()) == Types.Category.DATETIME
+                    ? call.type().kind() != SqlType.Kind.TIME
+                    : call.type().isExactNumber() || call.type().equals(SqlType.DOUBLE);
             return keepsValue && isNativeCast(call) ? input : null;
         }
         Function<LocalDate, Object> step = switch (call.name()) {
@@ -127,7 +138,9 @@ record DateRanges(Column dateColumn) {
     private static BigDecimal toNumber(Object value) {
         return switch (value) {
             case LocalDate date -> BigDecimal.valueOf(date.toEpochDay() * SECONDS_PER_DAY);
-            case LocalDateTime timestamp -> toNumber(timestamp.toLocalDate()).add(BigDecimal.valueOf(timestamp.toLocalTime().toNanoOfDay(), 9));
+            case LocalDateTime timestamp ->
+                toNumber(timestamp.toLocalDate())
+                        .add(BigDecimal.valueOf(timestamp.toLocalTime().toNanoOfDay(), 9));
             default -> new BigDecimal(value.toString());
         };
     }

@@ -3,8 +3,20 @@ package dev.carpool.sql.decompose;
 import dev.carpool.core.aggregate.Fragment;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.core.expression.Expression.Lookup;
 import dev.carpool.sql.function.ExpressionFactory;
 import dev.carpool.sql.plan.Relation;
+import dev.carpool.sql.plan.Relation.Aggregate;
+import dev.carpool.sql.plan.Relation.Apply;
+import dev.carpool.sql.plan.Relation.Filter;
+import dev.carpool.sql.plan.Relation.Join;
+import dev.carpool.sql.plan.Relation.Project;
+import dev.carpool.sql.plan.Relation.Scan;
+import dev.carpool.sql.plan.Relation.SetKind;
+import dev.carpool.sql.plan.Relation.SetOperation;
+import dev.carpool.sql.plan.Relation.Sort;
+import dev.carpool.sql.plan.Relation.SortKey;
 import dev.carpool.sql.rewrite.ColumnAllocator;
 import dev.carpool.sql.rewrite.Predicates;
 import dev.carpool.sql.rewrite.Relations;
@@ -15,19 +27,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
-
-import dev.carpool.core.expression.Expression.Column;
-import dev.carpool.core.expression.Expression.Lookup;
-import dev.carpool.sql.plan.Relation.Scan;
-import dev.carpool.sql.plan.Relation.Filter;
-import dev.carpool.sql.plan.Relation.Project;
-import dev.carpool.sql.plan.Relation.Join;
-import dev.carpool.sql.plan.Relation.Apply;
-import dev.carpool.sql.plan.Relation.SortKey;
-import dev.carpool.sql.plan.Relation.Aggregate;
-import dev.carpool.sql.plan.Relation.SetKind;
-import dev.carpool.sql.plan.Relation.SetOperation;
-import dev.carpool.sql.plan.Relation.Sort;
 
 /**
  * Replaces the site tables of one normalized query with fragments. Each operator asks its inputs for partial
@@ -81,7 +80,10 @@ public final class Decomposer {
             return relation;
         }
         SelectBlock block = SelectBlock.of(relation);
-        return project(aggregatePartially(block.getFilteredBase(), PartialRequest.ofKeys(findSiteValues(block))), block, keepsDuplicates);
+        return project(
+                aggregatePartially(block.getFilteredBase(), PartialRequest.ofKeys(findSiteValues(block))),
+                block,
+                keepsDuplicates);
     }
 
     PartialRows aggregatePartially(Relation relation, PartialRequest request) {
@@ -113,11 +115,7 @@ public final class Decomposer {
             return fragmentBuilder.build(siteRows.get(), request);
         }
         return switch (relation) {
-            case Project project -> {
-                Substitution inlining = Substitution.of(project.assignments());
-                yield aggregatePartially(project.input(), request.map(inlining)).unmap(request, inlining);
-            }
-            case Filter filter -> pushThroughFilter(filter, request);
+            case Project _, Filter _ -> pushThroughBlock(SelectBlock.of(relation), request);
             case Join join -> new JoinAggregator(this).aggregateJoin(join, request);
             case Apply apply -> new JoinAggregator(this).aggregateApply(apply, request);
             case SetOperation union -> pushThroughUnion(union, request);
@@ -125,25 +123,31 @@ public final class Decomposer {
         };
     }
 
-    private PartialRows pushThroughFilter(Filter filter, PartialRequest request) {
-        List<Expression> conjuncts = new ArrayList<>(Predicates.splitConjuncts(filter.predicate()));
-        Relation input = filter.input();
-        if (locality.findSiteRows(input).isPresent()) {
-            Set<Column> columns = Relations.getOutputSet(input);
-            input = Relations.createFilter(input, Predicates.extract(conjuncts, conjunct -> Predicates.isSafeOver(conjunct, columns)));
-        }
+    private PartialRows pushThroughBlock(SelectBlock block, PartialRequest request) {
+        List<Expression> conjuncts = new ArrayList<>(block.conjuncts());
+        Relation input = locality.findSiteRows(block.base())
+                .map(rows -> Relations.createFilter(block.base(), Predicates.extract(conjuncts, rows::isSafe)))
+                .orElse(block.base());
         Expression predicate = ExpressionFactory.and(conjuncts);
-        PartialRows rows = aggregatePartially(input, request.addKeys(List.of(predicate)));
-        return rows.withRelation(new Filter(rows.relation(), rows.getKey(predicate)));
+        Substitution inlining = block.getInlining();
+        PartialRows rows = aggregatePartially(input, request.map(inlining).addKeys(List.of(predicate)));
+        return rows.withRelation(
+                        Relations.createFilter(rows.relation(), Predicates.splitConjuncts(rows.getKey(predicate))))
+                .unmap(request, inlining);
     }
 
     private PartialRows pushThroughUnion(SetOperation union, PartialRequest request) {
         List<Relation> inputs = new ArrayList<>();
         for (Relation input : Relations.getInputs(union)) {
             Substitution renaming = Substitution.of(union.output(), input.getOutput());
-            inputs.add(aggregatePartially(input, request.map(renaming)).unmap(request, renaming).materialize(request, allocator).relation());
+            inputs.add(aggregatePartially(input, request.map(renaming))
+                    .unmap(request, renaming)
+                    .materialize(request, allocator)
+                    .relation());
         }
-        List<Column> output = inputs.getFirst().getOutput().stream().map(column -> allocator.createColumn(column.type())).toList();
+        List<Column> output = inputs.getFirst().getOutput().stream()
+                .map(column -> allocator.createColumn(column.type()))
+                .toList();
         return PartialRows.ofColumns(Relations.createUnionAll(inputs, output, allocator), request);
     }
 
@@ -151,7 +155,12 @@ public final class Decomposer {
     private Relation rewriteOperator(Relation relation) {
         return switch (relation) {
             case Aggregate aggregate -> new AggregateDecomposer(this).decompose(aggregate);
-            case Sort sort -> new Sort(limitAtSites(sort).orElseGet(() -> rewrite(sort.input(), true)), sort.keys(), sort.limit(), sort.offset());
+            case Sort sort ->
+                new Sort(
+                        limitAtSites(sort).orElseGet(() -> rewrite(sort.input(), true)),
+                        sort.keys(),
+                        sort.limit(),
+                        sort.offset());
             case SetOperation operation -> Relations.mapInputs(operation, input -> rewrite(input, operation.isAll()));
             default -> Relations.mapInputs(relation, input -> rewrite(input, true));
         };
@@ -163,7 +172,9 @@ public final class Decomposer {
         List<SortKey> keys = new ArrayList<>(Relations.mapSortKeys(sort.keys(), block.getInlining()));
         Set<Column> columns = Relations.getOutputSet(block.base());
         long rowLimit = sort.limit() + sort.offset();
-        if (sort.limit() < 0 || rowLimit < 0 || !keys.stream().allMatch(key -> Predicates.isSafeOver(key.value(), columns))) {
+        if (sort.limit() < 0
+                || rowLimit < 0
+                || !keys.stream().allMatch(key -> Predicates.isSafeOver(key.value(), columns))) {
             return Optional.empty();
         }
         return locality.findSiteRows(block.getFilteredBase()).map(rows -> {
@@ -171,7 +182,8 @@ public final class Decomposer {
             List<Expression> values = findSiteValues(block);
             values.forEach(value -> keys.add(new SortKey(value, false, false)));
             keys.removeIf(key -> Predicates.usesOnly(key.value(), List.of()));
-            Relation limited = new Sort(block.getFilteredBase(), keys.stream().distinct().toList(), rowLimit, 0);
+            Relation limited =
+                    new Sort(block.getFilteredBase(), keys.stream().distinct().toList(), rowLimit, 0);
             SiteRows limitedRows = new SiteRows(limited, rows.siteColumns(), List.of());
             return project(fragmentBuilder.build(limitedRows, PartialRequest.ofKeys(values)), block, true);
         });
@@ -185,12 +197,18 @@ public final class Decomposer {
     /** Returns the columns and site table lookups from which the residual can compute the block's output. */
     private List<Expression> findSiteValues(SelectBlock block) {
         Set<Column> columns = Relations.getOutputSet(block.base());
-        return Relations.getValues(block.assignments()).stream().flatMap(value -> streamSiteValues(value, columns)).distinct().toList();
+        return Relations.getValues(block.assignments()).stream()
+                .flatMap(value -> streamSiteValues(value, columns))
+                .distinct()
+                .toList();
     }
 
     private Stream<Expression> streamSiteValues(Expression value, Set<Column> columns) {
         boolean isSiteValue = (value instanceof Column column && columns.contains(column))
-                || (value instanceof Lookup lookup && !catalog.getTable(lookup.table()).isReference());
-        return isSiteValue ? Stream.of(value) : value.getChildren().stream().flatMap(child -> streamSiteValues(child, columns));
+                || (value instanceof Lookup lookup
+                        && !catalog.getTable(lookup.table()).isReference());
+        return isSiteValue
+                ? Stream.of(value)
+                : value.getChildren().stream().flatMap(child -> streamSiteValues(child, columns));
     }
 }

@@ -7,15 +7,23 @@ import dev.carpool.core.aggregate.Measure;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Call;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.core.expression.Expression.Literal;
+import dev.carpool.core.expression.Expression.Lookup;
 import dev.carpool.core.query.CompiledQuery;
+import dev.carpool.sql.decompose.MeasureNormalizer.Term;
 import dev.carpool.sql.function.ExpressionFactory;
 import dev.carpool.sql.function.Literals;
+import dev.carpool.sql.plan.Relation.Scan;
+import dev.carpool.sql.plan.Relation.ScanColumn;
 import dev.carpool.sql.rewrite.ColumnAllocator;
 import dev.carpool.sql.rewrite.Nullability;
 import dev.carpool.sql.rewrite.Predicates;
 import dev.carpool.sql.rewrite.Relations;
 import dev.carpool.sql.rewrite.Substitution;
 import dev.carpool.sql.value.Types;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -26,21 +34,13 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-import dev.carpool.core.expression.Expression.Call;
-import dev.carpool.core.expression.Expression.Column;
-import dev.carpool.core.expression.Expression.Literal;
-import dev.carpool.core.expression.Expression.Lookup;
-import dev.carpool.sql.decompose.MeasureNormalizer.Term;
-import dev.carpool.sql.plan.Relation.Scan;
-import dev.carpool.sql.plan.Relation.ScanColumn;
-import java.math.BigDecimal;
-
 /** Answers requests on site rows with canonical fragments, and numbers the distinct fragments of one query. */
 final class FragmentBuilder {
     /** Doubles represent all decimals of at most this many digits distinctly. */
     private static final int MAX_DOUBLE_DIGITS = 15;
 
-    private static final Set<String> WHOLE_DAY_TRUNCATIONS = Set.of("date_trunc_week", "date_trunc_month", "date_trunc_quarter", "date_trunc_year");
+    private static final Set<String> WHOLE_DAY_TRUNCATIONS =
+            Set.of("date_trunc_week", "date_trunc_month", "date_trunc_quarter", "date_trunc_year");
 
     private final Catalog catalog;
     private final ColumnAllocator allocator;
@@ -57,32 +57,60 @@ final class FragmentBuilder {
 
     /** No expression of the request may fail. Two cells of one site differ in the value of a requested key. */
     PartialRows build(SiteRows rows, PartialRequest request) {
-        SourceBinding binding = SourceBinding.of(rows, Relations.getColumns(Predicates.concat(rows.conjuncts(), request.streamExpressions().toList())), catalog);
+        SourceBinding binding = SourceBinding.of(
+                rows,
+                Relations.getColumns(Predicates.concat(
+                        rows.conjuncts(), request.streamExpressions().toList())),
+                catalog);
         Substitution toSource = Substitution.of(binding.columns());
-        List<Expression> conjuncts = Predicates.splitConjuncts(Predicates.concat(toSource.applyAll(rows.conjuncts()), binding.siteConjuncts()));
-        Set<Column> nonNullColumns = Relations.getColumns(toSource.applyAll(rows.getNullability(catalog).nonNullColumns().stream().filter(binding.columns()::containsKey).toList()));
+        List<Expression> conjuncts = Predicates.splitConjuncts(
+                Predicates.concat(toSource.applyAll(rows.conjuncts()), binding.siteConjuncts()));
+        Set<Column> nonNullColumns =
+                Relations.getColumns(toSource.applyAll(rows.getNullability(catalog).nonNullColumns().stream()
+                        .filter(binding.columns()::containsKey)
+                        .toList()));
         MeasureNormalizer normalizer = new MeasureNormalizer(new Nullability(catalog, nonNullColumns, conjuncts));
         return build(binding, conjuncts, request.map(toSource), normalizer).unmap(request, toSource);
     }
 
-    private PartialRows build(SourceBinding binding, List<Expression> rowConjuncts, PartialRequest request, MeasureNormalizer normalizer) {
+    private PartialRows build(
+            SourceBinding binding,
+            List<Expression> rowConjuncts,
+            PartialRequest request,
+            MeasureNormalizer normalizer) {
         List<Expression> conjuncts = rowConjuncts;
         List<Expression> implied = List.of();
-        List<List<Expression>> filters = request.measures().stream().flatMap(measure -> normalizer.normalize(measure).stream()).map(term -> term.measure().filter()).toList();
+        List<List<Expression>> filters = request.measures().stream()
+                .flatMap(measure -> normalizer.normalize(measure).stream())
+                .map(term -> term.measure().filter())
+                .toList();
         if (!request.needsAllRows() && request.keys().isEmpty() && !filters.isEmpty()) {
             // A null check stays in its measure, where any cover with that count can answer it.
-            List<Expression> common = Predicates.findCommonConjuncts(filters).stream().filter(conjunct -> !Predicates.isCall(conjunct, "is_not_null")).toList();
+            List<Expression> common = Predicates.findCommonConjuncts(filters).stream()
+                    .filter(conjunct -> !Predicates.isCall(conjunct, "is_not_null"))
+                    .toList();
             conjuncts = Predicates.concat(conjuncts, common);
-            implied = List.of(ExpressionFactory.or(filters.stream().map(ExpressionFactory::and).toList()));
+            implied = List.of(ExpressionFactory.or(
+                    filters.stream().map(ExpressionFactory::and).toList()));
         }
         CellColumns cells = new CellColumns(request.keys(), conjuncts);
         PartialRows rows = PartialRows.create(
-                Relations.createEmpty(List.of()), request, cells.keyValues, cells.rowCount,
+                Relations.createEmpty(List.of()),
+                request,
+                cells.keyValues,
+                cells.rowCount,
                 measure -> cells.combineTerms(normalizer.normalize(measure), measure.getType()));
 
         FragmentFilter filter = FragmentFilter.of(conjuncts, implied, binding.dateColumn(), catalog);
-        AggregateDefinition definition = new AggregateDefinition(binding.source(), filter.predicate(), List.copyOf(cells.keys.keySet()), List.copyOf(cells.measures.keySet()));
-        List<Column> outputs = Stream.of(definition.keys().stream().map(cells.keys::get), Stream.of(cells.rowCount), definition.measures().stream().map(cells.measures::get))
+        AggregateDefinition definition = new AggregateDefinition(
+                binding.source(),
+                filter.predicate(),
+                List.copyOf(cells.keys.keySet()),
+                List.copyOf(cells.measures.keySet()));
+        List<Column> outputs = Stream.of(
+                        definition.keys().stream().map(cells.keys::get),
+                        Stream.of(cells.rowCount),
+                        definition.measures().stream().map(cells.measures::get))
                 .flatMap(Function.identity())
                 .toList();
         if (filter.dates().isEmpty() || Predicates.isContradiction(conjuncts)) {
@@ -95,20 +123,26 @@ final class FragmentBuilder {
         List<Column> stored = Cells.getColumns(definition);
         return rows.withRelation(new Scan(
                 CompiledQuery.getFragmentName(fragments.indexOf(fragment)),
-                IntStream.range(0, outputs.size()).mapToObj(index -> new ScanColumn(outputs.get(index), stored.get(index).name())).toList()));
+                IntStream.range(0, outputs.size())
+                        .mapToObj(index -> new ScanColumn(
+                                outputs.get(index), stored.get(index).name()))
+                        .toList()));
     }
 
     /** Removes the conversions that keep distinct values distinct, which BI tools add around keys. */
     private static Expression removeInjectiveCasts(Expression key) {
         Expression value = Predicates.removeWidening(key);
-        if (!(value instanceof Call call) || !(call.name().equals("cast") || call.name().equals("to_text"))) {
+        if (!(value instanceof Call call)
+                || !(call.name().equals("cast") || call.name().equals("to_text"))) {
             return value;
         }
         Expression input = call.arguments().getFirst();
         SqlType source = input.type();
         boolean isInjective = switch (call.type().kind()) {
-            case TEXT, VARCHAR -> Predicates.hasExactEquality(source) && call.name().equals("to_text");
-            case DOUBLE -> source.isExactNumber() && Types.getIntegerDigits(source) + source.scale() <= MAX_DOUBLE_DIGITS;
+            case TEXT, VARCHAR ->
+                Predicates.hasExactEquality(source) && call.name().equals("to_text");
+            case DOUBLE ->
+                source.isExactNumber() && Types.getIntegerDigits(source) + source.scale() <= MAX_DOUBLE_DIGITS;
             case TIMESTAMP -> source.equals(SqlType.DATE);
             case TIMESTAMPTZ -> DateRanges.isNativeCast(call);
             case DATE -> input instanceof Call truncation && WHOLE_DAY_TRUNCATIONS.contains(truncation.name());
@@ -154,17 +188,22 @@ final class FragmentBuilder {
             List<Expression> filter = new ArrayList<>(Predicates.subtract(measure.filter(), conjuncts));
             List<Expression> guard = keyValues.applyAll(Predicates.extract(filter, this::isComputable));
             Measure stored = new Measure(measure.kind(), measure.arguments(), filter);
-            boolean isDerived = measure.kind() != Measure.Kind.COUNT_DISTINCT && stored.streamExpressions().allMatch(this::isComputable);
-            return Partials.guard(guard, isDerived
-                    ? Partials.evaluate(Partials.map(stored, keyValues), rowCount)
-                    : measures.computeIfAbsent(stored, _ -> allocator.createColumn(stored.getType())));
+            boolean isDerived = measure.kind() != Measure.Kind.COUNT_DISTINCT
+                    && stored.streamExpressions().allMatch(this::isComputable);
+            return Partials.guard(
+                    guard,
+                    isDerived
+                            ? Partials.evaluate(Partials.map(stored, keyValues), rowCount)
+                            : measures.computeIfAbsent(stored, _ -> allocator.createColumn(stored.getType())));
         }
 
         private boolean isComputable(Expression value) {
             if (keys.containsKey(value)) {
                 return true;
             }
-            boolean needsSite = value instanceof Column || (value instanceof Lookup lookup && !catalog.getTable(lookup.table()).isReference());
+            boolean needsSite = value instanceof Column
+                    || (value instanceof Lookup lookup
+                            && !catalog.getTable(lookup.table()).isReference());
             return !needsSite && value.getChildren().stream().allMatch(this::isComputable);
         }
     }

@@ -4,6 +4,8 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.Cells;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.core.expression.Expression.Lookup;
 import dev.carpool.sql.function.ExpressionFactory;
 import dev.carpool.sql.rewrite.Predicates;
 import java.util.ArrayList;
@@ -11,17 +13,19 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-import dev.carpool.core.expression.Expression.Column;
-import dev.carpool.core.expression.Expression.Lookup;
-
 /** The conjuncts of a fragment, divided into the parts that {@link Fragment} describes. */
-record FragmentFilter(List<Expression> predicate, List<Expression> siteFilter, IntRanges dates, List<Expression> dateFilter) {
+record FragmentFilter(
+        List<Expression> predicate, List<Expression> siteFilter, IntRanges dates, List<Expression> dateFilter) {
     /**
      * Divides conjuncts over the columns of a source.
      *
      * @param optionalConjuncts conjuncts that may narrow the sites and dates, but need not hold for the result
      */
-    static FragmentFilter of(List<Expression> conjuncts, List<Expression> optionalConjuncts, @Nullable Column dateColumn, Catalog catalog) {
+    static FragmentFilter of(
+            List<Expression> conjuncts,
+            List<Expression> optionalConjuncts,
+            @Nullable Column dateColumn,
+            Catalog catalog) {
         List<Expression> all = Predicates.concat(conjuncts, optionalConjuncts);
         List<Expression> predicate = new ArrayList<>(conjuncts);
         Predicate<Expression> isSiteTerm = term -> Predicates.dependsOnlyOn(term, Cells.SITE, catalog);
@@ -32,13 +36,16 @@ record FragmentFilter(List<Expression> predicate, List<Expression> siteFilter, I
         }
         DateRanges ranges = new DateRanges(dateColumn);
         Predicate<Expression> isRange = term -> ranges.findDates(term).isPresent();
-        IntRanges dates = ranges.findDates(ExpressionFactory.and(Predicates.findImplied(all, isRange))).orElseThrow();
+        IntRanges dates = ranges.findDates(ExpressionFactory.and(Predicates.findImplied(all, isRange)))
+                .orElseThrow();
         predicate.removeIf(isRange);
         if (predicate.stream().noneMatch(conjunct -> isCalendarJoin(conjunct, dateColumn, catalog))) {
             return new FragmentFilter(predicate, siteFilter, dates, List.of());
         }
         Predicate<Expression> isDateTerm = term -> Predicates.dependsOnlyOn(term, dateColumn, catalog);
-        List<Expression> dateFilter = Predicates.findImplied(all, isDateTerm).stream().filter(isRange.or(isSiteTerm).negate()).toList();
+        List<Expression> dateFilter = Predicates.findImplied(all, isDateTerm).stream()
+                .filter(isRange.or(isSiteTerm).negate())
+                .toList();
         predicate.removeIf(isDateTerm);
         return new FragmentFilter(predicate, siteFilter, dates, dateFilter);
     }

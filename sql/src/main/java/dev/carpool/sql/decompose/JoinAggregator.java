@@ -1,23 +1,22 @@
 package dev.carpool.sql.decompose;
 
-import java.util.function.BinaryOperator;
 import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.sql.function.ExpressionFactory;
 import dev.carpool.sql.function.Literals;
 import dev.carpool.sql.plan.Relation;
+import dev.carpool.sql.plan.Relation.Apply;
+import dev.carpool.sql.plan.Relation.ApplyKind;
+import dev.carpool.sql.plan.Relation.Join;
+import dev.carpool.sql.plan.Relation.JoinKind;
 import dev.carpool.sql.rewrite.CaseBranch;
 import dev.carpool.sql.rewrite.NullPropagation;
 import dev.carpool.sql.rewrite.Relations;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.function.UnaryOperator;
-
-import dev.carpool.core.expression.Expression.Column;
-import dev.carpool.sql.plan.Relation.JoinKind;
-import dev.carpool.sql.plan.Relation.Join;
-import dev.carpool.sql.plan.Relation.ApplyKind;
-import dev.carpool.sql.plan.Relation.Apply;
 
 /**
  * Eager aggregation: each input of a join or subquery is grouped by the join keys and the requested keys, and a partial
@@ -37,11 +36,20 @@ final class JoinAggregator {
         // A count is worth pushing only to an input that reads site tables.
         boolean isLeftFirst = decomposer.readsSiteTable(join.left());
         List<Set<Column>> columns = List.of(leftColumns, Relations.getOutputSet(join.right()));
-        RequestSplit split = new RequestSplit(request.addKeys(correlated).addKeys(List.of(join.condition())), isLeftFirst ? columns : columns.reversed());
+        RequestSplit split = new RequestSplit(
+                request.addKeys(correlated).addKeys(List.of(join.condition())),
+                isLeftFirst ? columns : columns.reversed());
         Input left = aggregateInput(join.left(), split.getRequest(isLeftFirst ? 0 : 1), join.kind() == JoinKind.FULL);
-        Input right = aggregateInput(join.right(), split.getRequest(isLeftFirst ? 1 : 0), join.kind() != JoinKind.INNER);
-        Expression condition = RequestSplit.getKeyValues(List.of(left.beforeJoin, right.beforeJoin)).apply(join.condition());
-        Relation result = new Join(join.kind(), left.beforeJoin.exposeColumns(correlated), right.beforeJoin.relation(), condition, join.isLateral());
+        Input right =
+                aggregateInput(join.right(), split.getRequest(isLeftFirst ? 1 : 0), join.kind() != JoinKind.INNER);
+        Expression condition = RequestSplit.getKeyValues(List.of(left.beforeJoin, right.beforeJoin))
+                .apply(join.condition());
+        Relation result = new Join(
+                join.kind(),
+                left.beforeJoin.exposeColumns(correlated),
+                right.beforeJoin.relation(),
+                condition,
+                join.isLateral());
         List<PartialRows> inputs = List.of(left.afterJoin, right.afterJoin);
         return split.combine(result, isLeftFirst ? inputs : inputs.reversed());
     }
@@ -49,12 +57,16 @@ final class JoinAggregator {
     PartialRows aggregateApply(Apply apply, PartialRequest request) {
         Set<Column> columns = Relations.getOutputSet(apply.input());
         Set<Column> correlated = Relations.getCorrelatedColumns(apply.subquery());
-        correlated.addAll(Relations.getColumns(Relations.streamExpressions(apply).toList()));
+        correlated.addAll(
+                Relations.getColumns(Relations.streamExpressions(apply).toList()));
         correlated.retainAll(columns);
-        RequestSplit split = new RequestSplit(new PartialRequest(request.keys(), request.measures(), true).addKeys(correlated), List.of(columns));
+        RequestSplit split = new RequestSplit(
+                new PartialRequest(request.keys(), request.measures(), true).addKeys(correlated), List.of(columns));
         PartialRows input = decomposer.aggregatePartially(apply.input(), split.getRequest(0));
         Relation subquery = decomposer.rewrite(apply.subquery(), apply.kind() == ApplyKind.SCALAR);
-        return split.combine(new Apply(input.exposeColumns(correlated), apply.kind(), subquery, apply.comparison(), apply.output()), List.of(input));
+        return split.combine(
+                new Apply(input.exposeColumns(correlated), apply.kind(), subquery, apply.comparison(), apply.output()),
+                List.of(input));
     }
 
     /** The values of a join input. After an outer join they also cover the rows that the input did not match. */
@@ -68,12 +80,19 @@ final class JoinAggregator {
         PartialRows columns = rows.materialize(request, decomposer.getAllocator());
         Expression isUnmatched = ExpressionFactory.isNull(columns.weight());
         UnaryOperator<Expression> assumeNull = value -> NullPropagation.assumeNull(value, relation.getOutput());
-        BinaryOperator<Expression> choose = (unmatched, matched) -> Literals.isNull(unmatched) ? matched : CaseBranch.createCase(isUnmatched, unmatched, matched);
-        return new Input(columns, PartialRows.create(
-                columns.relation(),
-                request,
-                key -> choose.apply(assumeNull.apply(key), columns.getKey(key)),
-                rows.weight().equals(Partials.ONE) ? Partials.ONE : choose.apply(Partials.ONE, columns.weight()),
-                measure -> choose.apply(Partials.evaluate(Partials.map(measure, assumeNull), Partials.ONE), columns.getMeasure(measure))));
+        BinaryOperator<Expression> choose = (unmatched, matched) ->
+                Literals.isNull(unmatched) ? matched : CaseBranch.createCase(isUnmatched, unmatched, matched);
+        return new Input(
+                columns,
+                PartialRows.create(
+                        columns.relation(),
+                        request,
+                        key -> choose.apply(assumeNull.apply(key), columns.getKey(key)),
+                        rows.weight().equals(Partials.ONE)
+                                ? Partials.ONE
+                                : choose.apply(Partials.ONE, columns.weight()),
+                        measure -> choose.apply(
+                                Partials.evaluate(Partials.map(measure, assumeNull), Partials.ONE),
+                                columns.getMeasure(measure))));
     }
 }

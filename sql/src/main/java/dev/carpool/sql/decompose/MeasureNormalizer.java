@@ -1,20 +1,19 @@
 package dev.carpool.sql.decompose;
 
 import dev.carpool.core.aggregate.Measure;
+import dev.carpool.core.aggregate.Measure.Kind;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Call;
+import dev.carpool.core.expression.Expression.Literal;
 import dev.carpool.core.expression.Expressions;
 import dev.carpool.sql.function.ExpressionFactory;
 import dev.carpool.sql.rewrite.CaseBranch;
 import dev.carpool.sql.rewrite.Nullability;
 import dev.carpool.sql.rewrite.Predicates;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
-
-import dev.carpool.core.aggregate.Measure.Kind;
-import dev.carpool.core.expression.Expression.Call;
-import dev.carpool.core.expression.Expression.Literal;
-import java.math.BigDecimal;
 
 /**
  * Rewrites a measure as a linear combination of the simplest measures, since the planner shares only equal ones. For
@@ -32,33 +31,44 @@ record MeasureNormalizer(Nullability nullability) {
         List<Expression> arguments = measure.arguments();
         if (measure.kind() == Kind.SUM) {
             List<Term> terms = splitSum(BigDecimal.ONE, arguments.getFirst(), measure.filter());
-            if (!terms.isEmpty() && terms.size() <= MAX_TERM_COUNT) {
+            if (terms.size() <= MAX_TERM_COUNT) {
                 return terms;
-            }
-            if (terms.isEmpty()) {
-                return createTerm(BigDecimal.ZERO, Kind.COUNT, List.of(), List.of());
             }
         } else if (arguments.size() == 1) {
             CaseBranch branch = CaseBranch.findOnlyNonNull(arguments.getFirst());
             Expression value = Predicates.removeWidening(branch.result());
-            return createTerm(BigDecimal.ONE, measure.kind(), List.of(value), Predicates.concat(measure.filter(), branch.conjuncts()));
+            return createTerm(
+                    BigDecimal.ONE,
+                    measure.kind(),
+                    List.of(value),
+                    Predicates.concat(measure.filter(), branch.conjuncts()));
         }
-        return createTerm(BigDecimal.ONE, measure.kind(), measure.kind() == Kind.COUNT_DISTINCT ? Expressions.toCanonicalList(arguments) : arguments, measure.filter());
+        return createTerm(
+                BigDecimal.ONE,
+                measure.kind(),
+                measure.kind() == Kind.COUNT_DISTINCT ? Expressions.toCanonicalList(arguments) : arguments,
+                measure.filter());
     }
 
     private List<Term> splitSum(BigDecimal coefficient, Expression argument, List<Expression> filter) {
         Expression value = Predicates.removeWidening(argument);
         if (value instanceof Literal(String text, SqlType _)) {
             BigDecimal constant = text == null ? BigDecimal.ZERO : new BigDecimal(text);
-            return constant.signum() == 0 ? List.of() : createTerm(coefficient.multiply(constant), Kind.COUNT, List.of(), filter);
+            return constant.signum() == 0
+                    ? List.of()
+                    : createTerm(coefficient.multiply(constant), Kind.COUNT, List.of(), filter);
         }
         if (Predicates.isCall(value, "case")) {
             return CaseBranch.split((Call) value).stream()
-                    .flatMap(branch -> splitSum(coefficient, branch.result(), Predicates.concat(filter, branch.conjuncts())).stream())
+                    .flatMap(branch ->
+                            splitSum(coefficient, branch.result(), Predicates.concat(filter, branch.conjuncts()))
+                                    .stream())
                     .toList();
         }
-        List<Expression> operands = value.getChildren().stream().map(Predicates::removeWidening).toList();
-        if (value instanceof Call call && operands.stream().allMatch(operand -> operand.type().isExactNumber())) {
+        List<Expression> operands =
+                value.getChildren().stream().map(Predicates::removeWidening).toList();
+        if (value instanceof Call call
+                && operands.stream().allMatch(operand -> operand.type().isExactNumber())) {
             Nullability filtered = nullability.assume(filter);
             switch (call.name()) {
                 case "negate" -> {
@@ -67,7 +77,9 @@ record MeasureNormalizer(Nullability nullability) {
                 case "+", "-" -> {
                     if (operands.size() == 2 && operands.stream().allMatch(filtered::isNeverNull)) {
                         BigDecimal second = call.name().equals("-") ? coefficient.negate() : coefficient;
-                        return Predicates.concat(splitSum(coefficient, operands.getFirst(), filter), splitSum(second, operands.getLast(), filter));
+                        return Predicates.concat(
+                                splitSum(coefficient, operands.getFirst(), filter),
+                                splitSum(second, operands.getLast(), filter));
                     }
                 }
                 case "*" -> {
@@ -76,8 +88,15 @@ record MeasureNormalizer(Nullability nullability) {
                 case "coalesce" -> {
                     Expression first = operands.getFirst();
                     if (filtered.isNeverNull(first) || operands.size() == 2) {
-                        List<Expression> isNull = Predicates.concat(filter, List.of(filtered.isNeverNull(first) ? ExpressionFactory.FALSE : ExpressionFactory.isNull(first)));
-                        return Predicates.concat(splitSum(coefficient, first, filter), splitSum(coefficient, operands.getLast(), isNull));
+                        List<Expression> isNull = Predicates.concat(
+                                filter,
+                                List.of(
+                                        filtered.isNeverNull(first)
+                                                ? ExpressionFactory.FALSE
+                                                : ExpressionFactory.isNull(first)));
+                        return Predicates.concat(
+                                splitSum(coefficient, first, filter),
+                                splitSum(coefficient, operands.getLast(), isNull));
                     }
                 }
                 default -> {}
@@ -86,25 +105,32 @@ record MeasureNormalizer(Nullability nullability) {
         return createTerm(coefficient, Kind.SUM, List.of(value), filter);
     }
 
-    private List<Term> splitProduct(BigDecimal coefficient, Call product, List<Expression> factors, List<Expression> filter) {
+    private List<Term> splitProduct(
+            BigDecimal coefficient, Call product, List<Expression> factors, List<Expression> filter) {
         for (int index = 0; index < 2; index++) {
             if (factors.get(index) instanceof Literal(String text, SqlType _) && text != null) {
                 return splitSum(coefficient.multiply(new BigDecimal(text)), factors.get(1 - index), filter);
             }
         }
-        List<Expression> sorted = product.arguments().stream().sorted(Expressions.CANONICAL_ORDER).toList();
+        List<Expression> sorted =
+                product.arguments().stream().sorted(Expressions.CANONICAL_ORDER).toList();
         Expression reordered = ExpressionFactory.arithmetic("*", sorted.getFirst(), sorted.getLast());
         boolean isEquivalent = reordered.type().equals(product.type()) && !Expressions.canFail(reordered);
         return createTerm(coefficient, Kind.SUM, List.of(isEquivalent ? reordered : product), filter);
     }
 
-    private List<Term> createTerm(BigDecimal coefficient, Kind kind, List<Expression> arguments, List<Expression> filter) {
+    private List<Term> createTerm(
+            BigDecimal coefficient, Kind kind, List<Expression> arguments, List<Expression> filter) {
         List<Expression> conjuncts = new ArrayList<>(Predicates.splitConjuncts(filter));
-        List<Expression> nullChecks = Predicates.extract(conjuncts, conjunct -> Predicates.isCall(conjunct, "is_not_null"));
+        List<Expression> nullChecks =
+                Predicates.extract(conjuncts, conjunct -> Predicates.isCall(conjunct, "is_not_null"));
         Nullability filtered = nullability.assume(List.copyOf(conjuncts));
-        nullChecks.forEach(check -> conjuncts.addAll(filtered.toNotNullConjuncts(check.getChildren().getFirst())));
+        nullChecks.forEach(check ->
+                conjuncts.addAll(filtered.toNotNullConjuncts(check.getChildren().getFirst())));
         return Predicates.isContradiction(conjuncts)
                 ? List.of()
-                : List.of(new Term(coefficient, new Measure(kind, arguments, Predicates.subtract(conjuncts, nullability.conjuncts()))));
+                : List.of(new Term(
+                        coefficient,
+                        new Measure(kind, arguments, Predicates.subtract(conjuncts, nullability.conjuncts()))));
     }
 }

@@ -28,7 +28,10 @@ record PartialRequest(List<Expression> keys, List<Measure> measures, boolean nee
     }
 
     PartialRequest map(UnaryOperator<Expression> mapper) {
-        return new PartialRequest(keys.stream().map(mapper).toList(), measures.stream().map(measure -> Partials.map(measure, mapper)).toList(), needsAllRows);
+        return new PartialRequest(
+                keys.stream().map(mapper).toList(),
+                measures.stream().map(measure -> Partials.map(measure, mapper)).toList(),
+                needsAllRows);
     }
 
     Stream<Expression> streamExpressions() {

@@ -2,7 +2,10 @@ package dev.carpool.sql.decompose;
 
 import dev.carpool.core.aggregate.Measure;
 import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.sql.plan.Relation;
+import dev.carpool.sql.plan.Relation.Assignment;
+import dev.carpool.sql.plan.Relation.Project;
 import dev.carpool.sql.rewrite.ColumnAllocator;
 import dev.carpool.sql.rewrite.Relations;
 import java.util.Collection;
@@ -14,10 +17,6 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
-import dev.carpool.core.expression.Expression.Column;
-import dev.carpool.sql.plan.Relation.Assignment;
-import dev.carpool.sql.plan.Relation.Project;
-
 /**
  * The answer to a {@link PartialRequest}. Each row of relation stands for {@code weight} original rows that agree on
  * the requested keys. The values are expressions over relation rather than its columns, so that one that can fail is
@@ -26,13 +25,19 @@ import dev.carpool.sql.plan.Relation.Project;
  * @param weight a positive bigint
  * @param measures a NULL value contributes nothing
  */
-record PartialRows(Relation relation, Map<Expression, Expression> keys, Expression weight, Map<Measure, Expression> measures) {
+record PartialRows(
+        Relation relation, Map<Expression, Expression> keys, Expression weight, Map<Measure, Expression> measures) {
     /** Answers a request with the original rows. */
     static PartialRows ofRows(Relation relation, PartialRequest request) {
         return create(relation, request, key -> key, Partials.ONE, measure -> Partials.evaluate(measure, Partials.ONE));
     }
 
-    static PartialRows create(Relation relation, PartialRequest request, UnaryOperator<Expression> keyValue, Expression weight, Function<Measure, Expression> measureValue) {
+    static PartialRows create(
+            Relation relation,
+            PartialRequest request,
+            UnaryOperator<Expression> keyValue,
+            Expression weight,
+            Function<Measure, Expression> measureValue) {
         Map<Expression, Expression> keys = new LinkedHashMap<>();
         request.keys().forEach(key -> keys.put(key, keyValue.apply(key)));
         Map<Measure, Expression> measures = new LinkedHashMap<>();
@@ -54,17 +59,30 @@ record PartialRows(Relation relation, Map<Expression, Expression> keys, Expressi
 
     /** Returns these rows as the answer to request, if they answer {@code request.map(mapper)}. */
     PartialRows unmap(PartialRequest request, UnaryOperator<Expression> mapper) {
-        return create(relation, request, key -> getKey(mapper.apply(key)), weight, measure -> getMeasure(Partials.map(measure, mapper)));
+        return create(
+                relation,
+                request,
+                key -> getKey(mapper.apply(key)),
+                weight,
+                measure -> getMeasure(Partials.map(measure, mapper)));
     }
 
     /** Returns the relation with requested columns under their own names, for a correlated subquery to read. */
     Relation exposeColumns(Collection<Column> columns) {
-        return Relations.addColumns(relation, columns.stream().filter(column -> !getKey(column).equals(column)).map(column -> new Assignment(column, getKey(column))).toList());
+        return Relations.addColumns(
+                relation,
+                columns.stream()
+                        .filter(column -> !getKey(column).equals(column))
+                        .map(column -> new Assignment(column, getKey(column)))
+                        .toList());
     }
 
     /** Returns the same rows with each value as a column: the keys, the weight, then the measures. */
     PartialRows materialize(PartialRequest request, ColumnAllocator allocator) {
-        List<Assignment> assignments = Stream.of(request.keys().stream().map(this::getKey), Stream.of(weight), request.measures().stream().map(this::getMeasure))
+        List<Assignment> assignments = Stream.of(
+                        request.keys().stream().map(this::getKey),
+                        Stream.of(weight),
+                        request.measures().stream().map(this::getMeasure))
                 .flatMap(Function.identity())
                 .map(value -> new Assignment(allocator.createColumn(value.type()), value))
                 .toList();
@@ -75,6 +93,11 @@ record PartialRows(Relation relation, Map<Expression, Expression> keys, Expressi
     static PartialRows ofColumns(Relation relation, PartialRequest request) {
         List<Column> columns = relation.getOutput();
         int keyCount = request.keys().size();
-        return create(relation, request, key -> columns.get(request.keys().indexOf(key)), columns.get(keyCount), measure -> columns.get(keyCount + 1 + request.measures().indexOf(measure)));
+        return create(
+                relation,
+                request,
+                key -> columns.get(request.keys().indexOf(key)),
+                columns.get(keyCount),
+                measure -> columns.get(keyCount + 1 + request.measures().indexOf(measure)));
     }
 }

@@ -3,9 +3,13 @@ package dev.carpool.sql.decompose;
 import dev.carpool.core.aggregate.Measure;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Call;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.core.expression.Expression.Literal;
 import dev.carpool.core.expression.Expressions;
 import dev.carpool.sql.function.ExpressionFactory;
 import dev.carpool.sql.plan.Relation;
+import dev.carpool.sql.plan.Relation.Assignment;
 import dev.carpool.sql.rewrite.CaseBranch;
 import dev.carpool.sql.rewrite.ColumnAllocator;
 import dev.carpool.sql.rewrite.Predicates;
@@ -13,11 +17,6 @@ import dev.carpool.sql.rewrite.Relations;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
-
-import dev.carpool.core.expression.Expression.Call;
-import dev.carpool.core.expression.Expression.Column;
-import dev.carpool.core.expression.Expression.Literal;
-import dev.carpool.sql.plan.Relation.Assignment;
 
 /** Arithmetic on weights and partial aggregates, at full precision. */
 final class Partials {
@@ -30,7 +29,10 @@ final class Partials {
     private Partials() {}
 
     static Measure map(Measure measure, UnaryOperator<Expression> mapper) {
-        return new Measure(measure.kind(), measure.arguments().stream().map(mapper).toList(), Predicates.splitConjuncts(measure.filter().stream().map(mapper).toList()));
+        return new Measure(
+                measure.kind(),
+                measure.arguments().stream().map(mapper).toList(),
+                Predicates.splitConjuncts(measure.filter().stream().map(mapper).toList()));
     }
 
     /** Returns the value of a measure over {@code weight} equal rows. */
@@ -60,7 +62,13 @@ final class Partials {
             return createCall("({0} * {1})", type, left, right);
         }
         SqlType productType = widen(left.type().scale() + right.type().scale());
-        return cast(createCall("({0} * {1})", productType, cast(left, widen(left.type().scale())), cast(right, widen(right.type().scale()))), type);
+        return cast(
+                createCall(
+                        "({0} * {1})",
+                        productType,
+                        cast(left, widen(left.type().scale())),
+                        cast(right, widen(right.type().scale()))),
+                type);
     }
 
     /** Adds two values of one type, reading NULL as 0. */
@@ -85,7 +93,11 @@ final class Partials {
     /** The call counts as volatile, so the Project is never merged with another. */
     private static Relation addUnnest(Relation input, Column output, String listTemplate, Expression argument) {
         Expression function = new Call("$unnest", "unnest", List.of(), SqlType.BIGINT, true);
-        Expression elements = createCall("{1}(" + listTemplate.replace("%d", Integer.toString(EXPANSION_BATCH_SIZE)) + ")", SqlType.BIGINT, argument, function);
+        Expression elements = createCall(
+                "{1}(" + listTemplate.replace("%d", Integer.toString(EXPANSION_BATCH_SIZE)) + ")",
+                SqlType.BIGINT,
+                argument,
+                function);
         return Relations.addColumns(input, List.of(new Assignment(output, elements)));
     }
 

@@ -3,6 +3,8 @@ package dev.carpool.sql.decompose;
 import dev.carpool.core.aggregate.Measure;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Call;
+import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expressions;
 import dev.carpool.sql.function.MixedScale;
 import dev.carpool.sql.plan.Relation;
@@ -16,9 +18,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
-
-import dev.carpool.core.expression.Expression.Call;
-import dev.carpool.core.expression.Expression.Column;
 
 /**
  * Divides a request among the inputs of an operator, and combines their answers. An input gets the largest expressions
@@ -55,8 +54,13 @@ final class RequestSplit {
     }
 
     PartialRequest getRequest(int inputIndex) {
-        List<Measure> measures = pushedMeasures.values().stream().filter(pushed -> pushed.inputIndex == inputIndex).map(PushedMeasure::measure).toList();
-        boolean needsAllRows = request.needsAllRows() || inputColumns.size() > 1 || pushedMeasures.size() < request.measures().size();
+        List<Measure> measures = pushedMeasures.values().stream()
+                .filter(pushed -> pushed.inputIndex == inputIndex)
+                .map(PushedMeasure::measure)
+                .toList();
+        boolean needsAllRows = request.needsAllRows()
+                || inputColumns.size() > 1
+                || pushedMeasures.size() < request.measures().size();
         return new PartialRequest(inputKeys.get(inputIndex), measures, needsAllRows);
     }
 
@@ -103,14 +107,22 @@ final class RequestSplit {
         if (arguments.stream().allMatch(argument -> isPushable(argument, columns))) {
             return arguments.isEmpty() && filter.isEmpty()
                     ? Optional.empty()
-                    : Optional.of(new PushedMeasure(inputIndex, new Measure(measure.kind(), arguments, filter), Partials.ONE, guard));
+                    : Optional.of(new PushedMeasure(
+                            inputIndex, new Measure(measure.kind(), arguments, filter), Partials.ONE, guard));
         }
         Expression product = arguments.getFirst();
         if (measure.kind() == Measure.Kind.SUM && Predicates.isCall(product, "*") && !Expressions.canFail(product)) {
             List<Expression> factors = product.getChildren();
-            for (int index = 0; index < 2 && factors.stream().allMatch(factor -> factor.type().isExactNumber()); index++) {
+            for (int index = 0;
+                    index < 2
+                            && factors.stream().allMatch(factor -> factor.type().isExactNumber());
+                    index++) {
                 if (isPushable(factors.get(index), columns)) {
-                    return Optional.of(new PushedMeasure(inputIndex, new Measure(Measure.Kind.SUM, List.of(factors.get(index)), filter), factors.get(1 - index), guard));
+                    return Optional.of(new PushedMeasure(
+                            inputIndex,
+                            new Measure(Measure.Kind.SUM, List.of(factors.get(index)), filter),
+                            factors.get(1 - index),
+                            guard));
                 }
             }
         }
@@ -128,7 +140,9 @@ final class RequestSplit {
     }
 
     private static boolean isPushable(Expression expression, Set<Column> columns) {
-        return Predicates.usesAny(expression, columns) && Predicates.isSafeOver(expression, columns) && !isResidualOnly(expression);
+        return Predicates.usesAny(expression, columns)
+                && Predicates.isSafeOver(expression, columns)
+                && !isResidualOnly(expression);
     }
 
     /**
@@ -137,6 +151,8 @@ final class RequestSplit {
      */
     private static boolean isResidualOnly(Expression expression) {
         return expression instanceof Call call
-                && (call.type().kind() == SqlType.Kind.INTERVAL || MixedScale.isPair(call) || call.name().equals("$sort_key"));
+                && (call.type().kind() == SqlType.Kind.INTERVAL
+                        || MixedScale.isPair(call)
+                        || call.name().equals("$sort_key"));
     }
 }

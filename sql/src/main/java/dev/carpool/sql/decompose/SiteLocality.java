@@ -4,9 +4,22 @@ import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expressions;
 import dev.carpool.sql.plan.Relation;
+import dev.carpool.sql.plan.Relation.Aggregate;
+import dev.carpool.sql.plan.Relation.AggregateCall;
+import dev.carpool.sql.plan.Relation.Apply;
+import dev.carpool.sql.plan.Relation.ApplyKind;
+import dev.carpool.sql.plan.Relation.Assignment;
+import dev.carpool.sql.plan.Relation.Filter;
+import dev.carpool.sql.plan.Relation.Join;
+import dev.carpool.sql.plan.Relation.JoinKind;
+import dev.carpool.sql.plan.Relation.Project;
+import dev.carpool.sql.plan.Relation.Scan;
+import dev.carpool.sql.plan.Relation.ScanColumn;
 import dev.carpool.sql.rewrite.Predicates;
+import dev.carpool.sql.rewrite.Predicates.Equality;
 import dev.carpool.sql.rewrite.Relations;
 import dev.carpool.sql.rewrite.SelectBlock;
 import java.util.List;
@@ -14,23 +27,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-import dev.carpool.core.expression.Expression.Column;
-import dev.carpool.sql.plan.Relation.Assignment;
-import dev.carpool.sql.plan.Relation.ScanColumn;
-import dev.carpool.sql.plan.Relation.Scan;
-import dev.carpool.sql.plan.Relation.Filter;
-import dev.carpool.sql.plan.Relation.Project;
-import dev.carpool.sql.plan.Relation.JoinKind;
-import dev.carpool.sql.plan.Relation.Join;
-import dev.carpool.sql.plan.Relation.ApplyKind;
-import dev.carpool.sql.plan.Relation.Apply;
-import dev.carpool.sql.plan.Relation.AggregateCall;
-import dev.carpool.sql.plan.Relation.Aggregate;
-import dev.carpool.sql.rewrite.Predicates.Equality;
-
 /** Finds the subplans that are site-local: they cannot fail, and equal the union of their results at each site. */
 final class SiteLocality {
-    private static final Set<String> DETERMINISTIC_AGGREGATES = Set.of("count", "min", "max", "bool_and", "bool_or", "grouping");
+    private static final Set<String> DETERMINISTIC_AGGREGATES =
+            Set.of("count", "min", "max", "bool_and", "bool_or", "grouping");
 
     private final Catalog catalog;
 
@@ -41,8 +41,11 @@ final class SiteLocality {
     /** Matches an optional safe Filter over a site table, or over a site-local subplan that should run at the sites. */
     Optional<SiteRows> findSiteRows(Relation relation) {
         Relation base = relation instanceof Filter filter ? filter.input() : relation;
-        List<Expression> conjuncts = relation instanceof Filter filter ? Predicates.splitConjuncts(filter.predicate()) : List.of();
-        if (!shouldRunAtSites(base) || !Relations.getCorrelatedColumns(relation).isEmpty() || conjuncts.stream().anyMatch(Expressions::canFail)) {
+        List<Expression> conjuncts =
+                relation instanceof Filter filter ? Predicates.splitConjuncts(filter.predicate()) : List.of();
+        if (!shouldRunAtSites(base)
+                || !Relations.getCorrelatedColumns(relation).isEmpty()
+                || conjuncts.stream().anyMatch(Expressions::canFail)) {
             return Optional.empty();
         }
         return findSiteColumns(base).map(siteColumns -> new SiteRows(base, siteColumns, conjuncts));
@@ -60,7 +63,10 @@ final class SiteLocality {
             case Join join ->
                 Relations.getInputs(join).stream().allMatch(input -> Relations.readsSiteTable(input, catalog))
                         && Relations.getInputs(join).stream().anyMatch(this::hasDetailRows)
-                        && Predicates.splitConjuncts(join.condition()).stream().filter(conjunct -> Predicates.isCall(conjunct, "=")).count() > 1;
+                        && Predicates.splitConjuncts(join.condition()).stream()
+                                        .filter(conjunct -> Predicates.isCall(conjunct, "="))
+                                        .count()
+                                > 1;
             default -> false;
         };
     }
@@ -78,16 +84,25 @@ final class SiteLocality {
      * not the site, the date, or named like the key of a reference table.
      */
     boolean isGroupedByTransaction(Aggregate aggregate) {
-        List<Expression> keys = SelectBlock.of(aggregate.input()).getInlining().applyAll(Relations.getValues(aggregate.keys()));
+        List<Expression> keys =
+                SelectBlock.of(aggregate.input()).getInlining().applyAll(Relations.getValues(aggregate.keys()));
         return Relations.streamNodes(aggregate)
-                .anyMatch(node -> node instanceof Scan scan && scan.columns().stream().anyMatch(column -> keys.contains(column.output()) && isTransactionKey(scan, column)));
+                .anyMatch(node -> node instanceof Scan scan
+                        && scan.columns().stream()
+                                .anyMatch(column -> keys.contains(column.output()) && isTransactionKey(scan, column)));
     }
 
     private boolean isTransactionKey(Scan scan, ScanColumn column) {
         String name = column.storedName();
-        return catalog.findTable(scan.name()).filter(table -> !table.isReference() && table.primaryKey().contains(name) && !name.equals(table.siteColumn())).isPresent()
+        return catalog.findTable(scan.name())
+                        .filter(table -> !table.isReference()
+                                && table.primaryKey().contains(name)
+                                && !name.equals(table.siteColumn()))
+                        .isPresent()
                 && !column.output().type().equals(SqlType.DATE)
-                && catalog.tables().stream().noneMatch(table -> table.isReference() && table.primaryKey().contains(name));
+                && catalog.tables().stream()
+                        .noneMatch(table ->
+                                table.isReference() && table.primaryKey().contains(name));
     }
 
     /** Returns the outputs that equal the site id, if the relation is site-local. */
@@ -97,11 +112,17 @@ final class SiteLocality {
         }
         return switch (relation) {
             case Scan scan ->
-                catalog.findTable(scan.name()).filter(table -> !table.isReference()).map(table -> Relations.findScanColumn(scan, table.siteColumn()).stream().collect(Collectors.toSet()));
+                catalog.findTable(scan.name())
+                        .filter(table -> !table.isReference())
+                        .map(table -> Relations.findScanColumn(scan, table.siteColumn()).stream()
+                                .collect(Collectors.toSet()));
             case Filter filter -> findSiteColumns(filter.input());
-            case Project project -> findSiteColumns(project.input()).map(columns -> findAliases(project.assignments(), columns));
+            case Project project ->
+                findSiteColumns(project.input()).map(columns -> findAliases(project.assignments(), columns));
             case Aggregate aggregate ->
-                findSiteColumns(aggregate.input()).map(columns -> findAliases(Relations.getCommonKeys(aggregate), columns)).filter(columns -> !columns.isEmpty());
+                findSiteColumns(aggregate.input())
+                        .map(columns -> findAliases(Relations.getCommonKeys(aggregate), columns))
+                        .filter(columns -> !columns.isEmpty());
             case Join join when !join.isLateral() -> findJoinSiteColumns(join);
             case Apply apply -> findSiteColumns(apply.input()).filter(columns -> isSubqueryLocal(apply, columns));
             default -> Optional.empty();
@@ -112,11 +133,12 @@ final class SiteLocality {
         Optional<Set<Column>> left = findSiteColumns(join.left());
         Optional<Set<Column>> right = findSiteColumns(join.right());
         if (left.isPresent() && right.isPresent() && equatesSites(join.condition(), left.get(), right.get())) {
-            return Optional.of(switch (join.kind()) {
-                case INNER -> Set.copyOf(Predicates.concat(left.get(), right.get()));
-                case LEFT -> left.get();
-                case FULL -> Set.of();
-            });
+            return Optional.of(
+                    switch (join.kind()) {
+                        case INNER -> Set.copyOf(Predicates.concat(left.get(), right.get()));
+                        case LEFT -> left.get();
+                        case FULL -> Set.of();
+                    });
         }
         if (join.kind() != JoinKind.FULL && isReferenceSelection(join.right())) {
             return left;
@@ -127,11 +149,13 @@ final class SiteLocality {
     private boolean isSubqueryLocal(Apply apply, Set<Column> outerSiteColumns) {
         Relation subquery = apply.subquery();
         Expression comparison = apply.comparison();
-        boolean hasOneRow = SelectBlock.of(subquery).base() instanceof Aggregate aggregate && aggregate.groupingSets().equals(List.of(List.of()));
+        boolean hasOneRow = SelectBlock.of(subquery).base() instanceof Aggregate aggregate
+                && aggregate.groupingSets().equals(List.of(List.of()));
         if (apply.kind() == ApplyKind.SCALAR && !hasOneRow) {
             return false;
         }
-        return isReferenceSelection(subquery) || isConfinedToSite(comparison == null ? subquery : new Filter(subquery, comparison), outerSiteColumns);
+        return isReferenceSelection(subquery)
+                || isConfinedToSite(comparison == null ? subquery : new Filter(subquery, comparison), outerSiteColumns);
     }
 
     /** Returns whether a correlated subquery reads only the rows of the outer row's site. */
@@ -139,7 +163,10 @@ final class SiteLocality {
         if (canFail(subquery)) {
             return false;
         }
-        if (subquery instanceof Filter filter && findSiteColumns(filter.input()).filter(columns -> equatesSites(filter.predicate(), columns, outerSiteColumns)).isPresent()) {
+        if (subquery instanceof Filter filter
+                && findSiteColumns(filter.input())
+                        .filter(columns -> equatesSites(filter.predicate(), columns, outerSiteColumns))
+                        .isPresent()) {
             return true;
         }
         return (subquery instanceof Filter || subquery instanceof Project || subquery instanceof Aggregate)
@@ -148,8 +175,10 @@ final class SiteLocality {
 
     private boolean isReferenceSelection(Relation relation) {
         return switch (relation) {
-            case Scan scan -> catalog.findTable(scan.name()).filter(TableSchema::isReference).isPresent();
-            case Filter _, Project _, Aggregate _, Join _ -> !canFail(relation) && Relations.getInputs(relation).stream().allMatch(this::isReferenceSelection);
+            case Scan scan ->
+                catalog.findTable(scan.name()).filter(TableSchema::isReference).isPresent();
+            case Filter _, Project _, Aggregate _, Join _ ->
+                !canFail(relation) && Relations.getInputs(relation).stream().allMatch(this::isReferenceSelection);
             default -> false;
         };
     }
@@ -157,16 +186,21 @@ final class SiteLocality {
     /** Also true for an aggregate whose result can depend on the order of its input. */
     private static boolean canFail(Relation operator) {
         return Relations.streamExpressions(operator).anyMatch(Expressions::canFail)
-                || (operator instanceof Aggregate aggregate && !aggregate.calls().stream().allMatch(SiteLocality::isDeterministic));
+                || (operator instanceof Aggregate aggregate
+                        && !aggregate.calls().stream().allMatch(SiteLocality::isDeterministic));
     }
 
     private static boolean isDeterministic(AggregateCall call) {
-        return DETERMINISTIC_AGGREGATES.contains(call.name()) || (call.name().equals("sum") && call.output().type().isExactNumber());
+        return DETERMINISTIC_AGGREGATES.contains(call.name())
+                || (call.name().equals("sum") && call.output().type().isExactNumber());
     }
 
     private static boolean equatesSites(Expression condition, Set<Column> left, Set<Column> right) {
         for (Equality equality : Predicates.findEqualities(Predicates.splitConjuncts(condition))) {
-            if (equality.left() instanceof Column first && equality.right() instanceof Column second && left.contains(first) && right.contains(second)) {
+            if (equality.left() instanceof Column first
+                    && equality.right() instanceof Column second
+                    && left.contains(first)
+                    && right.contains(second)) {
                 return true;
             }
         }
@@ -174,6 +208,9 @@ final class SiteLocality {
     }
 
     private static Set<Column> findAliases(List<Assignment> assignments, Set<Column> columns) {
-        return assignments.stream().filter(assignment -> assignment.value() instanceof Column column && columns.contains(column)).map(Assignment::output).collect(Collectors.toSet());
+        return assignments.stream()
+                .filter(assignment -> assignment.value() instanceof Column column && columns.contains(column))
+                .map(Assignment::output)
+                .collect(Collectors.toSet());
     }
 }

@@ -2,13 +2,12 @@ package dev.carpool.sql.decompose;
 
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.sql.plan.Relation;
 import dev.carpool.sql.rewrite.Nullability;
 import dev.carpool.sql.rewrite.Predicates;
 import java.util.List;
 import java.util.Set;
-
-import dev.carpool.core.expression.Expression.Column;
 
 /**
  * Rows that each site computes from its own tables and the reference tables.

@@ -4,7 +4,12 @@ import dev.carpool.core.aggregate.Cells;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.sql.plan.Relation;
+import dev.carpool.sql.plan.Relation.Filter;
+import dev.carpool.sql.plan.Relation.Join;
+import dev.carpool.sql.plan.Relation.JoinKind;
+import dev.carpool.sql.plan.Relation.Scan;
 import dev.carpool.sql.rewrite.ColumnPruner;
 import dev.carpool.sql.rewrite.Predicates;
 import dev.carpool.sql.rewrite.Relations;
@@ -17,44 +22,61 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-import dev.carpool.core.expression.Expression.Column;
-import dev.carpool.sql.plan.Relation.Scan;
-import dev.carpool.sql.plan.Relation.Filter;
-import dev.carpool.sql.plan.Relation.JoinKind;
-import dev.carpool.sql.plan.Relation.Join;
-
 /**
  * The {@link Source} of some {@link SiteRows}.
  *
  * @param columns for each column of the query, the source's column
  * @param siteConjuncts conjuncts on {@link Cells#SITE} that were moved out of a derived source
  */
-record SourceBinding(Source source, Map<Column, Expression> columns, List<Expression> siteConjuncts, @Nullable Column dateColumn) {
+record SourceBinding(
+        Source source,
+        Map<Column, Expression> columns,
+        List<Expression> siteConjuncts,
+        @Nullable Column dateColumn) {
     /** A derived source exposes usedColumns only. */
     static SourceBinding of(SiteRows rows, Set<Column> usedColumns, Catalog catalog) {
         Map<Column, Expression> columns = new HashMap<>();
         rows.siteColumns().forEach(column -> columns.put(column, toSiteValue(column)));
         if (rows.base() instanceof Scan scan) {
-            scan.columns().forEach(column -> columns.putIfAbsent(column.output(), new Column(column.storedName(), column.output().type())));
-            Column dateColumn = catalog.getTable(scan.name()).findDateColumn().map(column -> new Column(column.name(), column.type())).orElse(null);
+            scan.columns()
+                    .forEach(column -> columns.putIfAbsent(
+                            column.output(),
+                            new Column(column.storedName(), column.output().type())));
+            Column dateColumn = catalog.getTable(scan.name())
+                    .findDateColumn()
+                    .map(column -> new Column(column.name(), column.type()))
+                    .orElse(null);
             return new SourceBinding(new Source.Table(scan.name()), columns, List.of(), dateColumn);
         }
         List<Expression> siteConjuncts = findRequiredSiteConjuncts(rows.base(), catalog);
-        List<Column> output = rows.base().getOutput().stream().distinct().filter(column -> usedColumns.contains(column) && !rows.siteColumns().contains(column)).toList();
+        List<Column> output = rows.base().getOutput().stream()
+                .distinct()
+                .filter(column ->
+                        usedColumns.contains(column) && !rows.siteColumns().contains(column))
+                .toList();
         RelationWriter writer = new RelationWriter(catalog);
-        String sql = writer.toSql(ColumnPruner.pruneTo(removeSiteConjuncts(rows.base(), siteConjuncts, catalog), output));
-        List<Column> sourceColumns = output.stream().map(column -> new Column(writer.getColumnName(column), column.type())).toList();
+        String sql =
+                writer.toSql(ColumnPruner.pruneTo(removeSiteConjuncts(rows.base(), siteConjuncts, catalog), output));
+        List<Column> sourceColumns = output.stream()
+                .map(column -> new Column(writer.getColumnName(column), column.type()))
+                .toList();
         for (int index = 0; index < output.size(); index++) {
             columns.put(output.get(index), sourceColumns.get(index));
         }
-        return new SourceBinding(new Source.Derived(sql, sourceColumns, writer.getStoredColumns()), columns, siteConjuncts, null);
+        return new SourceBinding(
+                new Source.Derived(sql, sourceColumns, writer.getStoredColumns()), columns, siteConjuncts, null);
     }
 
     private static Expression toSiteValue(Column siteColumn) {
         // The cast cannot fail, since the value comes from a column of that type.
         return siteColumn.type().equals(Cells.SITE.type())
                 ? Cells.SITE
-                : new Expression.Call("cast", "CAST({0} AS " + siteColumn.type().getDuckDbType() + ")", List.of(Cells.SITE), siteColumn.type(), false);
+                : new Expression.Call(
+                        "cast",
+                        "CAST({0} AS " + siteColumn.type().getDuckDbType() + ")",
+                        List.of(Cells.SITE),
+                        siteColumn.type(),
+                        false);
     }
 
     /** Returns the conjuncts on the site id without which a site contributes no row. */
@@ -67,15 +89,20 @@ record SourceBinding(Source source, Map<Column, Expression> columns, List<Expres
         };
         return Predicates.concat(
                 findSiteConjuncts(relation, catalog).values(),
-                inputs.stream().limit(requiredInputCount).flatMap(input -> findRequiredSiteConjuncts(input, catalog).stream()).toList());
+                inputs.stream()
+                        .limit(requiredInputCount)
+                        .flatMap(input -> findRequiredSiteConjuncts(input, catalog).stream())
+                        .toList());
     }
 
     private static Relation removeSiteConjuncts(Relation relation, List<Expression> removed, Catalog catalog) {
         if (relation instanceof Filter(Scan scan, Expression predicate)) {
             Map<Expression, Expression> siteConjuncts = findSiteConjuncts(relation, catalog);
-            return Relations.createFilter(scan, Predicates.splitConjuncts(predicate).stream()
-                    .filter(conjunct -> !removed.contains(siteConjuncts.getOrDefault(conjunct, conjunct)))
-                    .toList());
+            return Relations.createFilter(
+                    scan,
+                    Predicates.splitConjuncts(predicate).stream()
+                            .filter(conjunct -> !removed.contains(siteConjuncts.getOrDefault(conjunct, conjunct)))
+                            .toList());
         }
         return Relations.mapInputs(relation, input -> removeSiteConjuncts(input, removed, catalog));
     }
@@ -84,9 +111,13 @@ record SourceBinding(Source source, Map<Column, Expression> columns, List<Expres
     private static Map<Expression, Expression> findSiteConjuncts(Relation relation, Catalog catalog) {
         Map<Expression, Expression> conjuncts = new LinkedHashMap<>();
         if (relation instanceof Filter(Scan scan, Expression predicate)) {
-            Relations.findScanColumn(scan, catalog.getTable(scan.name()).siteColumn()).ifPresent(site -> Predicates.splitConjuncts(predicate).stream()
-                    .filter(conjunct -> Predicates.dependsOnlyOn(conjunct, site, catalog))
-                    .forEach(conjunct -> conjuncts.put(conjunct, Substitution.of(Map.of(site, toSiteValue(site))).apply(conjunct))));
+            Relations.findScanColumn(scan, catalog.getTable(scan.name()).siteColumn())
+                    .ifPresent(site -> Predicates.splitConjuncts(predicate).stream()
+                            .filter(conjunct -> Predicates.dependsOnlyOn(conjunct, site, catalog))
+                            .forEach(conjunct -> conjuncts.put(
+                                    conjunct,
+                                    Substitution.of(Map.of(site, toSiteValue(site)))
+                                            .apply(conjunct))));
         }
         return conjuncts;
     }

@@ -1,12 +1,11 @@
 package dev.carpool.sql.rewrite;
 
 import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Call;
 import dev.carpool.sql.function.ExpressionFactory;
 import dev.carpool.sql.function.Literals;
 import java.util.ArrayList;
 import java.util.List;
-
-import dev.carpool.core.expression.Expression.Call;
 
 /** One result of a CASE, with the conjuncts that select it. The branches of a CASE partition the rows. */
 public record CaseBranch(List<Expression> conjuncts, Expression result) {
@@ -16,7 +15,9 @@ public record CaseBranch(List<Expression> conjuncts, Expression result) {
         List<Expression> earlierRejected = new ArrayList<>();
         for (int index = 0; index + 1 < arguments.size(); index += 2) {
             Expression condition = arguments.get(index);
-            branches.add(new CaseBranch(Predicates.concat(earlierRejected, Predicates.splitConjuncts(condition)), arguments.get(index + 1)));
+            branches.add(new CaseBranch(
+                    Predicates.concat(earlierRejected, Predicates.splitConjuncts(condition)),
+                    arguments.get(index + 1)));
             earlierRejected.add(ExpressionFactory.not(Predicates.isTrue(condition)));
         }
         branches.add(new CaseBranch(earlierRejected, arguments.getLast()));
@@ -26,7 +27,9 @@ public record CaseBranch(List<Expression> conjuncts, Expression result) {
     /** Reads {@code CASE WHEN c THEN x END} as x under the conjuncts of c, and any other value as itself. */
     public static CaseBranch findOnlyNonNull(Expression value) {
         if (Predicates.isCall(value, "case")) {
-            List<CaseBranch> branches = split((Call) value).stream().filter(branch -> !Literals.isNull(branch.result)).toList();
+            List<CaseBranch> branches = split((Call) value).stream()
+                    .filter(branch -> !Literals.isNull(branch.result))
+                    .toList();
             if (branches.size() == 1) {
                 return branches.getFirst();
             }
@@ -39,7 +42,12 @@ public record CaseBranch(List<Expression> conjuncts, Expression result) {
         if (condition instanceof Expression.Literal || result.equals(otherwise)) {
             return condition.equals(ExpressionFactory.TRUE) ? result : otherwise;
         }
-        return new Call("case", "(CASE WHEN {0} THEN {1} ELSE {2} END)", List.of(condition, result, otherwise), result.type(), false);
+        return new Call(
+                "case",
+                "(CASE WHEN {0} THEN {1} ELSE {2} END)",
+                List.of(condition, result, otherwise),
+                result.type(),
+                false);
     }
 
     /** Returns {@code CASE WHEN condition THEN result END}. */

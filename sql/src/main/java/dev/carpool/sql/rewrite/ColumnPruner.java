@@ -1,28 +1,27 @@
 package dev.carpool.sql.rewrite;
 
+import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.sql.plan.Relation;
+import dev.carpool.sql.plan.Relation.Aggregate;
+import dev.carpool.sql.plan.Relation.Apply;
+import dev.carpool.sql.plan.Relation.ApplyKind;
+import dev.carpool.sql.plan.Relation.Assignment;
+import dev.carpool.sql.plan.Relation.Filter;
+import dev.carpool.sql.plan.Relation.Join;
+import dev.carpool.sql.plan.Relation.Project;
+import dev.carpool.sql.plan.Relation.Recursive;
+import dev.carpool.sql.plan.Relation.Scan;
+import dev.carpool.sql.plan.Relation.SetKind;
+import dev.carpool.sql.plan.Relation.SetOperation;
+import dev.carpool.sql.plan.Relation.Sort;
+import dev.carpool.sql.plan.Relation.TableFunction;
+import dev.carpool.sql.plan.Relation.Values;
+import dev.carpool.sql.plan.Relation.Window;
+import dev.carpool.sql.plan.Relation.WindowCall;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
-
-import dev.carpool.core.expression.Expression.Column;
-import dev.carpool.sql.plan.Relation.Assignment;
-import dev.carpool.sql.plan.Relation.Scan;
-import dev.carpool.sql.plan.Relation.Filter;
-import dev.carpool.sql.plan.Relation.Project;
-import dev.carpool.sql.plan.Relation.Join;
-import dev.carpool.sql.plan.Relation.ApplyKind;
-import dev.carpool.sql.plan.Relation.Apply;
-import dev.carpool.sql.plan.Relation.Aggregate;
-import dev.carpool.sql.plan.Relation.WindowCall;
-import dev.carpool.sql.plan.Relation.Window;
-import dev.carpool.sql.plan.Relation.SetKind;
-import dev.carpool.sql.plan.Relation.SetOperation;
-import dev.carpool.sql.plan.Relation.Sort;
-import dev.carpool.sql.plan.Relation.Values;
-import dev.carpool.sql.plan.Relation.TableFunction;
-import dev.carpool.sql.plan.Relation.Recursive;
 
 /** Removes the columns, aggregate calls, window calls and subqueries that nothing reads. */
 public final class ColumnPruner {
@@ -31,35 +30,71 @@ public final class ColumnPruner {
     /** Returns an equivalent relation whose output includes the required columns, and perhaps others. */
     public static Relation prune(Relation relation, Set<Column> required) {
         return switch (relation) {
-            case Scan scan -> new Scan(scan.name(), scan.columns().stream().filter(column -> required.contains(column.output())).toList());
+            case Scan scan ->
+                new Scan(
+                        scan.name(),
+                        scan.columns().stream()
+                                .filter(column -> required.contains(column.output()))
+                                .toList());
             case Values _, TableFunction _ -> relation;
             case Project project -> {
-                List<Assignment> assignments = project.assignments().stream().filter(assignment -> required.contains(assignment.output())).distinct().toList();
-                yield Relations.createProject(prune(project.input(), Relations.getColumns(Relations.getValues(assignments))), assignments);
+                List<Assignment> assignments = project.assignments().stream()
+                        .filter(assignment -> required.contains(assignment.output()))
+                        .distinct()
+                        .toList();
+                yield Relations.createProject(
+                        prune(project.input(), Relations.getColumns(Relations.getValues(assignments))), assignments);
             }
-            case Aggregate aggregate -> pruneInputs(
-                    new Aggregate(aggregate.input(), aggregate.keys(), aggregate.groupingSets(), aggregate.calls().stream().filter(call -> required.contains(call.output())).toList()),
-                    Set.of());
+            case Aggregate aggregate ->
+                pruneInputs(
+                        new Aggregate(
+                                aggregate.input(),
+                                aggregate.keys(),
+                                aggregate.groupingSets(),
+                                aggregate.calls().stream()
+                                        .filter(call -> required.contains(call.output()))
+                                        .toList()),
+                        Set.of());
             case Window window -> {
-                List<WindowCall> calls = window.calls().stream().filter(call -> required.contains(call.output())).toList();
-                yield calls.isEmpty() ? prune(window.input(), required) : pruneInputs(new Window(window.input(), calls), required);
+                List<WindowCall> calls = window.calls().stream()
+                        .filter(call -> required.contains(call.output()))
+                        .toList();
+                yield calls.isEmpty()
+                        ? prune(window.input(), required)
+                        : pruneInputs(new Window(window.input(), calls), required);
             }
             case Apply apply when !required.contains(apply.output()) -> prune(apply.input(), required);
             case Apply apply -> {
-                Set<Column> compared = Relations.getColumns(Relations.streamExpressions(apply).toList());
-                Relation subquery = apply.kind() == ApplyKind.SCALAR ? pruneTo(apply.subquery(), apply.subquery().getOutput()) : prune(apply.subquery(), compared);
+                Set<Column> compared =
+                        Relations.getColumns(Relations.streamExpressions(apply).toList());
+                Relation subquery = apply.kind() == ApplyKind.SCALAR
+                        ? pruneTo(apply.subquery(), apply.subquery().getOutput())
+                        : prune(apply.subquery(), compared);
                 Set<Column> inputRequired = union(union(required, compared), Relations.getCorrelatedColumns(subquery));
-                yield new Apply(prune(apply.input(), inputRequired), apply.kind(), subquery, apply.comparison(), apply.output());
+                yield new Apply(
+                        prune(apply.input(), inputRequired),
+                        apply.kind(),
+                        subquery,
+                        apply.comparison(),
+                        apply.output());
             }
-            case Join join when join.isLateral() -> pruneInputs(join, union(required, Relations.getCorrelatedColumns(join.right())));
-            case SetOperation operation when operation.kind() == SetKind.UNION && operation.isAll() -> {
-                List<Integer> indexes = IntStream.range(0, operation.output().size()).filter(index -> required.contains(operation.output().get(index))).boxed().toList();
-                yield new SetOperation(SetKind.UNION, true,
+            case Join join
+            when join.isLateral() -> pruneInputs(join, union(required, Relations.getCorrelatedColumns(join.right())));
+            case SetOperation operation
+            when operation.kind() == SetKind.UNION && operation.isAll() -> {
+                List<Integer> indexes = IntStream.range(0, operation.output().size())
+                        .filter(index -> required.contains(operation.output().get(index)))
+                        .boxed()
+                        .toList();
+                yield new SetOperation(
+                        SetKind.UNION,
+                        true,
                         pruneTo(operation.left(), select(operation.left().getOutput(), indexes)),
                         pruneTo(operation.right(), select(operation.right().getOutput(), indexes)),
                         select(operation.output(), indexes));
             }
-            case SetOperation _, Recursive _ -> Relations.mapInputs(relation, input -> pruneTo(input, input.getOutput()));
+            case SetOperation _, Recursive _ ->
+                Relations.mapInputs(relation, input -> pruneTo(input, input.getOutput()));
             case Filter _, Join _, Sort _ -> pruneInputs(relation, required);
         };
     }
@@ -70,7 +105,9 @@ public final class ColumnPruner {
     }
 
     private static Relation pruneInputs(Relation relation, Set<Column> required) {
-        Set<Column> inputRequired = union(required, Relations.getColumns(Relations.streamExpressions(relation).toList()));
+        Set<Column> inputRequired = union(
+                required,
+                Relations.getColumns(Relations.streamExpressions(relation).toList()));
         return Relations.mapInputs(relation, input -> prune(input, inputRequired));
     }
 

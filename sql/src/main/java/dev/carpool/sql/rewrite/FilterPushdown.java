@@ -1,32 +1,31 @@
 package dev.carpool.sql.rewrite;
 
-import dev.carpool.core.catalog.Catalog;
-import dev.carpool.core.expression.Expression;
-import dev.carpool.sql.function.ExpressionFactory;
-import dev.carpool.sql.plan.Relation;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Collections;
-import java.util.List;
-import java.util.Set;
-
 import static dev.carpool.sql.rewrite.Predicates.concat;
 import static dev.carpool.sql.rewrite.Predicates.extract;
 import static dev.carpool.sql.rewrite.Predicates.isSafeOver;
 import static dev.carpool.sql.rewrite.Predicates.splitConjuncts;
 
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.sql.function.ExpressionFactory;
+import dev.carpool.sql.plan.Relation;
+import dev.carpool.sql.plan.Relation.Aggregate;
+import dev.carpool.sql.plan.Relation.Apply;
+import dev.carpool.sql.plan.Relation.ApplyKind;
 import dev.carpool.sql.plan.Relation.Assignment;
 import dev.carpool.sql.plan.Relation.Filter;
-import dev.carpool.sql.plan.Relation.Project;
-import dev.carpool.sql.plan.Relation.JoinKind;
 import dev.carpool.sql.plan.Relation.Join;
-import dev.carpool.sql.plan.Relation.ApplyKind;
-import dev.carpool.sql.plan.Relation.Apply;
-import dev.carpool.sql.plan.Relation.Aggregate;
+import dev.carpool.sql.plan.Relation.JoinKind;
+import dev.carpool.sql.plan.Relation.Project;
 import dev.carpool.sql.plan.Relation.SetKind;
 import dev.carpool.sql.plan.Relation.SetOperation;
 import dev.carpool.sql.plan.Relation.Sort;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
 
 /**
  * Moves conjuncts towards the scans, and simplifies the outer joins and subqueries that they pass. A conjunct that can
@@ -48,7 +47,9 @@ final class FilterPushdown {
 
     private Relation push(Relation relation, List<Expression> predicates) {
         List<Expression> conjuncts = new ArrayList<>(splitConjuncts(predicates));
-        if (Predicates.isContradiction(conjuncts) || Relations.isEmpty(relation) || (relation instanceof Sort sort && sort.limit() == 0)) {
+        if (Predicates.isContradiction(conjuncts)
+                || Relations.isEmpty(relation)
+                || (relation instanceof Sort sort && sort.limit() == 0)) {
             return Relations.createEmpty(relation.getOutput());
         }
         List<Expression> volatileConjuncts = extract(conjuncts, Predicates::isVolatile);
@@ -59,8 +60,11 @@ final class FilterPushdown {
             return push(filter.input(), concat(List.of(filter.predicate()), conjuncts));
         }
         if (relation instanceof Project project && !Relations.isVolatile(project)) {
-            Relation input = push(project.input(), Substitution.of(project.assignments()).applyAll(conjuncts));
-            return Relations.isEmpty(input) ? Relations.createEmpty(project.getOutput()) : Relations.createProject(input, project.assignments());
+            Relation input =
+                    push(project.input(), Substitution.of(project.assignments()).applyAll(conjuncts));
+            return Relations.isEmpty(input)
+                    ? Relations.createEmpty(project.getOutput())
+                    : Relations.createProject(input, project.assignments());
         }
         // These methods remove from conjuncts what they have applied.
         Relation result = switch (relation) {
@@ -87,11 +91,17 @@ final class FilterPushdown {
             return join;
         }
         boolean keepsLeft = !NullPropagation.rejectsNulls(conjuncts, Relations.getOutputSet(join.right()));
-        boolean keepsRight = join.kind() == JoinKind.FULL && !NullPropagation.rejectsNulls(conjuncts, Relations.getOutputSet(join.left()));
+        boolean keepsRight = join.kind() == JoinKind.FULL
+                && !NullPropagation.rejectsNulls(conjuncts, Relations.getOutputSet(join.left()));
         if (keepsRight) {
             return keepsLeft ? join : new Join(JoinKind.LEFT, join.right(), join.left(), join.condition(), false);
         }
-        return new Join(keepsLeft ? JoinKind.LEFT : JoinKind.INNER, join.left(), join.right(), join.condition(), join.isLateral());
+        return new Join(
+                keepsLeft ? JoinKind.LEFT : JoinKind.INNER,
+                join.left(),
+                join.right(),
+                join.condition(),
+                join.isLateral());
     }
 
     private Relation pushIntoJoin(Join join, List<Expression> conjuncts) {
@@ -117,7 +127,8 @@ final class FilterPushdown {
             left = pushInferred(left, right, condition);
         }
         right = pushInferred(right, left, condition);
-        boolean isLateral = join.isLateral() && !Collections.disjoint(Relations.getCorrelatedColumns(right), leftColumns);
+        boolean isLateral =
+                join.isLateral() && !Collections.disjoint(Relations.getCorrelatedColumns(right), leftColumns);
         return new Join(join.kind(), left, right, ExpressionFactory.and(condition), isLateral);
     }
 
@@ -133,15 +144,18 @@ final class FilterPushdown {
     private Relation pushIntoApply(Apply apply, List<Expression> conjuncts) {
         Relation input = push(apply.input(), extractPushable(conjuncts, Relations.getOutputSet(apply.input())));
         Expression comparison = apply.comparison();
-        if (comparison != null && (conjuncts.contains(apply.output()) || isTwoValued(comparison, input, apply.subquery()))) {
+        if (comparison != null
+                && (conjuncts.contains(apply.output()) || isTwoValued(comparison, input, apply.subquery()))) {
             Relation matches = rewrite(new Filter(apply.subquery(), comparison));
             return new Apply(input, ApplyKind.EXISTS, pushIntoCorrelated(matches, input), null, apply.output());
         }
-        return new Apply(input, apply.kind(), pushIntoCorrelated(rewrite(apply.subquery()), input), comparison, apply.output());
+        return new Apply(
+                input, apply.kind(), pushIntoCorrelated(rewrite(apply.subquery()), input), comparison, apply.output());
     }
 
     private boolean isTwoValued(Expression comparison, Relation input, Relation subquery) {
-        return Nullability.of(new Join(JoinKind.INNER, input, subquery, ExpressionFactory.TRUE, true), catalog).isNeverNull(comparison);
+        return Nullability.of(new Join(JoinKind.INNER, input, subquery, ExpressionFactory.TRUE, true), catalog)
+                .isNeverNull(comparison);
     }
 
     /** Applies what is known of the rows of outer to the input of the subquery's correlated equalities. */
@@ -152,7 +166,8 @@ final class FilterPushdown {
                 Relation input = pushInferred(filter.input(), outer, conjuncts);
                 yield input.equals(filter.input()) ? filter : push(input, conjuncts);
             }
-            case Project _, Aggregate _, Sort _ -> Relations.mapInputs(subquery, input -> pushIntoCorrelated(input, outer));
+            case Project _, Aggregate _, Sort _ ->
+                Relations.mapInputs(subquery, input -> pushIntoCorrelated(input, outer));
             default -> subquery;
         };
     }
@@ -162,20 +177,29 @@ final class FilterPushdown {
         List<Expression> pushed = List.of();
         if (aggregate.groupingSets().stream().noneMatch(List::isEmpty)) {
             List<Assignment> keys = Relations.getCommonKeys(aggregate).stream()
-                    .filter(key -> Predicates.hasExactEquality(key.output().type()) && !Predicates.isVolatile(key.value()))
+                    .filter(key ->
+                            Predicates.hasExactEquality(key.output().type()) && !Predicates.isVolatile(key.value()))
                     .toList();
-            pushed = Substitution.of(keys).applyAll(extractPushable(conjuncts, keys.stream().map(Assignment::output).toList()));
+            pushed = Substitution.of(keys)
+                    .applyAll(extractPushable(
+                            conjuncts, keys.stream().map(Assignment::output).toList()));
         }
-        return new Aggregate(push(aggregate.input(), pushed), aggregate.keys(), aggregate.groupingSets(), aggregate.calls());
+        return new Aggregate(
+                push(aggregate.input(), pushed), aggregate.keys(), aggregate.groupingSets(), aggregate.calls());
     }
 
     private Relation pushIntoSetOperation(SetOperation operation, List<Expression> conjuncts) {
         boolean isConcatenation = operation.kind() == SetKind.UNION && operation.isAll();
-        List<Expression> pushed = extractPushable(conjuncts,
-                operation.output().stream().filter(column -> isConcatenation || Predicates.hasExactEquality(column.type())).toList());
+        List<Expression> pushed = extractPushable(
+                conjuncts,
+                operation.output().stream()
+                        .filter(column -> isConcatenation || Predicates.hasExactEquality(column.type()))
+                        .toList());
         return Relations.mapInputs(operation, input -> {
             List<Column> columns = input.getOutput();
-            return Relations.createProject(push(input, Substitution.of(operation.output(), columns).applyAll(pushed)), Relations.toIdentity(columns));
+            return Relations.createProject(
+                    push(input, Substitution.of(operation.output(), columns).applyAll(pushed)),
+                    Relations.toIdentity(columns));
         });
     }
 }

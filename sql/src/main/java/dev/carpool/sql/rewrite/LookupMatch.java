@@ -4,20 +4,19 @@ import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.sql.function.ExpressionFactory;
 import dev.carpool.sql.function.Literals;
 import dev.carpool.sql.plan.Relation;
+import dev.carpool.sql.plan.Relation.Assignment;
+import dev.carpool.sql.plan.Relation.Scan;
+import dev.carpool.sql.rewrite.Predicates.Equality;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
-
-import dev.carpool.core.expression.Expression.Column;
-import dev.carpool.sql.plan.Relation.Assignment;
-import dev.carpool.sql.plan.Relation.Scan;
-import dev.carpool.sql.rewrite.Predicates.Equality;
 
 /**
  * A many-to-one join to a filtered and projected table, restated over the columns of the other input.
@@ -31,14 +30,17 @@ record LookupMatch(LookupTable table, SelectBlock block, List<Expression> conjun
      *
      * @param keyColumns the columns that those values may read
      */
-    static Optional<LookupMatch> findReferenceMatch(SelectBlock block, List<Expression> condition, Set<Column> keyColumns, Catalog catalog) {
+    static Optional<LookupMatch> findReferenceMatch(
+            SelectBlock block, List<Expression> condition, Set<Column> keyColumns, Catalog catalog) {
         return findTable(block, catalog)
                 .filter(TableSchema::isReference)
-                .flatMap(table -> match(table, block, inline(block, condition), value -> Predicates.isSafeOver(value, keyColumns)));
+                .flatMap(table -> match(
+                        table, block, inline(block, condition), value -> Predicates.isSafeOver(value, keyColumns)));
     }
 
     /** Matches a site table if condition also equates its site column with that of other, a filtered site table. */
-    static Optional<LookupMatch> findSiteMatch(SelectBlock block, List<Expression> condition, Relation other, Catalog catalog) {
+    static Optional<LookupMatch> findSiteMatch(
+            SelectBlock block, List<Expression> condition, Relation other, Catalog catalog) {
         Optional<TableSchema> table = findTable(block, catalog);
         Optional<Column> site = findSiteColumn(block, catalog);
         SelectBlock otherBlock = SelectBlock.of(other);
@@ -49,7 +51,8 @@ record LookupMatch(LookupTable table, SelectBlock block, List<Expression> conjun
         List<Expression> conjuncts = new ArrayList<>(inline(block, condition));
         Set<Column> otherColumns = Relations.getOutputSet(other);
         Optional<Equality> siteEquality = Predicates.findEqualities(conjuncts).stream()
-                .filter(equality -> equality.left().equals(site.get()) && otherBlock.getInlining().apply(equality.right()).equals(otherSite.get()))
+                .filter(equality -> equality.left().equals(site.get())
+                        && otherBlock.getInlining().apply(equality.right()).equals(otherSite.get()))
                 .findFirst();
         if (siteEquality.isEmpty()) {
             return Optional.empty();
@@ -59,7 +62,14 @@ record LookupMatch(LookupTable table, SelectBlock block, List<Expression> conjun
         if (table.get().primaryKey().contains(table.get().siteColumn())) {
             conjuncts.addFirst(siteEquality.get().conjunct());
         }
-        return match(table.get(), block, conjuncts, value -> Predicates.usesAny(value, otherColumns) && Predicates.isSafeOver(otherBlock.getInlining().apply(value), otherBlock.base().getOutput()));
+        return match(
+                table.get(),
+                block,
+                conjuncts,
+                value -> Predicates.usesAny(value, otherColumns)
+                        && Predicates.isSafeOver(
+                                otherBlock.getInlining().apply(value),
+                                otherBlock.base().getOutput()));
     }
 
     /** Returns the table's outputs on the rows that have a match. */
@@ -73,10 +83,16 @@ record LookupMatch(LookupTable table, SelectBlock block, List<Expression> conjun
         List<Assignment> values = new ArrayList<>();
         for (Assignment assignment : block.assignments()) {
             Expression value = assignment.value();
-            boolean isNullWithoutRow = isUnfiltered && Literals.isNull(NullPropagation.assumeNull(value, table.scan().getOutput()));
-            values.add(new Assignment(assignment.output(), isNullWithoutRow
-                    ? table.getSubstitution(false).apply(value)
-                    : CaseBranch.createGuard(ExpressionFactory.and(conjuncts), table.getSubstitution(true).apply(value))));
+            boolean isNullWithoutRow = isUnfiltered
+                    && Literals.isNull(
+                            NullPropagation.assumeNull(value, table.scan().getOutput()));
+            values.add(new Assignment(
+                    assignment.output(),
+                    isNullWithoutRow
+                            ? table.getSubstitution(false).apply(value)
+                            : CaseBranch.createGuard(
+                                    ExpressionFactory.and(conjuncts),
+                                    table.getSubstitution(true).apply(value))));
         }
         return values;
     }
@@ -86,14 +102,20 @@ record LookupMatch(LookupTable table, SelectBlock block, List<Expression> conjun
     }
 
     private static Optional<TableSchema> findTable(SelectBlock block, Catalog catalog) {
-        return block.base() instanceof Scan scan ? catalog.findTable(scan.name()).filter(table -> !table.primaryKey().isEmpty()) : Optional.empty();
+        return block.base() instanceof Scan scan
+                ? catalog.findTable(scan.name())
+                        .filter(table -> !table.primaryKey().isEmpty())
+                : Optional.empty();
     }
 
     private static Optional<Column> findSiteColumn(SelectBlock block, Catalog catalog) {
-        return block.base() instanceof Scan scan ? catalog.findTable(scan.name()).flatMap(table -> Relations.findScanColumn(scan, table.siteColumn())) : Optional.empty();
+        return block.base() instanceof Scan scan
+                ? catalog.findTable(scan.name()).flatMap(table -> Relations.findScanColumn(scan, table.siteColumn()))
+                : Optional.empty();
     }
 
-    private static Optional<LookupMatch> match(TableSchema table, SelectBlock block, List<Expression> condition, Predicate<Expression> isKeyValue) {
+    private static Optional<LookupMatch> match(
+            TableSchema table, SelectBlock block, List<Expression> condition, Predicate<Expression> isKeyValue) {
         Scan scan = (Scan) block.base();
         List<Equality> equalities = Predicates.findEqualities(condition);
         List<Expression> remaining = new ArrayList<>(condition);
@@ -102,8 +124,10 @@ record LookupMatch(LookupTable table, SelectBlock block, List<Expression> conjun
             Optional<Column> column = Relations.findScanColumn(scan, name);
             Optional<Equality> equality = equalities.stream()
                     .filter(candidate -> column.filter(candidate.left()::equals).isPresent())
-                    .filter(candidate -> !Predicates.usesAny(candidate.right(), scan.getOutput()) && isKeyValue.test(candidate.right()))
-                    .filter(candidate -> haveSameRepresentation(candidate.left().type(), candidate.right().type()))
+                    .filter(candidate -> !Predicates.usesAny(candidate.right(), scan.getOutput())
+                            && isKeyValue.test(candidate.right()))
+                    .filter(candidate -> haveSameRepresentation(
+                            candidate.left().type(), candidate.right().type()))
                     .min(Comparator.comparing(candidate -> !(candidate.right() instanceof Column)));
             if (equality.isEmpty()) {
                 return Optional.empty();
@@ -112,8 +136,12 @@ record LookupMatch(LookupTable table, SelectBlock block, List<Expression> conjun
             remaining.remove(equality.get().conjunct());
         }
         LookupTable lookups = new LookupTable(table, scan, key);
-        return Optional.of(new LookupMatch(lookups, block,
-                Predicates.splitConjuncts(Predicates.concat(List.of(lookups.getExistence()), lookups.getSubstitution(true).applyAll(remaining)))));
+        return Optional.of(new LookupMatch(
+                lookups,
+                block,
+                Predicates.splitConjuncts(Predicates.concat(
+                        List.of(lookups.getExistence()),
+                        lookups.getSubstitution(true).applyAll(remaining)))));
     }
 
     private static boolean haveSameRepresentation(SqlType left, SqlType right) {

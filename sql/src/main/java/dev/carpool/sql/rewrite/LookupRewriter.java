@@ -2,9 +2,16 @@ package dev.carpool.sql.rewrite;
 
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expressions;
 import dev.carpool.sql.function.ExpressionFactory;
 import dev.carpool.sql.plan.Relation;
+import dev.carpool.sql.plan.Relation.Apply;
+import dev.carpool.sql.plan.Relation.ApplyKind;
+import dev.carpool.sql.plan.Relation.Assignment;
+import dev.carpool.sql.plan.Relation.Filter;
+import dev.carpool.sql.plan.Relation.Join;
+import dev.carpool.sql.plan.Relation.JoinKind;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -13,14 +20,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
-
-import dev.carpool.core.expression.Expression.Column;
-import dev.carpool.sql.plan.Relation.Assignment;
-import dev.carpool.sql.plan.Relation.Filter;
-import dev.carpool.sql.plan.Relation.JoinKind;
-import dev.carpool.sql.plan.Relation.Join;
-import dev.carpool.sql.plan.Relation.ApplyKind;
-import dev.carpool.sql.plan.Relation.Apply;
 
 /**
  * Replaces many-to-one joins and subqueries on a primary key with lookups, and orders the remaining inner joins.
@@ -44,16 +43,21 @@ final class LookupRewriter {
             return result;
         }
         return switch (result) {
-            case Join join when join.kind() == JoinKind.LEFT ->
+            case Join join
+            when join.kind() == JoinKind.LEFT ->
                 findMatch(join.left(), SelectBlock.of(join.right()), Predicates.splitConjuncts(join.condition()))
                         .map(match -> Relations.addColumns(join.left(), match.getNullableValues()))
                         .orElse(join);
-            case Apply apply when apply.kind() != ApplyKind.ANY ->
+            case Apply apply
+            when apply.kind() != ApplyKind.ANY ->
                 findMatch(apply.input(), SelectBlock.of(apply.subquery()), List.of())
                         .map(match -> apply.kind() == ApplyKind.SCALAR
                                 ? match.getNullableValues().getFirst().value()
-                                : ExpressionFactory.and(match.conjuncts().stream().map(Predicates::isTrue).toList()))
-                        .map(value -> Relations.addColumns(apply.input(), List.of(new Assignment(apply.output(), value))))
+                                : ExpressionFactory.and(match.conjuncts().stream()
+                                        .map(Predicates::isTrue)
+                                        .toList()))
+                        .map(value ->
+                                Relations.addColumns(apply.input(), List.of(new Assignment(apply.output(), value))))
                         .orElse(apply);
             default -> result;
         };
@@ -94,7 +98,10 @@ final class LookupRewriter {
             Relation joined = inputs.removeFirst();
             while (!inputs.isEmpty()) {
                 Set<Column> joinedColumns = Relations.getOutputSet(joined);
-                Relation next = Collections.max(inputs, Comparator.comparingLong(input -> countEqualities(joinedColumns, Relations.getOutputSet(input))));
+                Relation next = Collections.max(
+                        inputs,
+                        Comparator.comparingLong(
+                                input -> countEqualities(joinedColumns, Relations.getOutputSet(input))));
                 inputs.remove(next);
                 joined = new Join(JoinKind.INNER, joined, next, ExpressionFactory.TRUE, false);
             }
@@ -104,7 +111,8 @@ final class LookupRewriter {
         private void addTree(Relation tree) {
             if (isInnerJoinTree(tree)) {
                 Relations.getInputs(tree).forEach(this::addTree);
-                conjuncts = Predicates.splitConjuncts(Predicates.concat(conjuncts, Relations.streamExpressions(tree).toList()));
+                conjuncts = Predicates.splitConjuncts(Predicates.concat(
+                        conjuncts, Relations.streamExpressions(tree).toList()));
             } else {
                 inputs.add(rewrite(tree));
             }
@@ -112,15 +120,19 @@ final class LookupRewriter {
 
         private long countEqualities(Set<Column> left, Set<Column> right) {
             return Predicates.findEqualities(conjuncts).stream()
-                    .filter(equality -> Predicates.usesAny(equality.left(), left) && Predicates.usesAny(equality.right(), right))
+                    .filter(equality ->
+                            Predicates.usesAny(equality.left(), left) && Predicates.usesAny(equality.right(), right))
                     .count();
         }
 
         private boolean replaceReferenceTable() {
             for (int index = inputs.size() - 1; index >= 0; index--) {
-                Set<Column> otherColumns = inputs.stream().flatMap(input -> input.getOutput().stream()).collect(Collectors.toCollection(HashSet::new));
+                Set<Column> otherColumns = inputs.stream()
+                        .flatMap(input -> input.getOutput().stream())
+                        .collect(Collectors.toCollection(HashSet::new));
                 inputs.get(index).getOutput().forEach(otherColumns::remove);
-                Optional<LookupMatch> match = LookupMatch.findReferenceMatch(SelectBlock.of(inputs.get(index)), conjuncts, otherColumns, catalog);
+                Optional<LookupMatch> match = LookupMatch.findReferenceMatch(
+                        SelectBlock.of(inputs.get(index)), conjuncts, otherColumns, catalog);
                 if (match.isPresent()) {
                     inputs.remove(index);
                     conjuncts = match.get().conjuncts();
@@ -146,12 +158,18 @@ final class LookupRewriter {
             Relation table = inputs.get(index);
             Relation other = inputs.get(otherIndex);
             List<Column> columns = Predicates.concat(table.getOutput(), other.getOutput());
-            List<Expression> condition = conjuncts.stream().filter(conjunct -> Predicates.isSafeOver(conjunct, columns)).toList();
+            List<Expression> condition = conjuncts.stream()
+                    .filter(conjunct -> Predicates.isSafeOver(conjunct, columns))
+                    .toList();
             Optional<LookupMatch> match = LookupMatch.findSiteMatch(SelectBlock.of(table), condition, other, catalog);
             if (match.isEmpty()) {
                 return false;
             }
-            inputs.set(otherIndex, Relations.addColumns(Relations.createFilter(other, match.get().conjuncts()), match.get().getMatchedValues()));
+            inputs.set(
+                    otherIndex,
+                    Relations.addColumns(
+                            Relations.createFilter(other, match.get().conjuncts()),
+                            match.get().getMatchedValues()));
             inputs.remove(index);
             conjuncts = Predicates.subtract(conjuncts, condition);
             return true;

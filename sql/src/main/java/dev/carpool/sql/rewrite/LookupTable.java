@@ -4,15 +4,14 @@ import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.core.expression.Expression.Lookup;
 import dev.carpool.core.expression.Expressions;
+import dev.carpool.sql.plan.Relation.Scan;
+import dev.carpool.sql.plan.Relation.ScanColumn;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-
-import dev.carpool.core.expression.Expression.Column;
-import dev.carpool.core.expression.Expression.Lookup;
-import dev.carpool.sql.plan.Relation.Scan;
-import dev.carpool.sql.plan.Relation.ScanColumn;
 
 /**
  * A scan of which a join reads at most one row.
@@ -36,8 +35,13 @@ public record LookupTable(TableSchema table, Scan scan, List<Expression> key) {
         for (ScanColumn column : scan.columns()) {
             SqlType type = column.output().type();
             int keyIndex = table.primaryKey().indexOf(column.storedName());
-            boolean isKeyValue = rowExists && keyIndex >= 0 && key.get(keyIndex).type().equals(type) && Predicates.hasExactEquality(type);
-            values.put(column.output(), isKeyValue ? key.get(keyIndex) : new Lookup(table.name(), column.storedName(), key, type));
+            boolean isKeyValue = rowExists
+                    && keyIndex >= 0
+                    && key.get(keyIndex).type().equals(type)
+                    && Predicates.hasExactEquality(type);
+            values.put(
+                    column.output(),
+                    isKeyValue ? key.get(keyIndex) : new Lookup(table.name(), column.storedName(), key, type));
         }
         return Substitution.of(values);
     }

@@ -1,10 +1,9 @@
 package dev.carpool.sql.rewrite;
 
 import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.sql.plan.Relation;
 import java.util.List;
-
-import dev.carpool.core.expression.Expression.Column;
 
 /** Brings the different spellings of a query into one form, so that they give equal fragments. */
 public final class Normalizer {

@@ -1,23 +1,55 @@
 package dev.carpool.sql.rewrite;
 
 import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Call;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.core.expression.Expression.Lookup;
 import dev.carpool.sql.function.ExpressionFactory;
 import dev.carpool.sql.function.Literals;
 import java.util.Collection;
 import java.util.Set;
 import java.util.function.Predicate;
 
-import dev.carpool.core.expression.Expression.Call;
-import dev.carpool.core.expression.Expression.Column;
-import dev.carpool.core.expression.Expression.Lookup;
-
 /** What expressions evaluate to when columns are NULL, as on the unmatched rows of an outer join. */
 public final class NullPropagation {
     /** Functions whose result is NULL exactly when an argument is. */
     private static final Set<String> STRICT_FUNCTIONS = Set.of(
-            "=", "<>", "<", "<=", ">", ">=", "+", "-", "*", "/", "%", "not", "cast", "negate", "abs", "round", "trunc", "floor",
-            "ceil", "sign", "lower", "upper", "length", "left", "right", "rtrim", "ltrim", "btrim", "substr", "like", "ilike", "~~", "~~*", "to_text",
-            "$sort_key", "$with_scale");
+            "=",
+            "<>",
+            "<",
+            "<=",
+            ">",
+            ">=",
+            "+",
+            "-",
+            "*",
+            "/",
+            "%",
+            "not",
+            "cast",
+            "negate",
+            "abs",
+            "round",
+            "trunc",
+            "floor",
+            "ceil",
+            "sign",
+            "lower",
+            "upper",
+            "length",
+            "left",
+            "right",
+            "rtrim",
+            "ltrim",
+            "btrim",
+            "substr",
+            "like",
+            "ilike",
+            "~~",
+            "~~*",
+            "to_text",
+            "$sort_key",
+            "$with_scale");
 
     private NullPropagation() {}
 
@@ -26,7 +58,10 @@ public final class NullPropagation {
         return STRICT_FUNCTIONS.contains(call.name())
                 || call.name().startsWith("extract_")
                 || call.name().startsWith("date_trunc_")
-                || (call.name().equals("in") && call.arguments().stream().skip(1).allMatch(candidate -> Literals.findValue(candidate) != null));
+                || (call.name().equals("in")
+                        && call.arguments().stream()
+                                .skip(1)
+                                .allMatch(candidate -> Literals.findValue(candidate) != null));
     }
 
     /** Returns expression with NULL in place of the columns, simplified. */

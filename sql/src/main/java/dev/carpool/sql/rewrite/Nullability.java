@@ -3,33 +3,32 @@ package dev.carpool.sql.rewrite;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.expression.Expression;
-import dev.carpool.sql.function.ExpressionFactory;
-import dev.carpool.sql.plan.Relation;
-import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-
 import dev.carpool.core.expression.Expression.Call;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expression.Literal;
 import dev.carpool.core.expression.Expression.Lookup;
-import dev.carpool.sql.plan.Relation.Assignment;
-import dev.carpool.sql.plan.Relation.ScanColumn;
-import dev.carpool.sql.plan.Relation.Scan;
-import dev.carpool.sql.plan.Relation.Filter;
-import dev.carpool.sql.plan.Relation.Project;
-import dev.carpool.sql.plan.Relation.Join;
-import dev.carpool.sql.plan.Relation.ApplyKind;
-import dev.carpool.sql.plan.Relation.Apply;
-import dev.carpool.sql.plan.Relation.AggregateCall;
+import dev.carpool.sql.function.ExpressionFactory;
+import dev.carpool.sql.plan.Relation;
 import dev.carpool.sql.plan.Relation.Aggregate;
-import dev.carpool.sql.plan.Relation.Window;
+import dev.carpool.sql.plan.Relation.AggregateCall;
+import dev.carpool.sql.plan.Relation.Apply;
+import dev.carpool.sql.plan.Relation.ApplyKind;
+import dev.carpool.sql.plan.Relation.Assignment;
+import dev.carpool.sql.plan.Relation.Filter;
+import dev.carpool.sql.plan.Relation.Join;
+import dev.carpool.sql.plan.Relation.Project;
+import dev.carpool.sql.plan.Relation.Recursive;
+import dev.carpool.sql.plan.Relation.Scan;
+import dev.carpool.sql.plan.Relation.ScanColumn;
 import dev.carpool.sql.plan.Relation.SetOperation;
 import dev.carpool.sql.plan.Relation.Sort;
-import dev.carpool.sql.plan.Relation.Values;
 import dev.carpool.sql.plan.Relation.TableFunction;
-import dev.carpool.sql.plan.Relation.Recursive;
+import dev.carpool.sql.plan.Relation.Values;
+import dev.carpool.sql.plan.Relation.Window;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Decides which expressions can be NULL on the rows of one relation.
@@ -60,7 +59,10 @@ public record Nullability(Catalog catalog, Set<Column> nonNullColumns, List<Expr
             case Column column -> nonNullColumns.contains(column) ? List.of() : reduceLeaf(column);
             case Lookup lookup -> {
                 TableSchema table = catalog.getTable(lookup.table());
-                yield reduceLeaf(table.getColumn(lookup.column()).isNullable() ? lookup : LookupTable.createKeyLookup(table, lookup.key()));
+                yield reduceLeaf(
+                        table.getColumn(lookup.column()).isNullable()
+                                ? lookup
+                                : LookupTable.createKeyLookup(table, lookup.key()));
             }
             case Call call -> reduceCall(call);
         };
@@ -68,55 +70,75 @@ public record Nullability(Catalog catalog, Set<Column> nonNullColumns, List<Expr
     }
 
     private List<Expression> reduceLeaf(Expression leaf) {
-        boolean isRejected = conjuncts.stream().anyMatch(conjunct -> Predicates.isContradiction(List.of(NullPropagation.assumeNull(conjunct, leaf::equals))));
+        boolean isRejected = conjuncts.stream()
+                .anyMatch(conjunct ->
+                        Predicates.isContradiction(List.of(NullPropagation.assumeNull(conjunct, leaf::equals))));
         return isRejected ? List.of() : List.of(ExpressionFactory.isNotNull(leaf));
     }
 
     private List<Expression> reduceCall(Call call) {
         List<Expression> arguments = call.arguments();
         if (NullPropagation.isStrict(call)) {
-            return arguments.stream().flatMap(argument -> toNotNullConjuncts(argument).stream()).toList();
+            return arguments.stream()
+                    .flatMap(argument -> toNotNullConjuncts(argument).stream())
+                    .toList();
         }
         Expression unreduced = ExpressionFactory.isNotNull(call);
-        return List.of(switch (call.name()) {
-            case "is_null", "is_not_null", "is_not_distinct_from" -> ExpressionFactory.TRUE;
-            case "and", "or" -> arguments.stream().allMatch(this::isNeverNull) ? ExpressionFactory.TRUE : unreduced;
-            case "coalesce" -> ExpressionFactory.or(arguments.stream().map(argument -> ExpressionFactory.and(toNotNullConjuncts(argument))).toList());
-            case "case" -> {
-                List<CaseBranch> branches = CaseBranch.split(call);
-                if (branches.stream().allMatch(branch -> assume(branch.conjuncts()).isNeverNull(branch.result()))) {
-                    yield ExpressionFactory.TRUE;
-                }
-                yield ExpressionFactory.or(branches.stream()
-                        .map(branch -> ExpressionFactory.and(Predicates.concat(branch.conjuncts(), assume(branch.conjuncts()).toNotNullConjuncts(branch.result()))))
-                        .toList());
-            }
-            default -> unreduced;
-        });
+        return List.of(
+                switch (call.name()) {
+                    case "is_null", "is_not_null", "is_not_distinct_from" -> ExpressionFactory.TRUE;
+                    case "and", "or" ->
+                        arguments.stream().allMatch(this::isNeverNull) ? ExpressionFactory.TRUE : unreduced;
+                    case "coalesce" ->
+                        ExpressionFactory.or(arguments.stream()
+                                .map(argument -> ExpressionFactory.and(toNotNullConjuncts(argument)))
+                                .toList());
+                    case "case" -> {
+                        List<CaseBranch> branches = CaseBranch.split(call);
+                        if (branches.stream()
+                                .allMatch(branch -> assume(branch.conjuncts()).isNeverNull(branch.result()))) {
+                            yield ExpressionFactory.TRUE;
+                        }
+                        yield ExpressionFactory.or(branches.stream()
+                                .map(branch -> ExpressionFactory.and(Predicates.concat(
+                                        branch.conjuncts(),
+                                        assume(branch.conjuncts()).toNotNullConjuncts(branch.result()))))
+                                .toList());
+                    }
+                    default -> unreduced;
+                });
     }
 
     private static Stream<Column> findNonNullColumns(Relation relation, Catalog catalog) {
         return switch (relation) {
             case Scan scan ->
-                catalog.findTable(scan.name()).stream().flatMap(table -> scan.columns().stream()
-                        .filter(column -> !table.getColumn(column.storedName()).isNullable())
-                        .map(ScanColumn::output));
+                catalog.findTable(scan.name()).stream()
+                        .flatMap(table -> scan.columns().stream()
+                                .filter(column ->
+                                        !table.getColumn(column.storedName()).isNullable())
+                                .map(ScanColumn::output));
             case Filter _ -> relation.getOutput().stream().filter(of(relation, catalog)::isNeverNull);
             case Project project -> of(project.input(), catalog).findNonNullOutputs(project.assignments());
             case Join join ->
                 switch (join.kind()) {
-                    case INNER -> Stream.concat(findNonNullColumns(join.left(), catalog), findNonNullColumns(join.right(), catalog));
+                    case INNER ->
+                        Stream.concat(
+                                findNonNullColumns(join.left(), catalog), findNonNullColumns(join.right(), catalog));
                     case LEFT -> findNonNullColumns(join.left(), catalog);
                     case FULL -> Stream.empty();
                 };
-            case Apply apply -> Stream.concat(findNonNullColumns(apply.input(), catalog), Stream.of(apply.output()).filter(_ -> apply.kind() == ApplyKind.EXISTS));
+            case Apply apply ->
+                Stream.concat(
+                        findNonNullColumns(apply.input(), catalog),
+                        Stream.of(apply.output()).filter(_ -> apply.kind() == ApplyKind.EXISTS));
             case Aggregate aggregate -> {
                 Nullability input = of(aggregate.input(), catalog);
                 boolean hasRows = aggregate.groupingSets().stream().noneMatch(List::isEmpty);
                 yield Stream.concat(
                         input.findNonNullOutputs(Relations.getCommonKeys(aggregate)),
                         aggregate.calls().stream()
-                                .filter(call -> call.name().equals("count") || (hasRows && input.isNonNullOverRows(call)))
+                                .filter(call ->
+                                        call.name().equals("count") || (hasRows && input.isNonNullOverRows(call)))
                                 .map(AggregateCall::output));
             }
             case Window window -> findNonNullColumns(window.input(), catalog);
@@ -126,10 +148,14 @@ public record Nullability(Catalog catalog, Set<Column> nonNullColumns, List<Expr
     }
 
     private Stream<Column> findNonNullOutputs(List<Assignment> assignments) {
-        return assignments.stream().filter(assignment -> isNeverNull(assignment.value())).map(Assignment::output);
+        return assignments.stream()
+                .filter(assignment -> isNeverNull(assignment.value()))
+                .map(Assignment::output);
     }
 
     private boolean isNonNullOverRows(AggregateCall call) {
-        return Set.of("sum", "min", "max").contains(call.name()) && call.filter() == null && isNeverNull(call.arguments().getFirst());
+        return Set.of("sum", "min", "max").contains(call.name())
+                && call.filter() == null
+                && isNeverNull(call.arguments().getFirst());
     }
 }

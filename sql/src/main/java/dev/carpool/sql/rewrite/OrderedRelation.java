@@ -1,20 +1,19 @@
 package dev.carpool.sql.rewrite;
 
-import dev.carpool.sql.plan.Relation;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Set;
-
 import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.sql.plan.Relation;
+import dev.carpool.sql.plan.Relation.Aggregate;
+import dev.carpool.sql.plan.Relation.AggregateCall;
+import dev.carpool.sql.plan.Relation.Apply;
 import dev.carpool.sql.plan.Relation.Assignment;
 import dev.carpool.sql.plan.Relation.Filter;
 import dev.carpool.sql.plan.Relation.Project;
-import dev.carpool.sql.plan.Relation.Apply;
-import dev.carpool.sql.plan.Relation.SortKey;
-import dev.carpool.sql.plan.Relation.AggregateCall;
-import dev.carpool.sql.plan.Relation.Aggregate;
-import dev.carpool.sql.plan.Relation.Window;
 import dev.carpool.sql.plan.Relation.Sort;
+import dev.carpool.sql.plan.Relation.SortKey;
+import dev.carpool.sql.plan.Relation.Window;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
 
 /**
  * A relation with its row order stated as keys, so that rewrites need not preserve it.
@@ -30,7 +29,8 @@ public record OrderedRelation(Relation relation, List<SortKey> keys) {
             case Sort sort -> ofSort(sort, allocator);
             case Project project -> {
                 OrderedRelation input = of(project.input(), allocator);
-                List<Assignment> assignments = Predicates.concat(project.assignments(), Relations.toIdentity(input.getKeyColumns()));
+                List<Assignment> assignments =
+                        Predicates.concat(project.assignments(), Relations.toIdentity(input.getKeyColumns()));
                 yield new OrderedRelation(new Project(input.relation, assignments), input.keys);
             }
             case Filter filter -> {
@@ -39,14 +39,26 @@ public record OrderedRelation(Relation relation, List<SortKey> keys) {
             }
             case Apply apply -> {
                 OrderedRelation input = of(apply.input(), allocator);
-                yield new OrderedRelation(new Apply(input.relation, apply.kind(), makeOrderExplicit(apply.subquery(), allocator), apply.comparison(), apply.output()), input.keys);
+                yield new OrderedRelation(
+                        new Apply(
+                                input.relation,
+                                apply.kind(),
+                                makeOrderExplicit(apply.subquery(), allocator),
+                                apply.comparison(),
+                                apply.output()),
+                        input.keys);
             }
-            case Aggregate aggregate when aggregate.calls().stream().anyMatch(OrderedRelation::usesInputOrder) -> {
+            case Aggregate aggregate
+            when aggregate.calls().stream().anyMatch(OrderedRelation::usesInputOrder) -> {
                 OrderedRelation input = of(aggregate.input(), allocator);
                 List<AggregateCall> calls = aggregate.calls().stream()
-                        .map(call -> usesInputOrder(call) ? new AggregateCall(call.output(), call.name(), call.arguments(), false, call.filter(), input.keys) : call)
+                        .map(call -> usesInputOrder(call)
+                                ? new AggregateCall(
+                                        call.output(), call.name(), call.arguments(), false, call.filter(), input.keys)
+                                : call)
                         .toList();
-                yield new OrderedRelation(new Aggregate(input.relation, aggregate.keys(), aggregate.groupingSets(), calls), List.of());
+                yield new OrderedRelation(
+                        new Aggregate(input.relation, aggregate.keys(), aggregate.groupingSets(), calls), List.of());
             }
             case Window window -> {
                 // A window without ORDER BY, as in row_number() OVER (), follows the order of its input.
@@ -54,7 +66,9 @@ public record OrderedRelation(Relation relation, List<SortKey> keys) {
                 Relation sorted = input.keys.isEmpty() ? input.relation : new Sort(input.relation, input.keys, -1, 0);
                 yield new OrderedRelation(new Window(sorted, window.calls()), input.keys);
             }
-            default -> new OrderedRelation(Relations.mapInputs(relation, input -> makeOrderExplicit(input, allocator)), List.of());
+            default ->
+                new OrderedRelation(
+                        Relations.mapInputs(relation, input -> makeOrderExplicit(input, allocator)), List.of());
         };
     }
 
@@ -76,10 +90,14 @@ public record OrderedRelation(Relation relation, List<SortKey> keys) {
             });
             input = new OrderedRelation(Relations.addColumns(input.relation, keyColumns), keys);
         }
-        return Relations.isLimited(sort) ? new OrderedRelation(new Sort(input.relation, input.keys, sort.limit(), sort.offset()), input.keys) : input;
+        return Relations.isLimited(sort)
+                ? new OrderedRelation(new Sort(input.relation, input.keys, sort.limit(), sort.offset()), input.keys)
+                : input;
     }
 
     private static boolean usesInputOrder(AggregateCall call) {
-        return ORDER_SENSITIVE_AGGREGATES.contains(call.name()) && call.orderBy().isEmpty() && !call.isDistinct();
+        return ORDER_SENSITIVE_AGGREGATES.contains(call.name())
+                && call.orderBy().isEmpty()
+                && !call.isDistinct();
     }
 }

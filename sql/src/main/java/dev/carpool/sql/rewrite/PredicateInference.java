@@ -3,28 +3,25 @@ package dev.carpool.sql.rewrite;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.expression.Expression;
-import dev.carpool.core.expression.Expressions;
+import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.sql.function.ExpressionFactory;
 import dev.carpool.sql.plan.Relation;
+import dev.carpool.sql.plan.Relation.Aggregate;
+import dev.carpool.sql.plan.Relation.Apply;
+import dev.carpool.sql.plan.Relation.Assignment;
+import dev.carpool.sql.plan.Relation.Filter;
+import dev.carpool.sql.plan.Relation.Join;
+import dev.carpool.sql.plan.Relation.Project;
+import dev.carpool.sql.plan.Relation.Scan;
+import dev.carpool.sql.plan.Relation.Sort;
+import dev.carpool.sql.plan.Relation.Window;
+import dev.carpool.sql.rewrite.Predicates.Equality;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-
-import dev.carpool.core.expression.Expression.Column;
-import dev.carpool.core.expression.Expression.Lookup;
-import dev.carpool.sql.plan.Relation.Assignment;
-import dev.carpool.sql.plan.Relation.Scan;
-import dev.carpool.sql.plan.Relation.Filter;
-import dev.carpool.sql.plan.Relation.Project;
-import dev.carpool.sql.plan.Relation.Join;
-import dev.carpool.sql.plan.Relation.Apply;
-import dev.carpool.sql.plan.Relation.Aggregate;
-import dev.carpool.sql.plan.Relation.Window;
-import dev.carpool.sql.plan.Relation.Sort;
-import dev.carpool.sql.rewrite.Predicates.Equality;
 
 /**
  * Transfers predicates over equalities. A filter on a reference table transfers as lookups by its key, so {@code sites
@@ -48,7 +45,8 @@ final class PredicateInference {
                     && Predicates.hasExactEquality(column.type())
                     && Predicates.isSafeOver(equality.right(), targetColumns)) {
                 List<Expression> conjuncts = Predicates.findImplied(known, term -> isTransferable(term, column));
-                inferred.addAll(Substitution.of(Map.of(column, equality.right())).applyAll(conjuncts));
+                inferred.addAll(
+                        Substitution.of(Map.of(column, equality.right())).applyAll(conjuncts));
             }
         }
         return inferred.isEmpty() ? List.of() : Predicates.subtract(inferred, findKnownConjuncts(target));
@@ -63,17 +61,25 @@ final class PredicateInference {
         return switch (relation) {
             case Filter filter -> {
                 List<Expression> conjuncts = Predicates.splitConjuncts(filter.predicate());
-                yield Predicates.concat(conjuncts, filter.input() instanceof Scan scan ? expressByKey(scan, conjuncts) : findKnownConjuncts(filter.input()));
+                yield Predicates.concat(
+                        conjuncts,
+                        filter.input() instanceof Scan scan
+                                ? expressByKey(scan, conjuncts)
+                                : findKnownConjuncts(filter.input()));
             }
             case Project project -> renameKnownConjuncts(project.input(), project.assignments());
-            case Aggregate aggregate -> aggregate.groupingSets().contains(List.of()) ? List.of() : renameKnownConjuncts(aggregate.input(), Relations.getCommonKeys(aggregate));
+            case Aggregate aggregate ->
+                aggregate.groupingSets().contains(List.of())
+                        ? List.of()
+                        : renameKnownConjuncts(aggregate.input(), Relations.getCommonKeys(aggregate));
             case Join join ->
                 switch (join.kind()) {
                     case INNER -> Predicates.concat(findKnownConjuncts(join.left()), findKnownConjuncts(join.right()));
                     case LEFT -> findKnownConjuncts(join.left());
                     case FULL -> List.of();
                 };
-            case Apply _, Window _, Sort _ -> findKnownConjuncts(Relations.getInputs(relation).getFirst());
+            case Apply _, Window _, Sort _ ->
+                findKnownConjuncts(Relations.getInputs(relation).getFirst());
             default -> List.of();
         };
     }
@@ -83,7 +89,8 @@ final class PredicateInference {
         List<Expression> renamed = new ArrayList<>();
         for (Assignment assignment : assignments) {
             if (!known.isEmpty() && assignment.value() instanceof Column column) {
-                renamed.addAll(Substitution.of(Map.of(column, assignment.output())).applyAll(Predicates.findImplied(known, term -> isTransferable(term, column))));
+                renamed.addAll(Substitution.of(Map.of(column, assignment.output()))
+                        .applyAll(Predicates.findImplied(known, term -> isTransferable(term, column))));
             }
         }
         return renamed;
@@ -91,12 +98,16 @@ final class PredicateInference {
 
     /** Restates conjuncts over a reference table as conjuncts over its single-column key. */
     private List<Expression> expressByKey(Scan scan, List<Expression> conjuncts) {
-        Optional<TableSchema> table = catalog.findTable(scan.name()).filter(schema -> schema.isReference() && schema.primaryKey().size() == 1);
-        Optional<Column> key = table.flatMap(schema -> Relations.findScanColumn(scan, schema.primaryKey().getFirst()));
-        if (key.isEmpty() || conjuncts.stream().allMatch(conjunct -> Predicates.usesOnly(conjunct, List.of(key.get())))) {
+        Optional<TableSchema> table = catalog.findTable(scan.name())
+                .filter(schema -> schema.isReference() && schema.primaryKey().size() == 1);
+        Optional<Column> key = table.flatMap(
+                schema -> Relations.findScanColumn(scan, schema.primaryKey().getFirst()));
+        if (key.isEmpty()
+                || conjuncts.stream().allMatch(conjunct -> Predicates.usesOnly(conjunct, List.of(key.get())))) {
             return List.of();
         }
         LookupTable lookups = new LookupTable(table.orElseThrow(), scan, List.of(key.get()));
-        return Predicates.concat(List.of(lookups.getExistence()), lookups.getSubstitution(true).applyAll(conjuncts));
+        return Predicates.concat(
+                List.of(lookups.getExistence()), lookups.getSubstitution(true).applyAll(conjuncts));
     }
 }

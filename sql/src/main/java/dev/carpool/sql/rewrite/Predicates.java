@@ -3,6 +3,9 @@ package dev.carpool.sql.rewrite;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Call;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.core.expression.Expression.Literal;
 import dev.carpool.core.expression.Expressions;
 import dev.carpool.sql.function.Comparisons;
 import dev.carpool.sql.function.ExpressionFactory;
@@ -16,10 +19,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-
-import dev.carpool.core.expression.Expression.Call;
-import dev.carpool.core.expression.Expression.Column;
-import dev.carpool.core.expression.Expression.Literal;
 
 /** Analysis of predicates in positions where NULL and false both reject a row. */
 public final class Predicates {
@@ -61,19 +60,23 @@ public final class Predicates {
     /** Returns whether expression cannot fail and is a function of one column and the reference tables. */
     public static boolean dependsOnlyOn(Expression expression, Column column, Catalog catalog) {
         return isSafeOver(expression, List.of(column))
-                && Expressions.streamLookups(expression).allMatch(lookup -> catalog.getTable(lookup.table()).isReference());
+                && Expressions.streamLookups(expression)
+                        .allMatch(lookup -> catalog.getTable(lookup.table()).isReference());
     }
 
     /** Returns a predicate that is false where the argument is NULL. */
     public static Expression isTrue(Expression predicate) {
-        return isCall(predicate, "is_not_null") || isCall(predicate, "is_null") || predicate.equals(ExpressionFactory.TRUE)
+        return isCall(predicate, "is_not_null")
+                        || isCall(predicate, "is_null")
+                        || predicate.equals(ExpressionFactory.TRUE)
                 ? predicate
                 : new Call(IS_TRUE, "({0} IS TRUE)", List.of(predicate), SqlType.BOOLEAN, false);
     }
 
     /** Returns whether a conjunct is the constant false or NULL. */
     public static boolean isContradiction(Collection<Expression> conjuncts) {
-        return conjuncts.stream().anyMatch(conjunct -> conjunct instanceof Literal && !conjunct.equals(ExpressionFactory.TRUE));
+        return conjuncts.stream()
+                .anyMatch(conjunct -> conjunct instanceof Literal && !conjunct.equals(ExpressionFactory.TRUE));
     }
 
     public static List<Expression> splitConjuncts(Expression predicate) {
@@ -88,9 +91,11 @@ public final class Predicates {
                 conjuncts.addAll(splitConjuncts(predicate.getChildren()));
             } else if (isCall(predicate, "or") && !Expressions.canFail(predicate)) {
                 conjuncts.addAll(factorDisjunction(predicate.getChildren()));
-            } else if (isCall(predicate, "=") && predicate.getChildren().getLast().equals(ExpressionFactory.TRUE)) {
+            } else if (isCall(predicate, "=")
+                    && predicate.getChildren().getLast().equals(ExpressionFactory.TRUE)) {
                 conjuncts.addAll(splitConjuncts(predicate.getChildren().getFirst()));
-            } else if (isCall(predicate, "=") && predicate.getChildren().getLast().equals(ExpressionFactory.FALSE)) {
+            } else if (isCall(predicate, "=")
+                    && predicate.getChildren().getLast().equals(ExpressionFactory.FALSE)) {
                 conjuncts.add(ExpressionFactory.not(predicate.getChildren().getFirst()));
             } else {
                 conjuncts.add(predicate);
@@ -101,7 +106,8 @@ public final class Predicates {
     }
 
     private static List<Expression> factorDisjunction(List<Expression> disjuncts) {
-        List<List<Expression>> branches = disjuncts.stream().map(Predicates::splitConjuncts).toList();
+        List<List<Expression>> branches =
+                disjuncts.stream().map(Predicates::splitConjuncts).toList();
         List<Expression> common = findCommonConjuncts(branches);
         List<Expression> result = new ArrayList<>(common);
         result.add(createDisjunction(branches.stream()
@@ -116,8 +122,11 @@ public final class Predicates {
         List<Expression> terms = new ArrayList<>();
         for (Expression disjunct : disjuncts) {
             List<Expression> operands = disjunct.getChildren();
-            if ((isCall(disjunct, "=") || isCall(disjunct, "in")) && operands.stream().skip(1).allMatch(Literal.class::isInstance)) {
-                literalsByOperand.computeIfAbsent(operands.getFirst(), _ -> new ArrayList<>()).addAll(operands.subList(1, operands.size()));
+            if ((isCall(disjunct, "=") || isCall(disjunct, "in"))
+                    && operands.stream().skip(1).allMatch(Literal.class::isInstance)) {
+                literalsByOperand
+                        .computeIfAbsent(operands.getFirst(), _ -> new ArrayList<>())
+                        .addAll(operands.subList(1, operands.size()));
             } else {
                 terms.add(disjunct);
             }
@@ -133,7 +142,9 @@ public final class Predicates {
     }
 
     public static List<Expression> subtract(Collection<Expression> conjuncts, Collection<Expression> removed) {
-        return conjuncts.stream().filter(conjunct -> !removed.contains(conjunct)).toList();
+        return conjuncts.stream()
+                .filter(conjunct -> !removed.contains(conjunct))
+                .toList();
     }
 
     public static <T> List<T> concat(Collection<? extends T> first, Collection<? extends T> second) {
@@ -152,14 +163,17 @@ public final class Predicates {
      * x) OR (b AND y)} implies {@code a OR b}.
      */
     public static List<Expression> findImplied(Collection<Expression> conjuncts, Predicate<Expression> isAllowed) {
-        return splitConjuncts(conjuncts.stream().map(conjunct -> weaken(conjunct, isAllowed)).toList());
+        return splitConjuncts(
+                conjuncts.stream().map(conjunct -> weaken(conjunct, isAllowed)).toList());
     }
 
     private static Expression weaken(Expression predicate, Predicate<Expression> isAllowed) {
         if (!isCall(predicate, "and") && !isCall(predicate, "or")) {
             return isAllowed.test(predicate) ? predicate : ExpressionFactory.TRUE;
         }
-        List<Expression> terms = predicate.getChildren().stream().map(term -> weaken(term, isAllowed)).toList();
+        List<Expression> terms = predicate.getChildren().stream()
+                .map(term -> weaken(term, isAllowed))
+                .toList();
         return isCall(predicate, "and") ? ExpressionFactory.and(terms) : ExpressionFactory.or(terms);
     }
 
@@ -179,9 +193,13 @@ public final class Predicates {
 
     /** Removes the casts between exact numbers that can neither fail nor round. */
     public static Expression removeWidening(Expression value) {
-        if (value instanceof Call call && isCall(call, "cast") && !call.canFail() && call.type().isExactNumber()) {
+        if (value instanceof Call call
+                && isCall(call, "cast")
+                && !call.canFail()
+                && call.type().isExactNumber()) {
             Expression input = call.arguments().getFirst();
-            if (input.type().isExactNumber() && input.type().scale() <= call.type().scale()) {
+            if (input.type().isExactNumber()
+                    && input.type().scale() <= call.type().scale()) {
                 return removeWidening(input);
             }
         }

@@ -2,9 +2,27 @@ package dev.carpool.sql.rewrite;
 
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expressions;
 import dev.carpool.sql.function.ExpressionFactory;
 import dev.carpool.sql.plan.Relation;
+import dev.carpool.sql.plan.Relation.Aggregate;
+import dev.carpool.sql.plan.Relation.AggregateCall;
+import dev.carpool.sql.plan.Relation.Apply;
+import dev.carpool.sql.plan.Relation.Assignment;
+import dev.carpool.sql.plan.Relation.Filter;
+import dev.carpool.sql.plan.Relation.Join;
+import dev.carpool.sql.plan.Relation.Project;
+import dev.carpool.sql.plan.Relation.Recursive;
+import dev.carpool.sql.plan.Relation.Scan;
+import dev.carpool.sql.plan.Relation.ScanColumn;
+import dev.carpool.sql.plan.Relation.SetKind;
+import dev.carpool.sql.plan.Relation.SetOperation;
+import dev.carpool.sql.plan.Relation.Sort;
+import dev.carpool.sql.plan.Relation.SortKey;
+import dev.carpool.sql.plan.Relation.TableFunction;
+import dev.carpool.sql.plan.Relation.Values;
+import dev.carpool.sql.plan.Relation.Window;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -16,25 +34,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-
-import dev.carpool.core.expression.Expression.Column;
-import dev.carpool.sql.plan.Relation.Assignment;
-import dev.carpool.sql.plan.Relation.ScanColumn;
-import dev.carpool.sql.plan.Relation.Scan;
-import dev.carpool.sql.plan.Relation.Filter;
-import dev.carpool.sql.plan.Relation.Project;
-import dev.carpool.sql.plan.Relation.Join;
-import dev.carpool.sql.plan.Relation.Apply;
-import dev.carpool.sql.plan.Relation.SortKey;
-import dev.carpool.sql.plan.Relation.AggregateCall;
-import dev.carpool.sql.plan.Relation.Aggregate;
-import dev.carpool.sql.plan.Relation.Window;
-import dev.carpool.sql.plan.Relation.SetKind;
-import dev.carpool.sql.plan.Relation.SetOperation;
-import dev.carpool.sql.plan.Relation.Sort;
-import dev.carpool.sql.plan.Relation.Values;
-import dev.carpool.sql.plan.Relation.TableFunction;
-import dev.carpool.sql.plan.Relation.Recursive;
 
 /** Generic traversal and construction of relations. */
 public final class Relations {
@@ -60,13 +59,39 @@ public final class Relations {
             case Scan _, Values _, TableFunction _ -> relation;
             case Filter filter -> new Filter(mapper.apply(filter.input()), filter.predicate());
             case Project project -> new Project(mapper.apply(project.input()), project.assignments());
-            case Join join -> new Join(join.kind(), mapper.apply(join.left()), mapper.apply(join.right()), join.condition(), join.isLateral());
-            case Apply apply -> new Apply(mapper.apply(apply.input()), apply.kind(), mapper.apply(apply.subquery()), apply.comparison(), apply.output());
-            case Aggregate aggregate -> new Aggregate(mapper.apply(aggregate.input()), aggregate.keys(), aggregate.groupingSets(), aggregate.calls());
+            case Join join ->
+                new Join(
+                        join.kind(),
+                        mapper.apply(join.left()),
+                        mapper.apply(join.right()),
+                        join.condition(),
+                        join.isLateral());
+            case Apply apply ->
+                new Apply(
+                        mapper.apply(apply.input()),
+                        apply.kind(),
+                        mapper.apply(apply.subquery()),
+                        apply.comparison(),
+                        apply.output());
+            case Aggregate aggregate ->
+                new Aggregate(
+                        mapper.apply(aggregate.input()), aggregate.keys(), aggregate.groupingSets(), aggregate.calls());
             case Window window -> new Window(mapper.apply(window.input()), window.calls());
-            case SetOperation operation -> new SetOperation(operation.kind(), operation.isAll(), mapper.apply(operation.left()), mapper.apply(operation.right()), operation.output());
+            case SetOperation operation ->
+                new SetOperation(
+                        operation.kind(),
+                        operation.isAll(),
+                        mapper.apply(operation.left()),
+                        mapper.apply(operation.right()),
+                        operation.output());
             case Sort sort -> new Sort(mapper.apply(sort.input()), sort.keys(), sort.limit(), sort.offset());
-            case Recursive recursive -> new Recursive(recursive.name(), recursive.isAll(), mapper.apply(recursive.seed()), mapper.apply(recursive.step()), recursive.output());
+            case Recursive recursive ->
+                new Recursive(
+                        recursive.name(),
+                        recursive.isAll(),
+                        mapper.apply(recursive.seed()),
+                        mapper.apply(recursive.step()),
+                        recursive.output());
         };
     }
 
@@ -78,7 +103,10 @@ public final class Relations {
             case Project project -> getValues(project.assignments()).stream();
             case Join join -> Stream.of(join.condition());
             case Apply apply -> Stream.ofNullable(apply.comparison());
-            case Aggregate aggregate -> Stream.concat(getValues(aggregate.keys()).stream(), aggregate.calls().stream().flatMap(Relations::streamOperands));
+            case Aggregate aggregate ->
+                Stream.concat(
+                        getValues(aggregate.keys()).stream(),
+                        aggregate.calls().stream().flatMap(Relations::streamOperands));
             case Window window -> window.calls().stream().flatMap(call -> call.operands().stream());
             case Sort sort -> sort.keys().stream().map(SortKey::value);
             case Values values -> values.rows().stream().flatMap(List::stream);
@@ -87,18 +115,28 @@ public final class Relations {
     }
 
     public static Stream<Expression> streamOperands(AggregateCall call) {
-        return Stream.of(call.arguments().stream(), Stream.ofNullable(call.filter()), call.orderBy().stream().map(SortKey::value))
+        return Stream.of(
+                        call.arguments().stream(),
+                        Stream.ofNullable(call.filter()),
+                        call.orderBy().stream().map(SortKey::value))
                 .flatMap(Function.identity());
     }
 
     public static AggregateCall mapOperands(AggregateCall call, UnaryOperator<Expression> mapper) {
         Expression filter = call.filter();
-        return new AggregateCall(call.output(), call.name(), call.arguments().stream().map(mapper).toList(), call.isDistinct(),
-                filter == null ? null : mapper.apply(filter), mapSortKeys(call.orderBy(), mapper));
+        return new AggregateCall(
+                call.output(),
+                call.name(),
+                call.arguments().stream().map(mapper).toList(),
+                call.isDistinct(),
+                filter == null ? null : mapper.apply(filter),
+                mapSortKeys(call.orderBy(), mapper));
     }
 
     public static List<SortKey> mapSortKeys(List<SortKey> keys, UnaryOperator<Expression> mapper) {
-        return keys.stream().map(key -> new SortKey(mapper.apply(key.value()), key.isDescending(), key.isNullsFirst())).toList();
+        return keys.stream()
+                .map(key -> new SortKey(mapper.apply(key.value()), key.isDescending(), key.isNullsFirst()))
+                .toList();
     }
 
     /** Returns the operator and all operators below it. */
@@ -108,7 +146,8 @@ public final class Relations {
 
     /** Returns the columns of enclosing inputs that the relation refers to. */
     public static Set<Column> getCorrelatedColumns(Relation relation) {
-        Set<Column> columns = getColumns(streamNodes(relation).flatMap(Relations::streamExpressions).toList());
+        Set<Column> columns = getColumns(
+                streamNodes(relation).flatMap(Relations::streamExpressions).toList());
         removeBoundColumns(relation, columns);
         return columns;
     }
@@ -116,7 +155,10 @@ public final class Relations {
     private static void removeBoundColumns(Relation relation, Set<Column> columns) {
         // A Project can pass a correlated column through under its own name.
         if (relation instanceof Project project) {
-            project.assignments().stream().filter(assignment -> !assignment.output().equals(assignment.value())).map(Assignment::output).forEach(columns::remove);
+            project.assignments().stream()
+                    .filter(assignment -> !assignment.output().equals(assignment.value()))
+                    .map(Assignment::output)
+                    .forEach(columns::remove);
         } else if (relation instanceof Apply apply) {
             columns.remove(apply.output());
         } else if (relation instanceof Window window) {
@@ -128,7 +170,9 @@ public final class Relations {
     }
 
     public static Set<Column> getColumns(Collection<? extends Expression> expressions) {
-        return expressions.stream().flatMap(Expressions::streamColumns).collect(Collectors.toCollection(LinkedHashSet::new));
+        return expressions.stream()
+                .flatMap(Expressions::streamColumns)
+                .collect(Collectors.toCollection(LinkedHashSet::new));
     }
 
     public static Set<Column> getOutputSet(Relation relation) {
@@ -141,13 +185,18 @@ public final class Relations {
 
     public static boolean readsSiteTable(Relation relation, Catalog catalog) {
         return relation instanceof Scan scan
-                ? catalog.findTable(scan.name()).filter(table -> !table.isReference()).isPresent()
+                ? catalog.findTable(scan.name())
+                        .filter(table -> !table.isReference())
+                        .isPresent()
                 : getInputs(relation).stream().anyMatch(input -> readsSiteTable(input, catalog));
     }
 
     /** Returns the output that exposes a stored column. */
     public static Optional<Column> findScanColumn(Scan scan, @Nullable String storedName) {
-        return scan.columns().stream().filter(column -> column.storedName().equals(storedName)).map(ScanColumn::output).findFirst();
+        return scan.columns().stream()
+                .filter(column -> column.storedName().equals(storedName))
+                .map(ScanColumn::output)
+                .findFirst();
     }
 
     public static List<Expression> getValues(List<Assignment> assignments) {
@@ -168,8 +217,11 @@ public final class Relations {
 
     /** Returns a Project, merged with one directly below it, or input itself if nothing changes. */
     public static Relation createProject(Relation input, List<Assignment> assignments) {
-        if (input instanceof Project inner && !isVolatile(inner) && getValues(assignments).stream().noneMatch(Predicates::isVolatile)) {
-            return createProject(inner.input(), Substitution.of(inner.assignments()).applyToValues(assignments));
+        if (input instanceof Project inner
+                && !isVolatile(inner)
+                && getValues(assignments).stream().noneMatch(Predicates::isVolatile)) {
+            return createProject(
+                    inner.input(), Substitution.of(inner.assignments()).applyToValues(assignments));
         }
         return assignments.equals(toIdentity(input.getOutput())) ? input : new Project(input, assignments);
     }
@@ -191,17 +243,30 @@ public final class Relations {
     public static Relation createUnionAll(List<Relation> inputs, List<Column> output, ColumnAllocator allocator) {
         if (inputs.size() == 1) {
             List<Column> columns = inputs.getFirst().getOutput();
-            return createProject(inputs.getFirst(), IntStream.range(0, output.size()).mapToObj(index -> new Assignment(output.get(index), columns.get(index))).toList());
+            return createProject(
+                    inputs.getFirst(),
+                    IntStream.range(0, output.size())
+                            .mapToObj(index -> new Assignment(output.get(index), columns.get(index)))
+                            .toList());
         }
-        List<Relation> halves = Stream.of(inputs.subList(0, inputs.size() / 2), inputs.subList(inputs.size() / 2, inputs.size()))
-                .map(half -> half.size() == 1 ? half.getFirst() : createUnionAll(half, output.stream().map(column -> allocator.createColumn(column.type())).toList(), allocator))
+        List<Relation> halves = Stream.of(
+                        inputs.subList(0, inputs.size() / 2), inputs.subList(inputs.size() / 2, inputs.size()))
+                .map(half -> half.size() == 1
+                        ? half.getFirst()
+                        : createUnionAll(
+                                half,
+                                output.stream()
+                                        .map(column -> allocator.createColumn(column.type()))
+                                        .toList(),
+                                allocator))
                 .toList();
         return new SetOperation(SetKind.UNION, true, halves.getFirst(), halves.getLast(), output);
     }
 
     /** Returns an aggregate with one grouping set of all keys. */
     public static Aggregate createAggregate(Relation input, List<Assignment> keys, List<AggregateCall> calls) {
-        return new Aggregate(input, keys, List.of(IntStream.range(0, keys.size()).boxed().toList()), calls);
+        return new Aggregate(
+                input, keys, List.of(IntStream.range(0, keys.size()).boxed().toList()), calls);
     }
 
     /** Returns the keys that belong to every grouping set. */
@@ -213,7 +278,8 @@ public final class Relations {
     }
 
     public static boolean isPlainGroupBy(Aggregate aggregate) {
-        return aggregate.groupingSets().size() == 1 && getCommonKeys(aggregate).size() == aggregate.keys().size();
+        return aggregate.groupingSets().size() == 1
+                && getCommonKeys(aggregate).size() == aggregate.keys().size();
     }
 
     public static boolean isLimited(Sort sort) {

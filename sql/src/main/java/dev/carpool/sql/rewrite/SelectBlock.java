@@ -2,11 +2,10 @@ package dev.carpool.sql.rewrite;
 
 import dev.carpool.core.expression.Expression;
 import dev.carpool.sql.plan.Relation;
-import java.util.List;
-
 import dev.carpool.sql.plan.Relation.Assignment;
 import dev.carpool.sql.plan.Relation.Filter;
 import dev.carpool.sql.plan.Relation.Project;
+import java.util.List;
 
 /**
  * A chain of non-volatile Filters and Projects, as {@code SELECT assignments FROM base WHERE conjuncts}. The values and
@@ -16,11 +15,13 @@ public record SelectBlock(Relation base, List<Assignment> assignments, List<Expr
     public static SelectBlock of(Relation relation) {
         if (relation instanceof Project project && !Relations.isVolatile(project)) {
             SelectBlock inner = of(project.input());
-            return new SelectBlock(inner.base, inner.getInlining().applyToValues(project.assignments()), inner.conjuncts);
+            return new SelectBlock(
+                    inner.base, inner.getInlining().applyToValues(project.assignments()), inner.conjuncts);
         }
         if (relation instanceof Filter filter && !Relations.isVolatile(filter)) {
             SelectBlock inner = of(filter.input());
-            List<Expression> conjuncts = Predicates.concat(inner.conjuncts, List.of(inner.getInlining().apply(filter.predicate())));
+            List<Expression> conjuncts = Predicates.concat(
+                    inner.conjuncts, List.of(inner.getInlining().apply(filter.predicate())));
             return new SelectBlock(inner.base, inner.assignments, Predicates.splitConjuncts(conjuncts));
         }
         return new SelectBlock(relation, Relations.toIdentity(relation.getOutput()), List.of());

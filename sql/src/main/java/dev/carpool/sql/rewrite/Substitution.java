@@ -3,18 +3,17 @@ package dev.carpool.sql.rewrite;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Call;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.core.expression.Expression.Literal;
 import dev.carpool.sql.function.Comparisons;
 import dev.carpool.sql.function.ExpressionFactory;
+import dev.carpool.sql.plan.Relation.Assignment;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
-
-import dev.carpool.core.expression.Expression.Call;
-import dev.carpool.core.expression.Expression.Column;
-import dev.carpool.core.expression.Expression.Literal;
-import dev.carpool.sql.plan.Relation.Assignment;
 
 /** Replaces subexpressions, and restores the canonical form of the predicates around them. */
 public final class Substitution implements UnaryOperator<Expression> {

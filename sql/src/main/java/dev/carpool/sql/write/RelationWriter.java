@@ -4,11 +4,32 @@ import dev.carpool.core.SqlText;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Call;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.core.expression.Expression.Lookup;
 import dev.carpool.core.expression.Expressions;
 import dev.carpool.sql.function.AggregateFunctions;
 import dev.carpool.sql.function.Comparisons;
 import dev.carpool.sql.function.ExpressionFactory;
 import dev.carpool.sql.plan.Relation;
+import dev.carpool.sql.plan.Relation.Aggregate;
+import dev.carpool.sql.plan.Relation.AggregateCall;
+import dev.carpool.sql.plan.Relation.Apply;
+import dev.carpool.sql.plan.Relation.ApplyKind;
+import dev.carpool.sql.plan.Relation.Assignment;
+import dev.carpool.sql.plan.Relation.Filter;
+import dev.carpool.sql.plan.Relation.Join;
+import dev.carpool.sql.plan.Relation.Project;
+import dev.carpool.sql.plan.Relation.Recursive;
+import dev.carpool.sql.plan.Relation.Scan;
+import dev.carpool.sql.plan.Relation.ScanColumn;
+import dev.carpool.sql.plan.Relation.SetKind;
+import dev.carpool.sql.plan.Relation.SetOperation;
+import dev.carpool.sql.plan.Relation.Sort;
+import dev.carpool.sql.plan.Relation.SortKey;
+import dev.carpool.sql.plan.Relation.TableFunction;
+import dev.carpool.sql.plan.Relation.Values;
+import dev.carpool.sql.plan.Relation.Window;
 import dev.carpool.sql.rewrite.CaseBranch;
 import dev.carpool.sql.rewrite.Predicates;
 import dev.carpool.sql.rewrite.Relations;
@@ -27,28 +48,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-import dev.carpool.core.expression.Expression.Call;
-import dev.carpool.core.expression.Expression.Column;
-import dev.carpool.core.expression.Expression.Lookup;
-import dev.carpool.sql.plan.Relation.Assignment;
-import dev.carpool.sql.plan.Relation.ScanColumn;
-import dev.carpool.sql.plan.Relation.Scan;
-import dev.carpool.sql.plan.Relation.Filter;
-import dev.carpool.sql.plan.Relation.Project;
-import dev.carpool.sql.plan.Relation.Join;
-import dev.carpool.sql.plan.Relation.ApplyKind;
-import dev.carpool.sql.plan.Relation.Apply;
-import dev.carpool.sql.plan.Relation.SortKey;
-import dev.carpool.sql.plan.Relation.AggregateCall;
-import dev.carpool.sql.plan.Relation.Aggregate;
-import dev.carpool.sql.plan.Relation.Window;
-import dev.carpool.sql.plan.Relation.SetKind;
-import dev.carpool.sql.plan.Relation.SetOperation;
-import dev.carpool.sql.plan.Relation.Sort;
-import dev.carpool.sql.plan.Relation.Values;
-import dev.carpool.sql.plan.Relation.TableFunction;
-import dev.carpool.sql.plan.Relation.Recursive;
-
 /**
  * Renders one relation as DuckDB SQL. Columns are numbered in order of appearance, so relations that differ only in
  * their column names give the same text.
@@ -66,7 +65,9 @@ public final class RelationWriter {
     /** Returns a SELECT of the values over the relation, in the order of the keys. */
     public String toQuerySql(Relation relation, List<Expression> values, List<SortKey> keys) {
         Scope scope = openScope(relation);
-        List<String> items = IntStream.range(0, values.size()).mapToObj(index -> scope.toSql(values.get(index)) + " AS \"$r" + index + '"').toList();
+        List<String> items = IntStream.range(0, values.size())
+                .mapToObj(index -> scope.toSql(values.get(index)) + " AS \"$r" + index + '"')
+                .toList();
         return scope.toSelect(items, toOrderSql(keys, scope));
     }
 
@@ -76,31 +77,54 @@ public final class RelationWriter {
             case Scan scan -> toScanSql(scan);
             case Project project -> {
                 Scope scope = openScope(project.input());
-                yield scope.toSelect(project.assignments().stream().distinct().map(assignment -> toItem(scope.toSql(assignment.value()), assignment.output())).toList(), "");
+                yield scope.toSelect(
+                        project.assignments().stream()
+                                .distinct()
+                                .map(assignment -> toItem(scope.toSql(assignment.value()), assignment.output()))
+                                .toList(),
+                        "");
             }
             case Filter _, Join _ -> openScope(relation).toSelect(toNames(relation.getOutput()), "");
             case Apply apply -> {
                 Scope scope = openScope(apply.input());
-                yield scope.toSelect(Predicates.concat(toNames(apply.input().getOutput()), List.of(toItem(toSubquerySql(apply), apply.output()))), "");
+                yield scope.toSelect(
+                        Predicates.concat(
+                                toNames(apply.input().getOutput()),
+                                List.of(toItem(toSubquerySql(apply), apply.output()))),
+                        "");
             }
             case Aggregate aggregate -> toAggregateSql(aggregate);
             case Window window -> {
                 Scope scope = openScope(window.input());
-                List<String> calls = window.calls().stream().map(call -> toItem(scope.toSql(toCall(call.template(), call.operands())), call.output())).toList();
+                List<String> calls = window.calls().stream()
+                        .map(call -> toItem(scope.toSql(toCall(call.template(), call.operands())), call.output()))
+                        .toList();
                 yield scope.toSelect(Predicates.concat(toNames(window.input().getOutput()), calls), "");
             }
             case Sort sort -> {
                 Scope scope = openScope(sort.input());
-                yield scope.toSelect(toNames(sort.getOutput()), toOrderSql(sort.keys(), scope) + (sort.limit() < 0 ? "" : " LIMIT " + sort.limit()) + (sort.offset() > 0 ? " OFFSET " + sort.offset() : ""));
+                yield scope.toSelect(
+                        toNames(sort.getOutput()),
+                        toOrderSql(sort.keys(), scope)
+                                + (sort.limit() < 0 ? "" : " LIMIT " + sort.limit())
+                                + (sort.offset() > 0 ? " OFFSET " + sort.offset() : ""));
             }
-            case SetOperation operation -> renameColumns(toSetSql(operation.left(), operation.kind(), operation.isAll(), operation.right()), operation.output());
+            case SetOperation operation ->
+                renameColumns(
+                        toSetSql(operation.left(), operation.kind(), operation.isAll(), operation.right()),
+                        operation.output());
             case Values values -> toValuesSql(values);
-            case TableFunction function -> renameColumns(toUnscopedSql(toCall(function.template(), function.operands())), function.output());
+            case TableFunction function ->
+                renameColumns(toUnscopedSql(toCall(function.template(), function.operands())), function.output());
             case Recursive recursive -> {
                 String name = SqlText.quoteIdentifier(recursive.name());
-                String columns = recursive.output().stream().map(column -> SqlText.quoteIdentifier(column.name())).collect(Collectors.joining(", "));
+                String columns = recursive.output().stream()
+                        .map(column -> SqlText.quoteIdentifier(column.name()))
+                        .collect(Collectors.joining(", "));
                 String body = toSetSql(recursive.seed(), SetKind.UNION, recursive.isAll(), recursive.step());
-                yield renameColumns("WITH RECURSIVE %1$s(%2$s) AS (%3$s) SELECT * FROM %1$s".formatted(name, columns, body), recursive.output());
+                yield renameColumns(
+                        "WITH RECURSIVE %1$s(%2$s) AS (%3$s) SELECT * FROM %1$s".formatted(name, columns, body),
+                        recursive.output());
             }
         };
     }
@@ -120,11 +144,15 @@ public final class RelationWriter {
     private String toScanSql(Scan scan) {
         catalog.findTable(scan.name()).ifPresent(table -> {
             // A scan of no columns still needs the table's rows.
-            Stream<String> names = scan.columns().isEmpty() ? Stream.of(table.columns().getFirst().name()) : scan.columns().stream().map(ScanColumn::storedName);
+            Stream<String> names = scan.columns().isEmpty()
+                    ? Stream.of(table.columns().getFirst().name())
+                    : scan.columns().stream().map(ScanColumn::storedName);
             names.forEach(name -> addStoredColumn(table.name(), name));
         });
         String alias = createAlias();
-        List<String> items = scan.columns().stream().map(column -> toItem(alias + "." + SqlText.quoteIdentifier(column.storedName()), column.output())).toList();
+        List<String> items = scan.columns().stream()
+                .map(column -> toItem(alias + "." + SqlText.quoteIdentifier(column.storedName()), column.output()))
+                .toList();
         return "SELECT " + toList(items) + " FROM " + SqlText.quoteIdentifier(scan.name()) + " AS " + alias;
     }
 
@@ -135,13 +163,20 @@ public final class RelationWriter {
             return (apply.kind() == ApplyKind.EXISTS ? "EXISTS (" : "(") + toSql(subquery) + ")";
         }
         List<Expression> operands = comparison.getChildren();
-        if (comparison instanceof Call call && Comparisons.isComparison(call.name())
+        if (comparison instanceof Call call
+                && Comparisons.isComparison(call.name())
                 && !Predicates.usesAny(operands.getFirst(), subquery.getOutput())
                 && Predicates.usesOnly(operands.getLast(), subquery.getOutput())) {
-            return "(%s %s ANY (%s))".formatted(toUnscopedSql(operands.getFirst()), call.name(), toQuerySql(subquery, List.of(operands.getLast()), List.of()));
+            return "(%s %s ANY (%s))"
+                    .formatted(
+                            toUnscopedSql(operands.getFirst()),
+                            call.name(),
+                            toQuerySql(subquery, List.of(operands.getLast()), List.of()));
         }
         return "(CASE WHEN EXISTS (%s) THEN true WHEN EXISTS (%s) THEN NULL ELSE false END)"
-                .formatted(toSql(new Filter(subquery, comparison)), toSql(new Filter(subquery, ExpressionFactory.isNull(comparison))));
+                .formatted(
+                        toSql(new Filter(subquery, comparison)),
+                        toSql(new Filter(subquery, ExpressionFactory.isNull(comparison))));
     }
 
     private String toAggregateSql(Aggregate aggregate) {
@@ -150,15 +185,23 @@ public final class RelationWriter {
         Map<Expression, Column> operands = new LinkedHashMap<>();
         List<AggregateCall> calls = new ArrayList<>();
         for (AggregateCall call : aggregate.calls()) {
-            calls.add(call.name().equals("grouping") ? call : Relations.mapOperands(call, operand -> {
-                if (operand instanceof Expression.Literal) {
-                    return operand;
-                }
-                // DuckDB evaluates an argument on the rows that FILTER rejects too.
-                Expression filter = call.filter();
-                boolean needsGuard = filter != null && !operand.equals(filter) && Expressions.canFail(operand);
-                return operands.computeIfAbsent(needsGuard ? CaseBranch.createGuard(Objects.requireNonNull(filter), operand) : operand, value -> new Column("\0operand" + aliasCount++, value.type()));
-            }));
+            calls.add(
+                    call.name().equals("grouping")
+                            ? call
+                            : Relations.mapOperands(call, operand -> {
+                                if (operand instanceof Expression.Literal) {
+                                    return operand;
+                                }
+                                // DuckDB evaluates an argument on the rows that FILTER rejects too.
+                                Expression filter = call.filter();
+                                boolean needsGuard =
+                                        filter != null && !operand.equals(filter) && Expressions.canFail(operand);
+                                return operands.computeIfAbsent(
+                                        needsGuard
+                                                ? CaseBranch.createGuard(Objects.requireNonNull(filter), operand)
+                                                : operand,
+                                        value -> new Column("\0operand" + aliasCount++, value.type()));
+                            }));
         }
         List<Assignment> assignments = new ArrayList<>(aggregate.keys());
         operands.forEach((value, column) -> assignments.add(new Assignment(column, value)));
@@ -171,24 +214,40 @@ public final class RelationWriter {
         if (Relations.isPlainGroupBy(aggregate)) {
             return scope.toSelect(items, keys.isEmpty() ? "" : " GROUP BY " + toList(toNames(keys)));
         }
-        return scope.toSelect(items, aggregate.groupingSets().stream()
-                .map(set -> "(" + String.join(", ", toNames(set.stream().map(keys::get).toList())) + ")")
-                .collect(Collectors.joining(", ", " GROUP BY GROUPING SETS (", ")")));
+        return scope.toSelect(
+                items,
+                aggregate.groupingSets().stream()
+                        .map(set -> "("
+                                + String.join(
+                                        ", ",
+                                        toNames(set.stream().map(keys::get).toList())) + ")")
+                        .collect(Collectors.joining(", ", " GROUP BY GROUPING SETS (", ")")));
     }
 
     private String toSetSql(Relation left, SetKind kind, boolean isAll, Relation right) {
-        return "(%s) %s%s (%s)".formatted(
-                toQuerySql(left, List.copyOf(left.getOutput()), List.of()), kind, isAll ? " ALL" : "",
-                toQuerySql(right, List.copyOf(right.getOutput()), List.of()));
+        return "(%s) %s%s (%s)"
+                .formatted(
+                        toQuerySql(left, List.copyOf(left.getOutput()), List.of()),
+                        kind,
+                        isAll ? " ALL" : "",
+                        toQuerySql(right, List.copyOf(right.getOutput()), List.of()));
     }
 
     private String toValuesSql(Values values) {
         if (values.rows().isEmpty()) {
-            return "SELECT " + toList(values.output().stream().distinct().map(column -> toItem(toUnscopedSql(ExpressionFactory.nullOf(column.type())), column)).toList()) + " WHERE false";
+            return "SELECT "
+                    + toList(values.output().stream()
+                            .distinct()
+                            .map(column -> toItem(toUnscopedSql(ExpressionFactory.nullOf(column.type())), column))
+                            .toList())
+                    + " WHERE false";
         }
-        return renameColumns(values.rows().stream()
-                .map(row -> "(" + toList(row.stream().map(this::toUnscopedSql).toList()) + ")")
-                .collect(Collectors.joining(", ", "VALUES ", "")), values.output());
+        return renameColumns(
+                values.rows().stream()
+                        .map(row -> "("
+                                + toList(row.stream().map(this::toUnscopedSql).toList()) + ")")
+                        .collect(Collectors.joining(", ", "VALUES ", "")),
+                values.output());
     }
 
     private String renameColumns(String sql, List<Column> output) {
@@ -217,8 +276,10 @@ public final class RelationWriter {
         }
         Scope left = new Scope(toTableSql(join.left()), join.left().getOutput());
         Scope right = new Scope(toTableSql(join.right()), join.right().getOutput());
-        String condition = toSql(join.condition(), lookup -> (Predicates.usesOnly(lookup, left.columns) ? left : right).toSql(lookup));
-        return left.from + " " + join.kind() + " JOIN " + (right.aliases.isEmpty() ? right.from : "(" + right.from + ")") + " ON " + condition;
+        String condition = toSql(
+                join.condition(), lookup -> (Predicates.usesOnly(lookup, left.columns) ? left : right).toSql(lookup));
+        return left.from + " " + join.kind() + " JOIN "
+                + (right.aliases.isEmpty() ? right.from : "(" + right.from + ")") + " ON " + condition;
     }
 
     private String toOrderSql(List<SortKey> keys, Scope scope) {
@@ -233,7 +294,12 @@ public final class RelationWriter {
     private String toUnscopedSql(Expression expression) {
         return toSql(expression, lookup -> {
             String alias = createAlias();
-            return "(SELECT %s FROM %s AS %s WHERE %s)".formatted(toLookupColumnSql(lookup, alias), SqlText.quoteIdentifier(lookup.table()), alias, toKeyConditionSql(lookup, alias, this::toUnscopedSql));
+            return "(SELECT %s FROM %s AS %s WHERE %s)"
+                    .formatted(
+                            toLookupColumnSql(lookup, alias),
+                            SqlText.quoteIdentifier(lookup.table()),
+                            alias,
+                            toKeyConditionSql(lookup, alias, this::toUnscopedSql));
         });
     }
 
@@ -246,7 +312,8 @@ public final class RelationWriter {
         List<String> primaryKey = catalog.getTable(lookup.table()).primaryKey();
         primaryKey.forEach(name -> addStoredColumn(lookup.table(), name));
         return IntStream.range(0, primaryKey.size())
-                .mapToObj(index -> alias + "." + SqlText.quoteIdentifier(primaryKey.get(index)) + " = " + keySql.apply(lookup.key().get(index)))
+                .mapToObj(index -> alias + "." + SqlText.quoteIdentifier(primaryKey.get(index)) + " = "
+                        + keySql.apply(lookup.key().get(index)))
                 .collect(Collectors.joining(" AND "));
     }
 
@@ -294,11 +361,14 @@ public final class RelationWriter {
         }
 
         String toSql(Expression expression) {
-            return RelationWriter.this.toSql(expression, lookup -> Predicates.usesOnly(lookup, columns) ? joinLookup(lookup) : toUnscopedSql(lookup));
+            return RelationWriter.this.toSql(
+                    expression,
+                    lookup -> Predicates.usesOnly(lookup, columns) ? joinLookup(lookup) : toUnscopedSql(lookup));
         }
 
         String toSelect(List<String> items, String suffix) {
-            return "SELECT " + toList(items) + " FROM " + from + (conjuncts.isEmpty() ? "" : " WHERE " + String.join(" AND ", conjuncts)) + suffix;
+            return "SELECT " + toList(items) + " FROM " + from
+                    + (conjuncts.isEmpty() ? "" : " WHERE " + String.join(" AND ", conjuncts)) + suffix;
         }
 
         private String joinLookup(Lookup lookup) {
@@ -308,7 +378,8 @@ public final class RelationWriter {
                 alias = createAlias();
                 // Rendering the key adds the joins that it depends on first.
                 String condition = toKeyConditionSql(lookup, alias, this::toSql);
-                from.append(" LEFT JOIN %s AS %s ON %s".formatted(SqlText.quoteIdentifier(lookup.table()), alias, condition));
+                from.append(" LEFT JOIN %s AS %s ON %s"
+                        .formatted(SqlText.quoteIdentifier(lookup.table()), alias, condition));
                 aliases.put(joinKey, alias);
             }
             return toLookupColumnSql(lookup, alias);

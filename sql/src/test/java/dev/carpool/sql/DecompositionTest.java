@@ -1,0 +1,147 @@
+package dev.carpool.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.DynamicTest.dynamicTest;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.aggregate.Fragment;
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.query.CompiledQuery;
+import dev.carpool.core.query.QueryContext;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestFactory;
+
+/** Compares decomposed queries with PostgreSQL, and their fragments with the expected ones. */
+class DecompositionTest {
+    private static final String FRAGMENT_PREFIX = "-- fragment: ";
+
+    private static TestingDatabases databases;
+
+    @BeforeAll
+    static void startDatabases() throws IOException, SQLException {
+        databases = TestingBodega.start();
+    }
+
+    @AfterAll
+    static void stopDatabases() throws SQLException {
+        databases.close();
+    }
+
+    @TestFactory
+    Stream<DynamicTest> answersRegressionQueries() throws IOException {
+        return readCases(TestingBodega.RESOURCE_DIRECTORY.resolve("regressions.sql"));
+    }
+
+    /** All statements of a case must give the fragments that it lists, if it lists any. */
+    @TestFactory
+    Stream<DynamicTest> appliesEachRule() throws IOException {
+        List<DynamicTest> tests = new ArrayList<>();
+        try (Stream<Path> files = Files.list(Path.of("src/test/resources/decomposition"))) {
+            for (Path file : files.sorted().toList()) {
+                readCases(file).forEach(tests::add);
+            }
+        }
+        return tests.stream();
+    }
+
+    /** The properties {@code carpool.seed} and {@code carpool.queryCount} select a longer run. */
+    @TestFactory
+    Stream<DynamicTest> answersRandomQueries() {
+        long firstSeed = Long.getLong("carpool.seed", 0);
+        return Stream.iterate(firstSeed, seed -> seed + 1)
+                .limit(Long.getLong("carpool.queryCount", 300))
+                .map(seed -> dynamicTest(
+                        "seed " + seed, () -> checkStatement(new TestingQueryGenerator(seed).generateQuery())));
+    }
+
+    @Test
+    void reportsTheErrorOfTheQuerysOwnRows() {
+        CompiledQuery query = databases.compile("SELECT sum(net_amount / quantity) FROM sales");
+        assertThatThrownBy(() -> databases.execute(query))
+                .isInstanceOfSatisfying(
+                        CarpoolException.class,
+                        error -> assertThat(error.getCode()).isEqualTo(ErrorCode.DIVISION_BY_ZERO));
+    }
+
+    @Test
+    void refusesAnExpressionThatInliningDoublesAtEachLevel() {
+        String sql = "SELECT channel AS x FROM sales";
+        for (int level = 0; level < 30; level++) {
+            sql = "SELECT x || x AS x FROM (" + sql + ") t";
+        }
+        String nested = sql;
+        assertThatThrownBy(() -> databases.compile(nested))
+                .isInstanceOfSatisfying(
+                        CarpoolException.class,
+                        error -> assertThat(error.getCode()).isEqualTo(ErrorCode.STATEMENT_TOO_COMPLEX));
+    }
+
+    @Test
+    void cachesAQueryOnlyForTheSameContext() {
+        SqlCompiler compiler = new SqlCompiler(new Catalog(List.of()));
+        QueryContext first = new QueryContext(0, "UTC", List.of());
+        QueryContext later = new QueryContext(86_400_000_000L, "UTC", List.of());
+        assertThat(compiler.compile("SELECT 1", later)).isSameAs(compiler.compile("SELECT 1", first));
+        assertThat(databases.execute(compiler.compile("SELECT current_date", first)))
+                .containsExactly("[1970-01-01]");
+        assertThat(databases.execute(compiler.compile("SELECT current_date", later)))
+                .containsExactly("[1970-01-02]");
+    }
+
+    private static Stream<DynamicTest> readCases(Path file) throws IOException {
+        return Stream.of(Files.readString(file).split("(?m)^-- name: "))
+                .skip(1)
+                .map(text -> dynamicTest(text.lines().findFirst().orElseThrow(), () -> checkCase(text)));
+    }
+
+    private static void checkCase(String text) {
+        List<String> expected = text.lines()
+                .filter(line -> line.startsWith(FRAGMENT_PREFIX))
+                .map(line -> line.substring(FRAGMENT_PREFIX.length()))
+                .toList();
+        String statements =
+                text.lines().skip(1).filter(line -> !line.startsWith("--")).collect(Collectors.joining("\n"));
+        Set<Set<Fragment>> fragmentSets = new HashSet<>();
+        for (String sql : statements.strip().split(";\\s*", 0)) {
+            CompiledQuery query = checkStatement(sql);
+            fragmentSets.add(Set.copyOf(query.fragments()));
+            if (System.getProperty("dump") != null)
+                System.out.println("DUMP " + text.lines().findFirst().get() + " :: "
+                        + TestingDatabases.describe(query).replace("\n", " ;; "));
+            if (!expected.isEmpty()) {
+                assertThat(
+                                query.fragments().isEmpty()
+                                        ? List.of("none")
+                                        : TestingDatabases.describe(query)
+                                                .lines()
+                                                .toList())
+                        .as(sql)
+                        .containsExactlyInAnyOrderElementsOf(expected);
+                assertThat(fragmentSets).as(sql).hasSize(1);
+            }
+        }
+    }
+
+    private static CompiledQuery checkStatement(String sql) {
+        try {
+            return databases.assertSameRows(sql);
+        } catch (RuntimeException exception) {
+            throw new AssertionError(sql + "\n" + exception + " " + exception.getCause(), exception);
+        }
+    }
+}

@@ -1,0 +1,249 @@
+package dev.carpool.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.SqlText;
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.Fragment;
+import dev.carpool.core.aggregate.LookupJoins;
+import dev.carpool.core.aggregate.Rollup;
+import dev.carpool.core.aggregate.Source;
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.core.config.Settings;
+import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expressions;
+import dev.carpool.core.query.CompiledQuery;
+import dev.carpool.core.query.QueryContext;
+import dev.carpool.core.testing.TestingPostgres;
+import dev.carpool.sql.function.PostgresFunctions;
+import dev.carpool.storage.Database;
+import dev.carpool.storage.DuckDbErrors;
+import dev.carpool.storage.schema.SchemaParser;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.duckdb.DuckDBConnection;
+
+/**
+ * The same rows in PostgreSQL, the oracle, and in DuckDB, where each fragment runs once per site. A fragment and a
+ * residual can read only the rows and columns that they are entitled to.
+ */
+public final class TestingDatabases implements AutoCloseable {
+    public static final QueryContext CONTEXT = new QueryContext(1_780_000_000_000_000L, "UTC", List.of());
+
+    private final TestingPostgres server = TestingPostgres.start();
+    private final Database database = Database.open(new Database.Options(null, 2, 2048, null));
+    private final Connection postgres;
+    private final DuckDBConnection duckDb = database.openConnection();
+    private final Catalog catalog;
+    private final SqlCompiler compiler;
+    private final int siteCount;
+
+    /** The sites have the ids 1 to siteCount. */
+    public TestingDatabases(String schemaSql, Set<String> referenceTables, int siteCount) throws SQLException {
+        this.catalog = SchemaParser.parse(schemaSql, referenceTables, new Settings(Map.of()));
+        this.compiler = new SqlCompiler(catalog);
+        this.siteCount = siteCount;
+        this.postgres = server.connect();
+        Database.execute(postgres, "SET TimeZone = 'UTC';" + schemaSql);
+        PostgresFunctions.install(duckDb);
+        Database.execute(duckDb, "CREATE SCHEMA stored");
+        for (TableSchema table : catalog.tables()) {
+            String columns = table.columns().stream()
+                    .map(column -> column.name() + " " + column.type().getDuckDbType())
+                    .collect(Collectors.joining(", "));
+            Database.execute(duckDb, "CREATE TABLE stored.%s (%s)".formatted(table.name(), columns));
+        }
+    }
+
+    /** Each value is inserted as its string form. */
+    public void insert(String table, List<? extends List<?>> rows) throws SQLException {
+        String values = rows.stream()
+                .map(row -> row.stream()
+                        .map(value -> value == null ? "NULL" : SqlText.quoteLiteral(value.toString()))
+                        .collect(Collectors.joining(", ", "(", ")")))
+                .collect(Collectors.joining(", "));
+        Database.execute(postgres, "INSERT INTO %1$s VALUES %2$s; ANALYZE %1$s".formatted(table, values));
+        Database.execute(duckDb, "INSERT INTO stored.%s VALUES %s".formatted(table, values));
+    }
+
+    public CompiledQuery compile(String sql) {
+        return compiler.compile(sql, CONTEXT);
+    }
+
+    /** Asserts equal rows, text for text, and in the same order if the statement's last clause orders them. */
+    public CompiledQuery assertSameRows(String sql) {
+        CompiledQuery query = compile(sql);
+        List<String> expected = queryPostgres(sql);
+        List<String> actual = execute(query);
+        boolean isOrdered = sql.matches("(?s).*ORDER BY (?:[^()]|\\([^()]*\\))*");
+        assertThat(isOrdered ? actual : actual.stream().sorted().toList())
+                .as("%s%n%s%n%s", sql, describe(query), query.residualSql())
+                .isEqualTo(isOrdered ? expected : expected.stream().sorted().toList());
+        return query;
+    }
+
+    /** Throws a {@link CarpoolException} whose cause has PostgreSQL's SQLSTATE. */
+    public List<String> queryPostgres(String sql) {
+        try {
+            return queryRows(postgres, sql);
+        } catch (SQLException exception) {
+            throw new CarpoolException(ErrorCode.INTERNAL_ERROR, "PostgreSQL rejects " + sql, exception);
+        }
+    }
+
+    public List<String> execute(CompiledQuery query) {
+        try {
+            for (int index = 0; index < query.fragments().size(); index++) {
+                Fragment fragment = query.fragments().get(index);
+                String cells = IntStream.rangeClosed(1, siteCount)
+                        .mapToObj(site -> "(" + toSiteSql(fragment, site) + ")")
+                        .collect(Collectors.joining(" UNION ALL "));
+                Database.execute(
+                        duckDb,
+                        "CREATE OR REPLACE TABLE %s AS SELECT * FROM (%s) WHERE row_count > 0"
+                                .formatted(SqlText.quoteIdentifier(CompiledQuery.getFragmentName(index)), cells));
+            }
+            assertThat(query.referenceColumns().keySet())
+                    .allMatch(table -> catalog.getTable(table).isReference());
+            return queryRows(duckDb, toWithSql(query.referenceColumns(), 0) + query.residualSql());
+        } catch (SQLException exception) {
+            throw DuckDbErrors.translate(exception);
+        }
+    }
+
+    /** Returns one line per fragment, with the types of literals and the quotes left out. */
+    public static String describe(CompiledQuery query) {
+        return query.fragments().stream().map(TestingDatabases::describe).collect(Collectors.joining("\n"));
+    }
+
+    @Override
+    public void close() throws SQLException {
+        postgres.close();
+        duckDb.close();
+        database.close();
+        server.close();
+    }
+
+    private String toSiteSql(Fragment fragment, int site) {
+        AggregateDefinition definition = fragment.definition();
+        assertThat(definition.streamExpressions()).noneMatch(Expressions::canFail);
+        List<String> conditions = new ArrayList<>();
+        String rows = switch (definition.source()) {
+            case Source.Derived derived -> "(" + toWithSql(derived.inputs(), site) + derived.sql() + ")";
+            case Source.Table(String name) -> {
+                catalog.getTable(name)
+                        .findDateColumn()
+                        .ifPresent(column -> conditions.add(toDatesSql(column.name(), fragment.dates())));
+                yield toTableSql(name, site);
+            }
+        };
+        LookupJoins joins = new LookupJoins(catalog, table -> toTableSql(table, site));
+        conditions.add(joins.toConjunctionSql(fragment.siteFilter()));
+        conditions.add(joins.toConjunctionSql(fragment.dateFilter()));
+        String labelled =
+                "(SELECT *, %d AS %s FROM %s)".formatted(site, SqlText.quoteIdentifier(Cells.SITE.name()), rows);
+        String input = "(SELECT i.*" + joins.getFromSql(labelled) + " WHERE " + String.join(" AND ", conditions) + ")";
+        return Rollup.fromRows(definition, null).toSql(input, catalog, table -> toTableSql(table, site));
+    }
+
+    private static String toDatesSql(String column, IntRanges dates) {
+        return IntStream.range(0, dates.getRangeCount())
+                .mapToObj(index -> "i.%s - DATE '1970-01-01' BETWEEN %d AND %d"
+                        .formatted(column, dates.getStart(index), dates.getEnd(index) - 1))
+                .collect(Collectors.joining(" OR ", "(", ")"));
+    }
+
+    private String toWithSql(Map<String, List<String>> columnsByTable, int site) {
+        return columnsByTable.isEmpty()
+                ? ""
+                : columnsByTable.entrySet().stream()
+                        .map(entry -> "%s AS (SELECT %s FROM %s)"
+                                .formatted(
+                                        entry.getKey(),
+                                        String.join(", ", entry.getValue()),
+                                        toTableSql(entry.getKey(), site)))
+                        .collect(Collectors.joining(", ", "WITH ", " "));
+    }
+
+    private String toTableSql(String name, int site) {
+        TableSchema table = catalog.getTable(name);
+        return table.isReference()
+                ? "stored." + name
+                : "(SELECT * FROM stored.%s WHERE %s = %d)".formatted(name, table.siteColumn(), site);
+    }
+
+    private static List<String> queryRows(Connection connection, String sql) throws SQLException {
+        try (Statement statement = connection.createStatement();
+                ResultSet resultSet = statement.executeQuery(sql)) {
+            List<String> rows = new ArrayList<>();
+            while (resultSet.next()) {
+                List<String> values = new ArrayList<>();
+                for (int index = 1; index <= resultSet.getMetaData().getColumnCount(); index++) {
+                    values.add(resultSet.getString(index));
+                }
+                rows.add(values.toString());
+            }
+            return rows;
+        }
+    }
+
+    private static String describe(Fragment fragment) {
+        AggregateDefinition definition = fragment.definition();
+        String source = switch (definition.source()) {
+            case Source.Table table -> table.name();
+            case Source.Derived derived -> "derived" + derived.inputs().keySet();
+        };
+        List<String> measures = definition.measures().stream()
+                .map(measure -> measure.kind() + "(" + String.join(", ", toTexts(measure.arguments())) + ")"
+                        + describeClause("if", toTexts(measure.filter())))
+                .toList();
+        List<String> dates = fragment.dates().equals(IntRanges.ALL)
+                ? List.of()
+                : fragment.dates().bounds().stream()
+                        .map(day -> day == Integer.MIN_VALUE || day == Integer.MAX_VALUE
+                                ? "*"
+                                : LocalDate.ofEpochDay(day).toString())
+                        .toList();
+        return source
+                + describeClause("by", toTexts(definition.keys()))
+                + describeClause("measures", measures)
+                + describeClause("where", toTexts(definition.predicate()))
+                + describeClause("sites", toTexts(fragment.siteFilter()))
+                + describeClause("dates", dates)
+                + describeClause("calendar", toTexts(fragment.dateFilter()));
+    }
+
+    private static String describeClause(String name, List<String> items) {
+        return items.isEmpty() ? "" : " " + name + items;
+    }
+
+    private static List<String> toTexts(List<Expression> expressions) {
+        return expressions.stream().map(TestingDatabases::toText).toList();
+    }
+
+    private static String toText(Expression expression) {
+        List<String> operands = toTexts(expression.getChildren());
+        return switch (expression) {
+            case Expression.Column column -> column.name();
+            case Expression.Literal literal -> String.valueOf(literal.text());
+            case Expression.Lookup lookup -> lookup.table() + operands + "." + lookup.column();
+            case Expression.Call call
+            when call.name().matches("\\W+|and|or") -> "(" + String.join(" " + call.name() + " ", operands) + ")";
+            case Expression.Call call -> call.name() + "(" + String.join(", ", operands) + ")";
+        };
+    }
+}
