@@ -38,7 +38,9 @@ public final class DuckDbErrors {
                     ErrorCode.NUMERIC_VALUE_OUT_OF_RANGE),
             new Rule("^Conversion: Could not convert string", ErrorCode.INVALID_TEXT_REPRESENTATION),
             new Rule("^Conversion: Unimplemented type for cast", ErrorCode.CANNOT_COERCE),
-            new Rule("^Conversion:.*(out of range|Could not cast value|Failed to cast decimal value)", ErrorCode.NUMERIC_VALUE_OUT_OF_RANGE),
+            new Rule(
+                    "^Conversion:.*(out of range|Could not cast value|Failed to cast decimal value)",
+                    ErrorCode.NUMERIC_VALUE_OUT_OF_RANGE),
             new Rule("^Conversion:", ErrorCode.DATA_EXCEPTION),
             new Rule("^Out of Range: cannot take logarithm", ErrorCode.INVALID_ARGUMENT_FOR_LOGARITHM),
             new Rule("^Out of Range: cannot take square root", ErrorCode.INVALID_ARGUMENT_FOR_POWER_FUNCTION),
