@@ -18,6 +18,7 @@ import dev.carpool.transport.http.Routes;
 import dev.carpool.transport.rpc.RpcHandlers;
 import dev.carpool.transport.rpc.RpcOptions;
 import dev.carpool.transport.rpc.RpcServer;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
@@ -27,6 +28,9 @@ import org.slf4j.LoggerFactory;
 /** A running hub: it receives transfers from sites, retains them, runs residual queries and stores their results. */
 public final class HubNode implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(HubNode.class);
+
+    /** DuckDB's cost for each statement grows with its threads, and a hub runs many statements at once anyway. */
+    private static final int MAX_DEFAULT_THREADS = 8;
 
     /** In the order in which they close. */
     private final Deque<AutoCloseable> components = new ArrayDeque<>();
@@ -64,8 +68,15 @@ public final class HubNode implements AutoCloseable {
                         ErrorCode.CONFIG_FILE_ERROR, "The topology does not list this hub: name=" + config.name()));
         // The registry that serves the metrics must exist before any component registers one.
         Routes routes = new Routes().addHealth(Optional::empty).addMetrics();
-        Database database = addComponent(openDatabase(config));
-        database.run(PostgresFunctions::install);
+        Settings settings = config.settings();
+        long threadCount = settings.getLong(
+                "hub.threads",
+                Math.min(MAX_DEFAULT_THREADS, Runtime.getRuntime().availableProcessors()));
+        long memoryMib = settings.getLong("hub.memory_mib", 4096);
+        Database database =
+                openDatabase(threadCount, memoryMib, config.dataDirectory().resolve("spill"));
+        Database serialDatabase =
+                openDatabase(1, memoryMib / 4, config.dataDirectory().resolve("serial-spill"));
         RpcHandlers handlers = new RpcHandlers();
         HubConnections peers = addComponent(new HubConnections(config));
         SiteLinks links = addComponent(new SiteLinks(config, database, handlers, peers::getClient));
@@ -73,21 +84,22 @@ public final class HubNode implements AutoCloseable {
         ReferenceStore references = links.getReferenceStore();
         HubAggregateStore store =
                 addComponent(new HubAggregateStore(config, database, gateway, references, handlers, peers::getClient));
-        addComponent(new HubExecutor(config, database, new HubExecutor.Sources(gateway, references, store), peers))
+        addComponent(new HubExecutor(
+                        config,
+                        new HubExecutor.Databases(database, serialDatabase),
+                        new HubExecutor.Sources(gateway, references, store),
+                        peers))
                 .registerMethods(handlers);
         addComponent(RpcServer.start(config.listenHost(), address.rpcPort(), RpcOptions.of(config), handlers));
         addComponent(HttpServer.start(config, routes));
     }
 
-    /** The database holds only what a hub can obtain again, so it is in memory and spills to the data directory. */
-    private static Database openDatabase(NodeConfig config) {
-        Settings settings = config.settings();
-        return Database.open(new Database.Options(
-                null,
-                Math.toIntExact(
-                        settings.getLong("hub.threads", Runtime.getRuntime().availableProcessors())),
-                settings.getLong("hub.memory_mib", 4096),
-                config.dataDirectory().resolve("spill")));
+    /** A database holds only what a hub can obtain again, so it is in memory and spills to the data directory. */
+    private Database openDatabase(long threadCount, long memoryMib, Path spillDirectory) {
+        Database database = addComponent(
+                Database.open(new Database.Options(null, Math.toIntExact(threadCount), memoryMib, spillDirectory)));
+        database.run(PostgresFunctions::install);
+        return database;
     }
 
     private <T extends AutoCloseable> T addComponent(T component) {

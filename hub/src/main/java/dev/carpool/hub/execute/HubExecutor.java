@@ -48,7 +48,15 @@ public final class HubExecutor implements AutoCloseable {
     /** Where a hub's data comes from. */
     public record Sources(ObservedSiteGateway gateway, ReferenceStore references, AggregateStore store) {}
 
-    public HubExecutor(NodeConfig config, Database database, Sources sources, HubCaller peers) {
+    /**
+     * Where a hub runs SQL.
+     *
+     * @param parallel holds the reference tables
+     * @param serial has one thread for each statement, which makes a small statement several times cheaper
+     */
+    public record Databases(Database parallel, Database serial) {}
+
+    public HubExecutor(NodeConfig config, Databases databases, Sources sources, HubCaller peers) {
         this.config = config;
         gateway = sources.gateway;
         store = sources.store;
@@ -68,13 +76,13 @@ public final class HubExecutor implements AutoCloseable {
         services = new QueryExecution.Services(
                 sources.references,
                 pool,
-                new ResidualRunner(database, settings.getLong("result.max_mib", 128) << 20),
+                new ResidualRunner(databases, settings.getLong("result.max_mib", 128) << 20),
                 new ResultReplicator(config.name(), resultLog, peers));
         // A window's queries all wait for its filters, so they overtake the queued residuals.
         filters = new FilterEvaluator(
                 config.catalog(),
                 config.topology(),
-                database,
+                databases.parallel,
                 sources.references,
                 pool.getExecutor(Duration.ofMinutes(-1)));
         inventory = new HubInventory(gateway, store);

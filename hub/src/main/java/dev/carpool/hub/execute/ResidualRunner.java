@@ -9,6 +9,7 @@ import dev.carpool.planner.protocol.RunQuery;
 import dev.carpool.storage.ChunkIo;
 import dev.carpool.storage.ChunkScan;
 import dev.carpool.storage.Database;
+import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.codec.ColumnVector;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
@@ -33,12 +34,13 @@ import org.slf4j.LoggerFactory;
 final class ResidualRunner {
     private static final Logger LOG = LoggerFactory.getLogger(ResidualRunner.class);
     private static final Duration INTERRUPT_INTERVAL = Duration.ofMillis(100);
+    private static final long MAX_SERIAL_CELLS = 200_000;
 
-    private final Database database;
+    private final HubExecutor.Databases databases;
     private final long maxResultSize;
 
-    ResidualRunner(Database database, long maxResultSize) {
-        this.database = database;
+    ResidualRunner(HubExecutor.Databases databases, long maxResultSize) {
+        this.databases = databases;
         this.maxResultSize = maxResultSize;
     }
 
@@ -68,6 +70,9 @@ final class ResidualRunner {
             }
             String sql = toWithClause(relations)
                     + request.residualSql().replace(CompiledQuery.SNAPSHOT_VERSION_TOKEN, Long.toString(version));
+            boolean isSmall = references == null
+                    && chunks.stream().mapToLong(ChunkCodec::getRowCount).sum() <= MAX_SERIAL_CELLS;
+            Database database = isSmall ? databases.serial() : databases.parallel();
             return database.call(connection -> executeSql(connection, sql, request.columnCount(), query));
         } finally {
             scans.forEach(ChunkScan::close);

@@ -41,7 +41,10 @@ final class TestingHub implements AggregateStore, ReferenceStore, SiteGateway, A
 
     TestingHub(NodeConfig config, HubCaller peers) {
         executor = new HubExecutor(
-                config, database, new HubExecutor.Sources(new ObservedSiteGateway(this), this, this), peers);
+                config,
+                new HubExecutor.Databases(database, database),
+                new HubExecutor.Sources(new ObservedSiteGateway(this), this, this),
+                peers);
         RpcHandlers handlers = new RpcHandlers();
         executor.registerMethods(handlers);
         server = RpcServer.start("127.0.0.1", 0, RpcOptions.of(config), handlers);
