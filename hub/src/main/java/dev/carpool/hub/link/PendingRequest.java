@@ -16,6 +16,7 @@ final class PendingRequest {
     private long requestId = -1;
     private long sentAtNanos;
     private int recomputationCount;
+    private boolean isMemoryReserved;
     private @Nullable Download download;
 
     /**
@@ -23,6 +24,7 @@ final class PendingRequest {
      *
      * @param sentAtNanos an instant before the site started to compute it
      */
+    @SuppressWarnings("ArrayRecordComponent") // Never modified, and never compared by content.
     record Response(long incarnation, long sentAtNanos, byte[] payload) {}
 
     PendingRequest(SiteRequest request) {
@@ -64,6 +66,18 @@ final class PendingRequest {
         }
         download.rewindCursor();
         return download;
+    }
+
+    /** Reserves heap for a bulk download until the response completes. Deltas and single segments never wait. */
+    boolean tryReserveMemory(DownloadBudget budget, long byteCount) {
+        if (!isMemoryReserved && !isDelta() && byteCount > SiteReply.SEGMENT_BYTES) {
+            if (!budget.tryReserve(byteCount)) {
+                return false;
+            }
+            var _ = response.whenComplete((_, _) -> budget.release(byteCount));
+        }
+        isMemoryReserved = true;
+        return true;
     }
 
     int incrementRecomputationCount() {

@@ -118,7 +118,8 @@ final class ReferenceCopy {
      * baseVersion, a complete copy.
      */
     ChangeReport exportReport(long fromVersion, long laterVersion, long latestCommitVersion, long omittedAgeMs) {
-        long copyVersion = fromVersion < baseVersion ? baseVersion : 0;
+        long oldestVersion = baseVersion;
+        long copyVersion = fromVersion < oldestVersion ? oldestVersion : 0;
         List<TableReport> reports = new ArrayList<>();
         if (copyVersion != 0 || getNextChangeVersion(fromVersion) <= laterVersion) {
             tables.forEach((name, table) -> {

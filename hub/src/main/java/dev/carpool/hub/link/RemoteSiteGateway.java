@@ -79,17 +79,21 @@ final class RemoteSiteGateway implements SiteGateway {
         CompletableFuture<ReferenceStamp> stamped = projections.isEmpty()
                 ? CompletableFuture.completedFuture(ReferenceStamp.NONE)
                 : references.createStamp(projections, Math.max(fromVersion, toVersion));
-        CompletableFuture<CompletableFuture<Transfer>> submitted = stamped.thenApply(stamp -> sites.submitRequest(
-                siteId,
-                new SiteRequest.Fetch(
-                        new TransferKey(definition, dates, fromVersion, toVersion, stamp), chargedQueryIds),
-                response -> new Transfer(
-                        response.incarnation(),
-                        new WireReader(response.payload()).readRemaining(WireReader::readBytes))));
-        CompletableFuture<Transfer> result = submitted.thenCompose(transfer -> transfer);
-        var _ = result.whenComplete((_, _) -> {
-            var _ = submitted.thenAccept(transfer -> transfer.cancel(false));
-        });
+        CompletableFuture<Transfer> result = new CompletableFuture<>();
+        var _ = stamped.thenCompose(stamp -> {
+                    TransferKey key = new TransferKey(definition, dates, fromVersion, toVersion, stamp);
+                    CompletableFuture<Transfer> submitted = sites.submitRequest(
+                            siteId, new SiteRequest.Fetch(key, chargedQueryIds), RemoteSiteGateway::decodeTransfer);
+                    var _ = result.whenComplete((_, _) -> submitted.cancel(false));
+                    return submitted;
+                })
+                .handle((transfer, error) ->
+                        error == null ? result.complete(transfer) : result.completeExceptionally(error));
         return result;
+    }
+
+    private static Transfer decodeTransfer(PendingRequest.Response response) {
+        return new Transfer(
+                response.incarnation(), new WireReader(response.payload()).readRemaining(WireReader::readBytes));
     }
 }

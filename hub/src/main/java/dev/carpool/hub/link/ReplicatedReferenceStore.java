@@ -89,6 +89,7 @@ final class ReplicatedReferenceStore implements ReferenceStore {
      *
      * @param report a {@link ChangeReport}; its age is that of the lower of requiredVersion and toVersion
      */
+    @SuppressWarnings("ArrayRecordComponent") // Never modified, and never compared by content.
     record PeerResponse(long incarnation, long toVersion, byte[] report) {}
 
     ReplicatedReferenceStore(
@@ -193,7 +194,9 @@ final class ReplicatedReferenceStore implements ReferenceStore {
                     "Reference tables are held from base_version=%d, not at version=%d"
                             .formatted(current.getBaseVersion(), version));
         }
+        // An earlier version omits at least as much, so its confirmation is a bound.
         Freshness freshness = findFreshness(current, version)
+                .or(() -> Optional.ofNullable(confirmations.floorEntry(version)).map(Map.Entry::getValue))
                 .orElse(new Freshness(System.nanoTime() - UNCONFIRMED_AGE.toNanos(), 0, IntRanges.EMPTY));
         IntRanges unreachableSites = isSiteUnreachable ? IntRanges.of(REFERENCE_SITE_ID) : IntRanges.EMPTY;
         return new Snapshot(

@@ -24,12 +24,14 @@ final class SiteChannel {
             CompletableFuture.delayedExecutor(2, TimeUnit.MILLISECONDS, Thread::startVirtualThread);
 
     private final int siteId;
+    private final DownloadBudget budget;
     private final Set<PendingRequest> unsentRequests = new LinkedHashSet<>();
     private @Nullable SiteSession session;
     private long disconnectedAtNanos = System.nanoTime();
     private boolean isFlushScheduled;
 
-    SiteChannel(int siteId) {
+    SiteChannel(int siteId, DownloadBudget budget) {
+        this.budget = budget;
         this.siteId = siteId;
     }
 
@@ -67,7 +69,7 @@ final class SiteChannel {
             detachConnection(replaced);
             replaced.close();
         }
-        session = new SiteSession(this, connection, incarnation, this::enqueueRequest);
+        session = new SiteSession(this, connection, incarnation, budget, this::enqueueRequest);
         flushRequests();
     }
 
@@ -89,6 +91,7 @@ final class SiteChannel {
     synchronized void checkTimeouts() {
         if (session != null) {
             session.probeIfSilent();
+            session.resumeDownloads();
         } else if (hasTimedOut()) {
             failUnsentRequests();
         }

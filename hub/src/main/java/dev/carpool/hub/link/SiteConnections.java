@@ -56,9 +56,10 @@ final class SiteConnections implements ConnectionListener {
     SiteConnections(NodeConfig config, HighWaterMarks highWaterMarks) {
         this.catalog = config.catalog();
         this.highWaterMarks = highWaterMarks;
+        DownloadBudget budget = new DownloadBudget(Runtime.getRuntime().maxMemory() / 4);
         for (SiteLink site : config.topology().sites()) {
             siteIdsByName.put(SiteLink.getNodeName(site.siteId()), site.siteId());
-            channels.put(site.siteId(), new SiteChannel(site.siteId()));
+            channels.put(site.siteId(), new SiteChannel(site.siteId(), budget));
         }
     }
 

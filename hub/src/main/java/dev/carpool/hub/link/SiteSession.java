@@ -19,7 +19,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +37,7 @@ final class SiteSession {
     private final Object lock;
     private final RpcConnection connection;
     private final long incarnation;
+    private final DownloadBudget budget;
     private final Consumer<PendingRequest> resubmitter;
     private final RequestCodec codec = new RequestCodec();
     private final Map<Long, PendingRequest> sentRequests = new LinkedHashMap<>();
@@ -48,10 +48,16 @@ final class SiteSession {
     private long silentSinceNanos;
     private boolean isProbing;
 
-    SiteSession(Object lock, RpcConnection connection, long incarnation, Consumer<PendingRequest> resubmitter) {
+    SiteSession(
+            Object lock,
+            RpcConnection connection,
+            long incarnation,
+            DownloadBudget budget,
+            Consumer<PendingRequest> resubmitter) {
         this.lock = lock;
         this.connection = connection;
         this.incarnation = incarnation;
+        this.budget = budget;
         this.resubmitter = resubmitter;
     }
 
@@ -117,6 +123,11 @@ final class SiteSession {
                 }
             }
         }
+        resumeDownloads();
+    }
+
+    /** Spends the available credit, also on downloads that waited for the hub's memory budget. */
+    void resumeDownloads() {
         deltaWindow.requestSegments();
         bulkWindow.requestSegments();
     }
@@ -173,17 +184,22 @@ final class SiteSession {
         }
 
         void requestSegments() {
+            if (requestedBytes >= WINDOW_BYTES) {
+                return;
+            }
             long now = System.nanoTime();
-            while (requestedBytes < WINDOW_BYTES) {
-                Optional<Map.Entry<PendingRequest, Download>> next = downloads.entrySet().stream()
-                        .filter(entry -> entry.getValue().getUnrequestedBytes() > 0)
-                        .min(Comparator.comparingDouble(
-                                entry -> entry.getValue().getUnrequestedBytes()
-                                        / entry.getKey().getUrgency(now)));
-                if (next.isEmpty()) {
-                    return;
+            List<Map.Entry<PendingRequest, Download>> candidates = downloads.entrySet().stream()
+                    .filter(entry -> entry.getValue().getUnrequestedBytes() > 0)
+                    .sorted(Comparator.comparingDouble(entry -> entry.getValue().getUnrequestedBytes()
+                            / entry.getKey().getUrgency(now)))
+                    .toList();
+            for (Map.Entry<PendingRequest, Download> candidate : candidates) {
+                Download download = candidate.getValue();
+                while (requestedBytes < WINDOW_BYTES
+                        && download.getUnrequestedBytes() > 0
+                        && candidate.getKey().tryReserveMemory(budget, download.getUnrequestedBytes())) {
+                    requestSegment(candidate.getKey(), download);
                 }
-                requestSegment(next.get().getKey(), next.get().getValue());
             }
         }
 

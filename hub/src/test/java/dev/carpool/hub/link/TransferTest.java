@@ -19,6 +19,7 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.hub.link.SiteGateway.Transfer;
@@ -149,6 +150,30 @@ class TransferTest {
         assertThatThrownBy(failing::join).hasMessageContaining("site-1").hasMessageContaining("missing");
         assertThat(cluster.decodeRows(Cells.getColumns(LARGE), valid.join().chunks()))
                 .hasSize(100);
+    }
+
+    @Test
+    void cancelledScansAreInterrupted() {
+        long version = commitRandomSales(1);
+        List<CompletableFuture<Transfer>> endlessScans = Stream.of("min", "max")
+                .map(function -> new Source.Derived(
+                        "SELECT %s(hash(range, product_id)) %% 2 FROM sales, range(1000000000000000)"
+                                .formatted(function),
+                        List.of(PRODUCT),
+                        Map.of("sales", List.of("product_id"))))
+                .map(source ->
+                        fetch(0, new AggregateDefinition(source, List.of(), List.of(PRODUCT), List.of()), version))
+                .toList();
+        long bytesFromSite = cluster.getProxy(1, 0).getBytesFromSite();
+        // The site answers the hub's probe while both of its scan threads are occupied.
+        waitUntil(() -> cluster.getProxy(1, 0).getBytesFromSite() > bytesFromSite);
+        assertThat(endlessScans).noneMatch(CompletableFuture::isDone);
+
+        endlessScans.forEach(scan -> scan.cancel(false));
+
+        CompletableFuture<Transfer> next = fetch(0, SMALL, version);
+        waitUntil(next::isDone);
+        assertThat(next.join().chunks()).hasSize(1);
     }
 
     @Test

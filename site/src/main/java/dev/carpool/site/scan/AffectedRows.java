@@ -24,15 +24,13 @@ import java.util.stream.Stream;
  * with a lookup whose key has changed cells. All other rows contribute equally at both versions.
  */
 final class AffectedRows {
-    private final Database database;
     private final ScanInputs inputs;
     private final TransferKey key;
     private final Map<String, IntRanges> changedDatesByTable;
     private final Map<String, Optional<String>> changedKeysSqlByTable = new HashMap<>();
 
     /** {@code changedDatesByTable} has the site tables that changed between the key's versions. */
-    AffectedRows(Database database, ScanInputs inputs, TransferKey key, Map<String, IntRanges> changedDatesByTable) {
-        this.database = database;
+    AffectedRows(ScanInputs inputs, TransferKey key, Map<String, IntRanges> changedDatesByTable) {
         this.inputs = inputs;
         this.key = key;
         this.changedDatesByTable = changedDatesByTable;
@@ -68,7 +66,8 @@ final class AffectedRows {
         }
         String sql = "SELECT DISTINCT %s - DATE '1970-01-01' FROM %s AS r"
                 .formatted(quoteIdentifier(dateColumn.name()), getRowsSql(key.fromVersion()));
-        return IntRanges.from(database.query(sql, row -> row.getInt(1)).stream().mapToInt(Integer::intValue))
+        return IntRanges.from(inputs.call(connection -> Database.query(connection, sql, row -> row.getInt(1))).stream()
+                        .mapToInt(Integer::intValue))
                 .union(getChangedDates());
     }
 
@@ -128,7 +127,7 @@ final class AffectedRows {
                         keySql,
                         inputs.reader().getDifferenceSql(table.name(), key.fromVersion(), key.toVersion()),
                         joinNames(Stream.concat(table.primaryKey().stream(), columns)));
-        return Optional.of(sql).filter(_ -> database.queryLong("SELECT count(*) FROM (" + sql + ")") > 0);
+        return Optional.of(sql).filter(inputs::hasRows);
     }
 
     private boolean hasChanged(String table) {

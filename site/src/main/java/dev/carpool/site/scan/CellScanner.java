@@ -13,7 +13,6 @@ import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expressions;
 import dev.carpool.storage.ChunkIo;
 import dev.carpool.storage.ChunkScan;
-import dev.carpool.storage.Database;
 import dev.carpool.storage.version.StoreReader;
 import dev.carpool.transport.protocol.TransferKey;
 import java.time.Duration;
@@ -39,7 +38,6 @@ public final class CellScanner {
     private static final long CELL_CACHE_BYTES = 16 << 20;
     private static final int CACHE_ENTRY_OVERHEAD_BYTES = 1024;
 
-    private final Database database;
     private final Cache<VersionRange, Map<String, IntRanges>> changedDatesCache =
             Caffeine.newBuilder().maximumSize(256).executor(Runnable::run).build();
     private final Cache<SliceKey, CachedCells> cellCache = Caffeine.newBuilder()
@@ -61,10 +59,6 @@ public final class CellScanner {
 
     private record CachedCells(long version, List<byte[]> chunks) {}
 
-    public CellScanner(Database database) {
-        this.database = database;
-    }
-
     /** Returns the changed tables with their changed dates. An advance and the diffs after it share the result. */
     public Map<String, IntRanges> getChangedDates(StoreReader reader, long earlierVersion, long laterVersion) {
         return changedDatesCache.get(
@@ -75,24 +69,21 @@ public final class CellScanner {
     public void scanCells(ScanInputs inputs, TransferKey key, Consumer<byte[]> output) {
         AggregateDefinition definition = key.definition();
         if (!key.isDiff()) {
-            exportCells(inputs.getSnapshotCellsSql(key.toVersion(), key.dates()), definition, output);
+            exportCells(inputs, inputs.getSnapshotCellsSql(key.toVersion(), key.dates()), output);
             return;
         }
         AffectedRows affected = new AffectedRows(
-                database,
-                inputs,
-                key,
-                getChangedDates(inputs.reader(), key.getEarlierVersion(), key.getLaterVersion()));
+                inputs, key, getChangedDates(inputs.reader(), key.getEarlierVersion(), key.getLaterVersion()));
         if (affected.isEmpty()) {
             findCachedCells(inputs, key).ifPresent(chunks -> cacheCells(inputs, key, chunks));
             return;
         }
         Optional<Column> dateKey = inputs.findDateColumn().filter(definition.keys()::contains);
         if (definition.isAdditive() && definition.source() instanceof Source.Table) {
-            exportDiff(key, version -> inputs.getCellsSql(affected.getRowsSql(version), version), output);
+            exportDiff(inputs, key, version -> inputs.getCellsSql(affected.getRowsSql(version), version), output);
         } else if (dateKey.isPresent()) {
             IntRanges dates = affected.getDates(dateKey.get());
-            exportDiff(key, version -> inputs.getSnapshotCellsSql(version, dates), output);
+            exportDiff(inputs, key, version -> inputs.getSnapshotCellsSql(version, dates), output);
         } else {
             exportDiffFromCache(inputs, key, affected, output);
         }
@@ -102,19 +93,18 @@ public final class CellScanner {
             ScanInputs inputs, TransferKey key, AffectedRows affected, Consumer<byte[]> output) {
         AggregateDefinition definition = key.definition();
         List<byte[]> oldChunks = findCachedCells(inputs, key)
-                .orElseGet(
-                        () -> materializeCells(inputs.getSnapshotCellsSql(key.fromVersion(), key.dates()), definition));
+                .orElseGet(() -> materializeCells(inputs, inputs.getSnapshotCellsSql(key.fromVersion(), key.dates())));
         try (ChunkScan oldCells = ChunkScan.open(Cells.getColumns(definition), oldChunks)) {
             String oldSql = "FROM " + oldCells.getRelationSql();
             List<byte[]> newChunks = materializeCells(
+                    inputs,
                     findUpdatedCellsSql(inputs, key, affected, oldSql)
-                            .orElseGet(() -> inputs.getSnapshotCellsSql(key.toVersion(), key.dates())),
-                    definition);
+                            .orElseGet(() -> inputs.getSnapshotCellsSql(key.toVersion(), key.dates())));
             cacheCells(inputs, key, newChunks);
             try (ChunkScan newCells = ChunkScan.open(Cells.getColumns(definition), newChunks)) {
                 exportCells(
+                        inputs,
                         new CellAlgebra(definition).getDiffSql(oldSql, "FROM " + newCells.getRelationSql()),
-                        definition,
                         output);
             }
         }
@@ -142,7 +132,7 @@ public final class CellScanner {
         List<String> operands = new ArrayList<>(List.of(oldSql));
         versions.forEach(version -> operands.add(inputs.getCellsSql(affected.getRowsSql(version), version)));
         if (algebra.findLostExtremaSql(oldSql, operands.get(1), operands.get(2))
-                .filter(sql -> database.queryLong("SELECT count(*) FROM (" + sql + ")") > 0)
+                .filter(inputs::hasRows)
                 .isPresent()) {
             return Optional.empty();
         }
@@ -175,18 +165,19 @@ public final class CellScanner {
         cellCache.put(createSliceKey(inputs, key), new CachedCells(key.toVersion(), chunks));
     }
 
-    private List<byte[]> materializeCells(String sql, AggregateDefinition definition) {
-        return database.call(connection -> ChunkIo.export(connection, sql, Cells.getTypes(definition)));
+    private static List<byte[]> materializeCells(ScanInputs inputs, String sql) {
+        return inputs.call(connection -> ChunkIo.export(connection, sql, Cells.getTypes(inputs.definition())));
     }
 
-    private void exportDiff(TransferKey key, Function<Long, String> cellsSql, Consumer<byte[]> output) {
+    private static void exportDiff(
+            ScanInputs inputs, TransferKey key, Function<Long, String> cellsSql, Consumer<byte[]> output) {
         String sql = new CellAlgebra(key.definition())
                 .getDiffSql(cellsSql.apply(key.fromVersion()), cellsSql.apply(key.toVersion()));
-        exportCells(sql, key.definition(), output);
+        exportCells(inputs, sql, output);
     }
 
-    private void exportCells(String sql, AggregateDefinition definition, Consumer<byte[]> output) {
-        database.run(connection -> ChunkIo.exportCells(connection, sql, definition, output));
+    private static void exportCells(ScanInputs inputs, String sql, Consumer<byte[]> output) {
+        inputs.call(connection -> ChunkIo.exportCells(connection, sql, inputs.definition(), output));
     }
 
     private static SliceKey createSliceKey(ScanInputs inputs, TransferKey key) {

@@ -13,7 +13,6 @@ import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Lookup;
 import dev.carpool.core.expression.Expressions;
 import dev.carpool.site.reference.ReferenceView;
-import dev.carpool.storage.Database;
 import dev.carpool.storage.version.StoreReader;
 import dev.carpool.storage.version.VersionedStore;
 import dev.carpool.transport.protocol.TransferKey;
@@ -31,7 +30,6 @@ import org.jspecify.annotations.Nullable;
 public final class DependencyVerifier {
     private static final int MAX_RESULT_COUNT = 1024;
 
-    private final Database database;
     private final VersionedStore store;
     private final Cache<Dependency, Result> results = Caffeine.newBuilder()
             .maximumSize(MAX_RESULT_COUNT)
@@ -47,9 +45,8 @@ public final class DependencyVerifier {
 
     private record Result(long version, boolean isValid) {}
 
-    public DependencyVerifier(Database database, VersionedStore store) {
+    public DependencyVerifier(VersionedStore store) {
         this.store = store;
-        this.database = database;
     }
 
     /** Throws CHECK_VIOLATION if the rows at the transfer's toVersion contradict a dependency. */
@@ -102,7 +99,7 @@ public final class DependencyVerifier {
         if (previous != null && previous.version() == version) {
             return previous.isValid();
         }
-        boolean isValid = previous != null && previous.isValid() && dependency.source() instanceof Source.Table table
+        boolean isValid = (previous != null && previous.isValid() && dependency.source() instanceof Source.Table table)
                 ? checkChangedRows(dependency, inputs, table.name(), previous.version(), version)
                 : checkRows(dependency, inputs, version, null);
         results.put(dependency, new Result(version, isValid));
@@ -137,8 +134,8 @@ public final class DependencyVerifier {
         }
         String sql = """
                 SELECT 1 FROM %s GROUP BY %s
-                HAVING min(k) IS DISTINCT FROM max(k) OR count(k) NOT IN (0, count(*)) LIMIT 1""".formatted(rowsSql, names);
-        return database.query(sql, _ -> true).isEmpty();
+                HAVING min(k) IS DISTINCT FROM max(k) OR count(k) NOT IN (0, count(*))""".formatted(rowsSql, names);
+        return !inputs.hasRows(sql);
     }
 
     /** Returns a relation of the arguments {@code a0..} and the key {@code k}, without rows that have a null argument. */

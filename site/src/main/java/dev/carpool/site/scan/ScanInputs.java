@@ -12,13 +12,22 @@ import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.site.reference.ReferenceView;
+import dev.carpool.storage.Database;
+import dev.carpool.storage.DuckDbErrors;
 import dev.carpool.storage.version.StoreReader;
+import java.sql.SQLException;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import org.duckdb.DuckDBConnection;
 
-/** Generates the relations that one definition reads at a site. */
+/** The relations that one definition reads at a site, and the connection on which its scan runs. */
 public record ScanInputs(
-        int siteId, Catalog catalog, AggregateDefinition definition, StoreReader reader, ReferenceView references) {
+        DuckDBConnection connection,
+        int siteId,
+        Catalog catalog,
+        AggregateDefinition definition,
+        StoreReader reader,
+        ReferenceView references) {
 
     /** Returns the source's rows on some dates, with {@link Cells#SITE}. */
     String getRowsSql(long version, IntRanges dates) {
@@ -45,6 +54,19 @@ public record ScanInputs(
     /** Returns a SELECT of the non-empty cells at a version. */
     String getSnapshotCellsSql(long version, IntRanges dates) {
         return "SELECT * FROM (%s) WHERE row_count > 0".formatted(getCellsSql(getRowsSql(version, dates), version));
+    }
+
+    <T> T call(Database.ConnectionFunction<T> function) {
+        try {
+            return function.apply(connection);
+        } catch (SQLException e) {
+            throw DuckDbErrors.translate(e);
+        }
+    }
+
+    boolean hasRows(String selectSql) {
+        return !call(_ -> Database.query(connection, "SELECT 1 FROM (" + selectSql + ") LIMIT 1", _ -> true))
+                .isEmpty();
     }
 
     LookupJoins createJoins(long version) {

@@ -184,6 +184,7 @@ public final class HubLinks implements AutoCloseable {
     private void runMaintenance() {
         try {
             dialer.updateConnections();
+            producer.interruptAbandonedScans();
             spool.removeExpiredPayloads();
             ledger.flush();
         } catch (RuntimeException e) {

@@ -20,7 +20,6 @@ import dev.carpool.transport.protocol.SiteRequest.GetStatistics;
 import dev.carpool.transport.rpc.Priority;
 import dev.carpool.transport.rpc.RpcCall;
 import dev.carpool.transport.rpc.RpcConnection;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -132,9 +131,9 @@ final class HubSession {
     private SiteReply createReply(
             long requestId, PayloadProducer.Result result, ReplySender sender, LongConsumer byteCounter) {
         Spool.Payload payload = result.payload();
-        ByteBuffer content = payload.content();
+        byte[] content = payload.content();
         if (content != null && (payload.byteCount() == 0 || sender.getUnsentBytes() < MAX_UNSENT_INLINE_BYTES)) {
-            return new SiteReply.Inline(requestId, content.array());
+            return new SiteReply.Inline(requestId, content);
         }
         spool.retain(result.key(), payload);
         synchronized (spooledByteCounters) {

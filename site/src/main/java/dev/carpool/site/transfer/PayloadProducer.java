@@ -27,16 +27,14 @@ import dev.carpool.transport.protocol.StatisticsCodec;
 import dev.carpool.transport.protocol.TransferKey;
 import dev.carpool.transport.protocol.WireWriter;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import org.duckdb.DuckDBConnection;
 
 /** Computes the payloads of requests. Its methods block, and are called on virtual threads. */
 final class PayloadProducer {
@@ -49,8 +47,8 @@ final class PayloadProducer {
     private final ReferenceReplica replica;
     private final DependencyVerifier verifier;
     private final AtomicLong closedVersion = new AtomicLong();
-    private final CellScanner scanner;
-    private final Map<SpoolKey, Computation> computations = new HashMap<>();
+    private final CellScanner scanner = new CellScanner();
+    private final SharedComputations computations;
 
     /** The consumer of a payload. */
     interface Requester {
@@ -68,8 +66,6 @@ final class PayloadProducer {
 
     private record SpoolKey(long incarnation, TransferKey transfer) {}
 
-    private record Computation(List<Requester> requesters, CompletableFuture<Payload> payload) {}
-
     PayloadProducer(NodeConfig config, Database database, VersionedStore store, ScanPools pools, Spool spool) {
         this.config = config;
         this.catalog = config.catalog();
@@ -78,8 +74,8 @@ final class PayloadProducer {
         this.pools = pools;
         this.spool = spool;
         this.replica = new ReferenceReplica(catalog, database, pools.getChangeExecutor(), store::getOldestVersion);
-        this.scanner = new CellScanner(database);
-        this.verifier = new DependencyVerifier(database, store);
+        this.computations = new SharedComputations(database);
+        this.verifier = new DependencyVerifier(store);
     }
 
     Result produceStatistics() {
@@ -132,30 +128,24 @@ final class PayloadProducer {
         }
         closeVersion(fetch.key().getLaterVersion());
         ReferenceView references = replica.openView(fetch.key(), requester::readProjection);
-        Computation computation;
-        synchronized (computations) {
-            computation = computations.computeIfAbsent(
-                    key,
-                    _ -> new Computation(
-                            new ArrayList<>(),
-                            CompletableFuture.supplyAsync(
-                                    () -> computeCells(key, references, requester), pools.getExecutor(fetch))));
-            computation.requesters().add(requester);
-        }
-        return new Result(key, computation.payload().join());
+        Payload payload = computations.computePayload(
+                key,
+                requester::isAbandoned,
+                pools.getExecutor(fetch),
+                connection -> computeCells(connection, key, references, requester));
+        return new Result(key, payload);
     }
 
-    private Payload computeCells(SpoolKey key, ReferenceView references, Requester requester) {
-        synchronized (computations) {
-            if (Objects.requireNonNull(computations.get(key)).requesters().stream()
-                    .allMatch(Requester::isAbandoned)) {
-                computations.remove(key);
-                throw new CarpoolException(ErrorCode.QUERY_CANCELED, "The transfer has no consumer");
-            }
-        }
+    void interruptAbandonedScans() {
+        computations.interruptAbandonedComputations();
+    }
+
+    private Payload computeCells(
+            DuckDBConnection connection, SpoolKey key, ReferenceView references, Requester requester) {
         TransferKey transfer = key.transfer();
         try (StoreReader reader = openReader(transfer.getEarlierVersion(), requester)) {
-            ScanInputs inputs = new ScanInputs(config.siteId(), catalog, transfer.definition(), reader, references);
+            ScanInputs inputs =
+                    new ScanInputs(connection, config.siteId(), catalog, transfer.definition(), reader, references);
             verifier.verify(inputs, transfer);
             return spool.write(
                     key,
@@ -164,10 +154,6 @@ final class PayloadProducer {
                         frame.writeBytes(chunk);
                         output.accept(frame.toByteArray());
                     }));
-        } finally {
-            synchronized (computations) {
-                computations.remove(key);
-            }
         }
     }
 

@@ -7,7 +7,6 @@ import dev.carpool.core.ErrorCode;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -53,7 +52,8 @@ final class Spool {
      * @param content the bytes of a payload of at most one segment; null if they are in a file
      * @param checksums one for each segment of the file
      */
-    record Payload(long attemptId, long byteCount, @Nullable ByteBuffer content, List<Integer> checksums) {}
+    @SuppressWarnings("ArrayRecordComponent") // Never modified, and never compared by content.
+    record Payload(long attemptId, long byteCount, byte @Nullable [] content, List<Integer> checksums) {}
 
     private record Entry(Object key, Payload payload, long accessedAtMs) {}
 
@@ -93,7 +93,7 @@ final class Spool {
 
     /** Makes a small payload readable by its attempt id, from memory or, past the memory budget, from disk. */
     synchronized void retain(Object key, Payload payload) {
-        ByteBuffer content = payload.content();
+        byte[] content = payload.content();
         if (content == null || entriesByAccessTime.containsKey(payload.attemptId())) {
             return;
         }
@@ -101,7 +101,7 @@ final class Spool {
             addEntry(key, payload);
             return;
         }
-        int checksum = appendSegment(payload.attemptId(), content.array());
+        int checksum = appendSegment(payload.attemptId(), content);
         addEntry(key, new Payload(payload.attemptId(), payload.byteCount(), null, List.of(checksum)));
     }
 
@@ -117,9 +117,9 @@ final class Spool {
                     ErrorCode.PROTOCOL_VIOLATION,
                     "segment_index=%d is outside byte_count=%d".formatted(segmentIndex, payload.byteCount()));
         }
-        ByteBuffer content = payload.content();
+        byte[] content = payload.content();
         if (content != null) {
-            return content.array();
+            return content;
         }
         byte[] segment = new byte[(int) Math.min(SEGMENT_BYTES, payload.byteCount() - offset)];
         try (RandomAccessFile file = new RandomAccessFile(getPath(attemptId).toFile(), "r")) {
@@ -242,7 +242,7 @@ final class Spool {
 
         Payload finish() {
             if (checksums.isEmpty()) {
-                return new Payload(attemptId, byteCount, ByteBuffer.wrap(segment.toByteArray()), List.of());
+                return new Payload(attemptId, byteCount, segment.toByteArray(), List.of());
             }
             flushSegment();
             return new Payload(attemptId, byteCount, null, List.copyOf(checksums));

@@ -47,9 +47,11 @@ public final class LinkProtocol {
     public record SiteState(long incarnation, long latestCommitVersion) {}
 
     /** A batch of requests. Packets are numbered from 0 on each connection. */
+    @SuppressWarnings("ArrayRecordComponent") // Never modified, and never compared by content.
     public record RequestPacket(long sequenceNumber, byte[] bytes) {}
 
     /** A message that is encoded already. */
+    @SuppressWarnings("ArrayRecordComponent") // Never modified, and never compared by content.
     public record Bytes(byte[] bytes) {}
 
     /** One segment of the payload that a {@link SiteReply.Spooled} announced. */

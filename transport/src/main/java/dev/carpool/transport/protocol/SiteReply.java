@@ -12,6 +12,7 @@ public sealed interface SiteReply {
     long requestId();
 
     /** A complete payload. */
+    @SuppressWarnings("ArrayRecordComponent") // Never modified, and never compared by content.
     record Inline(long requestId, byte[] payload) implements SiteReply {}
 
     /**
