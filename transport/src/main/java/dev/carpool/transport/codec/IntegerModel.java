@@ -9,8 +9,8 @@ import java.util.Arrays;
  */
 final class IntegerModel {
     private static final int INPUT_COUNT = 4;
-    private static final int MODELLED_MANTISSA_BITS = 4;
-    private static final int MAX_FULLY_MODELLED_LENGTH = 9;
+    private static final int MODELLED_MANTISSA_BITS = 1;
+    private static final int MAX_FULLY_MODELLED_LENGTH = 5;
 
     /** A counter holds a probability in its upper 22 bits and its number of updates in the lower 10. */
     private static final int COUNT_BITS = 10;
@@ -19,7 +19,7 @@ final class IntegerModel {
     private static final int MAX_COUNT = 1023;
     private static final float LEARNING_RATE = 0.01f;
     private static final float MAX_LOGIT = 11;
-    private static final int TABLE_SIZE = 4096;
+    private static final int TABLE_SIZE = 1024;
     private static final float[] LOGITS = new float[TABLE_SIZE];
     private static final int[] PROBABILITIES = new int[TABLE_SIZE];
     private static final int[] UPDATE_RATES = new int[MAX_COUNT + 1];
@@ -55,7 +55,7 @@ final class IntegerModel {
     private int hash3;
 
     IntegerModel(BitCoder coder, int expectedValueCount) {
-        int tableBits = Math.clamp(getLength(expectedValueCount) + 6L, 8, 17);
+        int tableBits = Math.clamp(getLength(expectedValueCount) + 5L, 8, 15);
         this.coder = coder;
         this.counters = new int[1 << tableBits];
         this.hashShift = Integer.SIZE - tableBits;
@@ -113,7 +113,10 @@ final class IntegerModel {
     }
 
     private int codeBit(int kind, int node, int actualBit) {
-        int nodeHash = ((node << KIND_BITS) + kind) * 0x9e3779b1;
+        // The most frequent decisions of a context share a cache line.
+        int nodeHash = kind < LENGTH_CLASS && node == 0
+                ? kind << hashShift
+                : kind == LENGTH_CLASS && node < 12 ? node << hashShift : ((node << KIND_BITS) + kind) * 0x9e3779b1;
         int slot0 = (hash0 + nodeHash) >>> hashShift;
         int slot1 = (hash1 + nodeHash) >>> hashShift;
         int slot2 = (hash2 + nodeHash) >>> hashShift;
@@ -131,8 +134,8 @@ final class IntegerModel {
         int probability = PROBABILITIES[Math.max(0, Math.min(TABLE_SIZE - 1, index))];
         int bit = coder.code(actualBit, probability);
         int error = (bit << BitCoder.PROBABILITY_BITS) - probability;
-        // Most decisions of a well predicted column are near certain, and have nothing left to teach.
-        if (Math.abs(error) > 8) {
+        // A decision that was nearly certain has little left to teach.
+        if (Math.abs(error) > 64) {
             float step = error * (LEARNING_RATE / 65536);
             weights[first] += step * logit0;
             weights[first + 1] += step * logit1;
@@ -148,7 +151,7 @@ final class IntegerModel {
 
     /** The probability is stored as a signed offset from even odds, so that a zeroed table needs no initialization. */
     private float getLogit(int slot) {
-        return LOGITS[(counters[slot] >> 20) + TABLE_SIZE / 2];
+        return LOGITS[(counters[slot] >> 22) + TABLE_SIZE / 2];
     }
 
     private void updateCounter(int slot, int bit) {

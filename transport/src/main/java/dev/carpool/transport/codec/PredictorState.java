@@ -1,12 +1,19 @@
 package dev.carpool.transport.codec;
 
+import org.jspecify.annotations.Nullable;
+
 /** Runs a {@link Predictor} down a column. A group that loses its slot to another starts again from the last group. */
 final class PredictorState {
     private static final double MEAN_DECAY = 0.875;
+    private static final int LARGE_CHUNK_ROWS = 4096;
 
     private final ColumnPlan plan;
     private final Predictor predictor;
-    private final long[][] columns;
+    private final long[] values;
+    private final long @Nullable [] bases;
+    private final long @Nullable [] offsets;
+    private final long @Nullable [] firstGroups;
+    private final long @Nullable [] secondGroups;
     private final int hashShift;
     private final long[] groupHashes;
     private final long[] lastValues;
@@ -20,10 +27,14 @@ final class PredictorState {
     PredictorState(ColumnPlan plan, long[][] columns) {
         this.plan = plan;
         this.predictor = plan.predictor();
-        this.columns = columns;
+        this.values = columns[plan.column()];
+        this.bases = findColumn(columns, predictor.base());
+        this.offsets = findColumn(columns, predictor.offset());
+        this.firstGroups = findColumn(columns, predictor.firstGroup());
+        this.secondGroups = findColumn(columns, predictor.secondGroup());
         int tableBits = predictor.firstGroup() == Predictor.NONE
                 ? 1
-                : Math.min(IntegerModel.getLength(columns[0].length) + 1, 13);
+                : Math.min(IntegerModel.getLength(values.length) + 1, values.length < LARGE_CHUNK_ROWS ? 9 : 12);
         this.hashShift = Long.SIZE - tableBits;
         this.groupHashes = new long[1 << tableBits];
         this.lastValues = new long[1 << tableBits];
@@ -38,9 +49,11 @@ final class PredictorState {
 
     /** {@code isRestart} says that the column is a sort key and an earlier sort key has changed. */
     long predict(int row, boolean isRestart) {
+        if (predictor.kind() == Predictor.Kind.ORIGIN) {
+            return plan.origin();
+        }
         long hash =
-                ((getValue(predictor.firstGroup(), row) * 0x9e3779b97f4a7c15L + getValue(predictor.secondGroup(), row))
-                                * 0xbf58476d1ce4e5b9L)
+                ((getValue(firstGroups, row) * 0x9e3779b97f4a7c15L + getValue(secondGroups, row)) * 0xbf58476d1ce4e5b9L)
                         | 1;
         slot = (int) (hash >>> hashShift);
         isNewGroup = groupHashes[slot] != hash;
@@ -49,13 +62,12 @@ final class PredictorState {
             case ORIGIN -> plan.origin();
             case DELTA -> isRestart || row == 0 ? plan.origin() : lastValues[source];
             case REPEAT -> lastValues[source];
-            case SCALED -> getValue(predictor.base(), row) * plan.unit();
+            case SCALED -> getValue(bases, row) * plan.unit();
             case RATIO, MEAN_RATIO ->
                 getOffset(row)
                         + (denominators[source] == 0
                                 ? 0
-                                : Math.round(
-                                        getValue(predictor.base(), row) * numerators[source] / denominators[source]));
+                                : Math.round(getValue(bases, row) * numerators[source] / denominators[source]));
         };
         groupHashes[slot] = hash;
         return prediction;
@@ -63,11 +75,11 @@ final class PredictorState {
 
     /** Learns from the value of the row that was predicted last. */
     void update(int row) {
-        long value = columns[plan.column()][row];
+        long value = values[row];
         previousSlot = slot;
         lastValues[slot] = value;
         if (predictor.kind() == Predictor.Kind.RATIO || predictor.kind() == Predictor.Kind.MEAN_RATIO) {
-            double base = (double) getValue(predictor.base(), row);
+            double base = (double) getValue(bases, row);
             double decay = isNewGroup ? 0 : base == 0 ? 1 : getDecay((double) (value - prediction), Math.abs(base));
             numerators[slot] = decay * numerators[slot] + Math.signum(base) * (double) (value - getOffset(row));
             denominators[slot] = decay * denominators[slot] + Math.abs(base);
@@ -83,10 +95,14 @@ final class PredictorState {
     }
 
     private long getOffset(int row) {
-        return predictor.offsetSign() * getValue(predictor.offset(), row);
+        return predictor.offsetSign() * getValue(offsets, row);
     }
 
-    private long getValue(int column, int row) {
-        return column == Predictor.NONE ? 1 : columns[column][row];
+    private static long getValue(long @Nullable [] column, int row) {
+        return column == null ? 1 : column[row];
+    }
+
+    static long @Nullable [] findColumn(long[][] columns, int column) {
+        return column == Predictor.NONE ? null : columns[column];
     }
 }

@@ -2,16 +2,18 @@ package dev.carpool.transport.codec;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Codes the rows of a predictive chunk, in either direction: the decoder fills in the columns that the encoder reads. */
 final class RowCoder {
     private static final int MAX_EXACT_BUCKET = 32;
-    private static final int SLOW_WINDOW = 32;
-    private static final int FAST_WINDOW = 4;
+    private static final int SLOW_WINDOW_BITS = 5;
+    private static final int FAST_WINDOW_BITS = 2;
+    private static final int FRACTION_BITS = 10;
 
     private final long[][] columns;
     private final int keyCount;
-    private final List<ColumnCoder> coders;
+    private final ColumnCoder[] coders;
 
     /** The position of the first sort key that differs from the previous row, or keyCount while none has. */
     private int changedKey;
@@ -25,7 +27,7 @@ final class RowCoder {
         this.keyCount = keyCount;
         this.coders = IntStream.range(0, plans.size())
                 .mapToObj(position -> new ColumnCoder(coder, plans.get(position), position))
-                .toList();
+                .toArray(ColumnCoder[]::new);
     }
 
     /** Maps small values to themselves, and others to their length and next bit. The result fits a byte. */
@@ -56,11 +58,13 @@ final class RowCoder {
         private final long[] values;
         private final PredictorState predictor;
         private final IntegerModel model;
+        private final MatchGate gate;
+        private final long @Nullable [] hints;
 
-        /** Moving averages of the residuals' magnitudes since the first sort key changed. */
-        private float slowMagnitude;
+        /** Moving averages of the residuals' magnitudes since the first sort key changed, in fixed point. */
+        private long slowMagnitude;
 
-        private float fastMagnitude;
+        private long fastMagnitude;
         private int runLength;
         private int lastResidual;
         private int wasDivisible;
@@ -71,6 +75,8 @@ final class RowCoder {
             this.position = position;
             this.values = columns[plan.column()];
             this.predictor = new PredictorState(plan, columns);
+            this.gate = new MatchGate(coder, values.length);
+            this.hints = PredictorState.findColumn(columns, plan.contextColumn());
             this.model = new IntegerModel(coder, values.length);
         }
 
@@ -80,17 +86,18 @@ final class RowCoder {
             if (keyCount > 1 && changedKey == 0) {
                 runLength = 0;
             }
-            setContexts(row, prediction);
-            long residual;
-            if (plan.predictor().kind() != Predictor.Kind.REPEAT) {
-                residual = model.codeValue(values[row] - prediction, plan.unit());
-                values[row] = prediction + residual;
+            int state = 4 * Math.min(changedKey, 7) + (predictor.isNewGroup() ? 2 : 0) + wasDivisible;
+            int hint = hints == null ? 0 : toValueBucket(hints[row]);
+            int gateContext =
+                    4 * (32 * hint + state) + (lastResidual == 0 ? 2 : 0) + ((recentResiduals & 0xff) == 0 ? 1 : 0);
+            long residual = 0;
+            if (gate.codeCertainMatch(gateContext, values[row] == prediction)) {
+                values[row] = prediction;
             } else {
-                residual = model.codeMatch(values[row] == prediction) ? 0 : 1;
-                values[row] = residual == 0
-                        ? prediction
-                        : plan.origin() + model.codeValue(values[row] - plan.origin(), plan.unit());
+                setContexts(row, prediction, state, hint);
+                residual = codeResidual(row, prediction);
             }
+            gate.update(residual == 0);
             predictor.update(row);
             maximum = Math.max(maximum, values[row]);
             learn(residual);
@@ -99,21 +106,31 @@ final class RowCoder {
             }
         }
 
-        private void setContexts(int row, long prediction) {
-            int state = 4 * Math.min(changedKey, 7) + (predictor.isNewGroup() ? 2 : 0) + wasDivisible;
-            int hint = plan.contextColumn() == Predictor.NONE ? 0 : toValueBucket(columns[plan.contextColumn()][row]);
-            int slow = toBucket((long) (16 * slowMagnitude));
+        /** Returns the residual, which for a category is only whether the prediction missed. */
+        private long codeResidual(int row, long prediction) {
+            if (plan.predictor().kind() != Predictor.Kind.REPEAT) {
+                values[row] = prediction + model.codeValue(values[row] - prediction, plan.unit());
+                return values[row] - prediction;
+            }
+            boolean isMatch = model.codeMatch(values[row] == prediction);
+            values[row] =
+                    isMatch ? prediction : plan.origin() + model.codeValue(values[row] - plan.origin(), plan.unit());
+            return isMatch ? 0 : 1;
+        }
+
+        private void setContexts(int row, long prediction, int state, int hint) {
+            int slow = toBucket(slowMagnitude >> (FRACTION_BITS - 4));
             // Whether a sort key repeats depends on how far the later keys had come.
             int laterKeys = 0;
             for (int later = position + 1; later < keyCount && row > 0; later++) {
-                laterKeys = 31 * laterKeys + coders.get(later).getKeyBucket(row - 1);
+                laterKeys = 31 * laterKeys + coders[later].getKeyBucket(row - 1);
             }
             int base = plan.predictor().base() == Predictor.NONE
                     ? laterKeys
                     : toBucket(columns[plan.predictor().base()][row]);
             model.setContexts(
                     ((slow * 256 + hint) * 8 + Math.min(IntegerModel.getLength(runLength), 4)) * 32 + state,
-                    ((base * 257 + toBucket((long) (4 * fastMagnitude))) * 32) + state,
+                    ((base * 257 + toBucket(fastMagnitude >> (FRACTION_BITS - 2))) * 32) + state,
                     (toValueBucket(prediction - plan.origin()) * 256 + hint) * 32 + state,
                     ((recentResiduals & 0xffff) * 256 + lastResidual) * 32 + state);
         }
@@ -124,13 +141,13 @@ final class RowCoder {
         }
 
         private void learn(long residual) {
-            float magnitude = Math.abs((float) residual);
-            runLength++;
-            slowMagnitude += (magnitude - slowMagnitude) / Math.min(runLength, SLOW_WINDOW);
-            fastMagnitude += (magnitude - fastMagnitude) / Math.min(runLength, FAST_WINDOW);
+            long magnitude = Math.abs(residual) << FRACTION_BITS;
+            int windowBits = IntegerModel.getLength(runLength++);
+            slowMagnitude += (magnitude - slowMagnitude) >> Math.min(windowBits, SLOW_WINDOW_BITS);
+            fastMagnitude += (magnitude - fastMagnitude) >> Math.min(windowBits, FAST_WINDOW_BITS);
             lastResidual = toBucket(residual);
             recentResiduals = (recentResiduals << Byte.SIZE) | Math.min(lastResidual & 127, 12);
-            wasDivisible = plan.unit() > 1 && residual % plan.unit() == 0 ? 1 : 0;
+            wasDivisible = plan.unit() > 1 && (residual == 0 || residual % plan.unit() == 0) ? 1 : 0;
         }
     }
 }
