@@ -17,6 +17,7 @@ import picocli.CommandLine.ScopeType;
         scope = ScopeType.INHERIT,
         subcommands = {
             ClusterCommand.class,
+            GenerateCommand.class,
             NodeCommand.class,
             WanCommand.class,
         })

@@ -9,7 +9,8 @@ import java.util.regex.Pattern;
 
 /** Rejects misspelled settings. The table in docs/configuration.md, packaged as a resource, is the list of keys. */
 final class SettingKeys {
-    private static final Pattern DOCUMENTED_KEY = Pattern.compile("(?:^\\| |\\G, )`([\\w.]+)(<\\w+>)?`", Pattern.MULTILINE);
+    private static final Pattern DOCUMENTED_KEY =
+            Pattern.compile("(?:^\\| |\\G, )`([\\w.]+)(<\\w+>)?`", Pattern.MULTILINE);
 
     private SettingKeys() {}
 

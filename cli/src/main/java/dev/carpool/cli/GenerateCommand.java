@@ -1,0 +1,59 @@
+package dev.carpool.cli;
+
+import dev.carpool.bench.data.ChainSpec;
+import dev.carpool.bench.data.DataGenerator;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Writes a synthetic data directory. */
+@Command(
+        name = "generate",
+        description = "Writes a synthetic grocery chain: site_<id>/<table>.parquet, schema.sql and chain.json.",
+        showDefaultValues = true)
+final class GenerateCommand implements Callable<Integer> {
+    @Option(names = "--directory", required = true, paramLabel = "DIR")
+    private Path directory = Path.of("");
+
+    @Option(names = "--stores", paramLabel = "N")
+    private int storeCount = 6;
+
+    @Option(names = "--warehouses", paramLabel = "N")
+    private int warehouseCount = 2;
+
+    @Option(names = "--days", paramLabel = "N")
+    private int dayCount = 400;
+
+    @Option(names = "--products", paramLabel = "N")
+    private int productCount = 2000;
+
+    @Option(names = "--lines-per-day", paramLabel = "N", description = "Mean receipt lines per store and day.")
+    private int linesPerDay = 300;
+
+    @Option(names = "--end-date", paramLabel = "DATE", description = "The last generated day.")
+    private LocalDate endDate = LocalDate.parse(ChainSpec.DEFAULT_END_DATE);
+
+    @Option(names = "--seed", paramLabel = "N")
+    private long seed = 1;
+
+    @Option(
+            names = "--site",
+            paramLabel = "ID",
+            split = ",",
+            description = "Writes only these sites. Site 0 holds the reference tables.")
+    private Set<Integer> siteIds = new HashSet<>();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        ChainSpec spec = new ChainSpec(
+                storeCount, warehouseCount, dayCount, productCount, linesPerDay, endDate.toString(), seed);
+        long rowCount = new DataGenerator(spec, directory).generateSites(siteIds, System.err::println);
+        System.out.printf("Wrote %,d rows to %s%n", rowCount, directory);
+        return 0;
+    }
+}
