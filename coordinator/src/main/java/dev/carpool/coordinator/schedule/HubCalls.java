@@ -4,8 +4,10 @@ import dev.carpool.planner.protocol.Failure;
 import dev.carpool.planner.protocol.HubCaller;
 import dev.carpool.transport.rpc.RpcMethod;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -18,6 +20,7 @@ final class HubCalls {
     private final EventLoop loop;
     private final HubCaller caller;
     private final Set<Call> outstanding = new LinkedHashSet<>();
+    private final Map<String, Long> repliedAtNanos = new HashMap<>();
 
     HubCalls(EventLoop loop, HubCaller caller) {
         this.loop = loop;
@@ -37,6 +40,7 @@ final class HubCalls {
         var _ = future.whenComplete((reply, error) -> loop.execute(() -> {
             if (outstanding.remove(call)) {
                 if (error == null) {
+                    repliedAtNanos.put(hub, loop.getNanos());
                     onReply.accept(reply);
                 } else {
                     onFailure.accept(Failure.from(error));
@@ -44,6 +48,11 @@ final class HubCalls {
             }
         }));
         return call;
+    }
+
+    boolean hasRepliedWithin(String hub, Duration duration) {
+        Long nanos = repliedAtNanos.get(hub);
+        return nanos != null && loop.getNanos() - nanos < duration.toNanos();
     }
 
     /** Fails every outstanding call to a hub. */

@@ -122,6 +122,7 @@ final class HubMonitor {
     }
 
     private void sendHeartbeat(HubState hub) {
+        long sentAtNanos = loop.getNanos();
         calls.send(
                 hub.name,
                 HubMethods.HEARTBEAT,
@@ -140,7 +141,11 @@ final class HubMonitor {
                 },
                 failure -> {
                     loop.schedule(HEARTBEAT_INTERVAL, () -> sendHeartbeat(hub));
-                    if (hub.isLive) {
+                    // A hub that is late with a heartbeat but answers other calls is busy, and replanning would add
+                    // load.
+                    boolean isBusy = loop.getNanos() - sentAtNanos >= hubTimeout.toNanos()
+                            && calls.hasRepliedWithin(hub.name, hubTimeout.dividedBy(2));
+                    if (hub.isLive && !isBusy) {
                         markFailed(hub, failure.message());
                     }
                 });

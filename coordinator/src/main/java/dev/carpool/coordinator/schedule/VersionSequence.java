@@ -26,11 +26,14 @@ final class VersionSequence {
     /** Returns the current version, or a new one if that is older than the interval or below minVersion. */
     long chooseVersion(long minVersion) {
         long current = getCurrentVersion();
-        if (current != 0 && current >= minVersion && loop.getNanos() - getChosenAtNanos(current) < interval.toNanos()) {
+        long ageNanos = current == 0 ? 0 : loop.getNanos() - getChosenAtNanos(current);
+        if (current != 0 && current >= minVersion && ageNanos < interval.toNanos()) {
             return current;
         }
-        long version =
-                Math.max(Math.max(loop.getEpochMicros(), current + 1), Math.max(latestCommitVersion, minVersion));
+        // After a version ahead of the clocks, sites number their commits just above it. Advancing at half speed
+        // includes those commits, and lets the clocks catch up.
+        long advanced = current + 1 + TimeUnit.NANOSECONDS.toMicros(ageNanos) / 2;
+        long version = Math.max(Math.max(loop.getEpochMicros(), advanced), Math.max(latestCommitVersion, minVersion));
         chosenAtNanos.put(version, loop.getNanos());
         if (chosenAtNanos.size() > MAX_REMEMBERED_VERSIONS) {
             chosenAtNanos.pollFirstEntry();

@@ -81,6 +81,16 @@ class WindowSchedulerTest {
     }
 
     @Test
+    void returnsToTheClockAfterAVersionInTheFuture() {
+        long futureVersion =
+                runQuery(simulation.loop.getTrueEpochMicros() + 60_000_000).snapshotVersion();
+        simulation.runFor(Duration.ofSeconds(20));
+        assertThat(runQuery(0).snapshotVersion()).isBetween(futureVersion + 10_000_000, futureVersion + 11_000_000);
+        simulation.runFor(Duration.ofMinutes(2));
+        assertThat(runQuery(0).snapshotVersion()).isLessThan(simulation.loop.getTrueEpochMicros());
+    }
+
+    @Test
     void replansTheQueriesOfAPausedHubWithinThreeSeconds() {
         simulation.hubs.pauseHub("hub-1");
         Submission query = simulation.submit("SELECT 1", Sites.FILTERED);

@@ -1,7 +1,5 @@
 package dev.carpool.hub.execute;
 
-import dev.carpool.core.CarpoolException;
-import dev.carpool.core.ErrorCode;
 import dev.carpool.planner.protocol.FetchFragment;
 import dev.carpool.planner.protocol.HubCaller;
 import dev.carpool.planner.protocol.HubMethods;
@@ -21,11 +19,9 @@ final class FragmentExchange {
     private static final Duration TIMEOUT = Duration.ofDays(1);
 
     private final HubCaller peers;
-    private final long maxInputBytes;
 
-    FragmentExchange(HubCaller peers, long maxInputBytes) {
+    FragmentExchange(HubCaller peers) {
         this.peers = peers;
-        this.maxInputBytes = maxInputBytes;
     }
 
     static FetchFragment.Reply createReply(FragmentInput cells, int firstChunkIndex, long receivedAtNanos) {
@@ -42,8 +38,9 @@ final class FragmentExchange {
     }
 
     /** Pulls all chunks from a hub. Cancelling the future stops the pull. */
-    CompletableFuture<FragmentInput> pullFragment(String hub, FetchFragment firstRequest) {
-        Pull pull = new Pull(hub, firstRequest);
+    CompletableFuture<FragmentInput> pullFragment(
+            String hub, FetchFragment firstRequest, FragmentMemory.Reservation reservation) {
+        Pull pull = new Pull(hub, firstRequest, reservation);
         var _ = pull.result.whenComplete((_, _) -> pull.cancelCall());
         pull.requestChunks();
         return pull.result;
@@ -53,13 +50,14 @@ final class FragmentExchange {
         final CompletableFuture<FragmentInput> result = new CompletableFuture<>();
         private final String hub;
         private final FetchFragment first;
+        private final FragmentMemory.Reservation reservation;
         private final List<byte[]> chunks = new ArrayList<>();
         private final AtomicReference<CompletableFuture<?>> call = new AtomicReference<>();
-        private long byteCount;
 
-        Pull(String hub, FetchFragment first) {
+        Pull(String hub, FetchFragment first, FragmentMemory.Reservation reservation) {
             this.hub = hub;
             this.first = first;
+            this.reservation = reservation;
         }
 
         void cancelCall() {
@@ -87,22 +85,16 @@ final class FragmentExchange {
             if (summary == null) {
                 throw new Replies.FailureException(Objects.requireNonNull(reply.failure()));
             }
+            reservation.addChunks(reply.chunks());
             chunks.addAll(reply.chunks());
-            byteCount +=
-                    reply.chunks().stream().mapToLong(chunk -> chunk.length).sum();
-            if (byteCount > maxInputBytes) {
-                throw new CarpoolException(
-                        ErrorCode.PROGRAM_LIMIT_EXCEEDED,
-                        "A fragment of cell_count=%d from %s exceeds hub.max_fragment_mib=%d"
-                                .formatted(summary.cellCount(), hub, maxInputBytes >> 20));
-            }
             if (chunks.size() < summary.chunkCount()) {
                 requestChunks();
             } else {
                 result.complete(new FragmentInput(
                         chunks,
                         Replies.toFreshness(summary.confirmation(), sentAtNanos),
-                        new RunQuery.InputProfile(summary.cellCount(), byteCount, summary.siteLinkBytes())));
+                        new RunQuery.InputProfile(
+                                summary.cellCount(), FragmentMemory.countBytes(chunks), summary.siteLinkBytes())));
             }
         }
     }

@@ -35,10 +35,10 @@ public final class HubExecutor implements AutoCloseable {
 
     private final NodeConfig config;
     private final ObservedSiteGateway gateway;
-    private final AggregateStore store;
+
     private final WindowRegistry windows = new WindowRegistry();
     private final ResultLog resultLog;
-    private final FragmentExchange exchange;
+    private final HubWindow.Services windowServices;
     private final QueryExecution.Services services;
     private final FilterEvaluator filters;
     private final HubInventory inventory;
@@ -59,7 +59,7 @@ public final class HubExecutor implements AutoCloseable {
     public HubExecutor(NodeConfig config, Databases databases, Sources sources, HubCaller peers) {
         this.config = config;
         gateway = sources.gateway;
-        store = sources.store;
+
         Settings settings = config.settings();
         resultLog = ResultLog.open(
                 new ResultLog.Options(
@@ -68,7 +68,12 @@ public final class HubExecutor implements AutoCloseable {
                                 .plus(RETENTION_MARGIN),
                         settings.getLong("result.disk_mib", 16_384) << 20),
                 System::nanoTime);
-        exchange = new FragmentExchange(peers, settings.getLong("hub.max_fragment_mib", 512) << 20);
+        FragmentMemory memory = new FragmentMemory(
+                settings.getLong("hub.max_fragment_mib", 512) << 20,
+                settings.getLong(
+                                "hub.fragment_memory_mib", (Runtime.getRuntime().maxMemory() >> 20) / 3)
+                        << 20);
+        windowServices = new HubWindow.Services(config.name(), sources.store, new FragmentExchange(peers), memory);
         CostOrderedPool pool = new CostOrderedPool(
                 "residual",
                 Math.toIntExact(settings.getLong(
@@ -85,7 +90,7 @@ public final class HubExecutor implements AutoCloseable {
                 databases.parallel,
                 sources.references,
                 pool.getExecutor(Duration.ofMinutes(-1)));
-        inventory = new HubInventory(gateway, store);
+        inventory = new HubInventory(gateway, sources.store);
         Metrics.gauge("carpool.hub.open_windows", windows, WindowRegistry::getWindowCount);
         var _ = timer.scheduleWithFixedDelay(windows::expireLeader, 1, 1, TimeUnit.SECONDS);
     }
@@ -122,7 +127,7 @@ public final class HubExecutor implements AutoCloseable {
 
     private Empty openWindow(OpenWindow request) {
         windows.checkTerm(request.term());
-        windows.addWindow(request.term(), request.windowId(), new HubWindow(request, config.name(), store, exchange));
+        windows.addWindow(request.term(), request.windowId(), new HubWindow(request, windowServices));
         return Empty.INSTANCE;
     }
 

@@ -23,24 +23,50 @@ import org.jspecify.annotations.Nullable;
 /** An open window at one hub: its leases, and each fragment's cells, which are read or pulled once. Thread-safe. */
 final class HubWindow {
     private final OpenWindow request;
-    private final String hubName;
-    private final FragmentExchange exchange;
+    private final Services services;
     private final Map<Integer, CoverLease> leases = new HashMap<>();
     /** By fragment index, then by the hub that reads the sites. */
-    private final Map<Integer, Map<String, CompletableFuture<FragmentInput>>> parts = new HashMap<>();
+    private final Map<Integer, Map<String, Part>> parts = new HashMap<>();
 
     private final BitSet releasedFragments = new BitSet();
     private final Map<String, CompletableFuture<?>> queries = new HashMap<>();
     private boolean isClosed;
 
-    HubWindow(OpenWindow request, String hubName, AggregateStore store, FragmentExchange exchange) {
+    /** What the windows of one hub share. */
+    record Services(String hubName, AggregateStore store, FragmentExchange exchange, FragmentMemory memory) {}
+
+    /** The cells of one fragment at the sites of one hub. */
+    private record Part(int fragmentIndex, CompletableFuture<FragmentInput> cells, FragmentMemory.Reservation memory) {
+        <T> void completeFrom(CompletableFuture<T> source, Function<T, FragmentInput> converter) {
+            var _ = cells.whenComplete((_, _) -> source.cancel(false));
+            var _ = source.thenApply(converter).whenComplete((input, error) -> {
+                if (error == null) {
+                    cells.complete(input);
+                } else {
+                    completeWithError(error);
+                }
+            });
+        }
+
+        void completeWithError(Throwable error) {
+            memory.close();
+            cells.completeExceptionally(
+                    new Replies.FailureException(Replies.toFailure(error).withFragmentIndex(fragmentIndex)));
+        }
+
+        void releaseCells() {
+            cells.cancel(false);
+            memory.close();
+        }
+    }
+
+    HubWindow(OpenWindow request, Services services) {
         this.request = request;
-        this.hubName = hubName;
-        this.exchange = exchange;
+        this.services = services;
         List<Integer> coverIndexes = List.copyOf(request.covers().keySet());
         if (!coverIndexes.isEmpty()) {
             List<CoverLease> acquired =
-                    store.acquire(List.copyOf(request.covers().values()), request.version());
+                    services.store.acquire(List.copyOf(request.covers().values()), request.version());
             for (int index = 0; index < coverIndexes.size(); index++) {
                 leases.put(coverIndexes.get(index), acquired.get(index));
             }
@@ -53,29 +79,29 @@ final class HubWindow {
 
     /** Returns the cells of a fragment at the sites that {@code hub} reads. Callers must not cancel the future. */
     CompletableFuture<FragmentInput> getFragmentPart(int fragmentIndex, String hub) {
-        CompletableFuture<FragmentInput> part = new CompletableFuture<>();
+        Part part = new Part(fragmentIndex, new CompletableFuture<>(), services.memory.createReservation());
         synchronized (this) {
             if (isClosed || releasedFragments.get(fragmentIndex)) {
-                part.cancel(false);
-                return part;
+                part.releaseCells();
+                return part.cells;
             }
-            CompletableFuture<FragmentInput> existing =
+            Part existing =
                     parts.computeIfAbsent(fragmentIndex, _ -> new HashMap<>()).putIfAbsent(hub, part);
             if (existing != null) {
-                return existing;
+                return existing.cells;
             }
         }
         try {
-            if (hub.equals(hubName)) {
-                readFragment(fragmentIndex, part);
+            if (hub.equals(services.hubName)) {
+                readFragment(part);
             } else {
                 FetchFragment fetch = new FetchFragment(request.term(), request.windowId(), fragmentIndex, 0);
-                completePart(part, exchange.pullFragment(hub, fetch), Function.identity(), fragmentIndex);
+                part.completeFrom(services.exchange.pullFragment(hub, fetch, part.memory), Function.identity());
             }
         } catch (RuntimeException e) {
-            failPart(part, e, fragmentIndex);
+            part.completeWithError(e);
         }
-        return part;
+        return part.cells;
     }
 
     /** Ties a query to this window: closing the window fails it. */
@@ -92,7 +118,7 @@ final class HubWindow {
 
     /** Returns the bytes that crossed site links for each released cover. */
     Map<Integer, Long> release(Collection<Integer> coverIndexes, Collection<Integer> fragmentIndexes) {
-        List<CompletableFuture<FragmentInput>> releasedParts = new ArrayList<>();
+        List<Part> releasedParts = new ArrayList<>();
         Map<Integer, CoverLease> releasedLeases = new HashMap<>();
         synchronized (this) {
             for (int index : fragmentIndexes) {
@@ -103,7 +129,7 @@ final class HubWindow {
                 Optional.ofNullable(leases.remove(index)).ifPresent(lease -> releasedLeases.put(index, lease));
             }
         }
-        releasedParts.forEach(part -> part.cancel(false));
+        releasedParts.forEach(Part::releaseCells);
         Map<Integer, Long> transferredBytes = new HashMap<>();
         releasedLeases.forEach((index, lease) -> {
             transferredBytes.put(index, lease.getTransferredBytes());
@@ -136,41 +162,20 @@ final class HubWindow {
         return leases.get(coverIndex);
     }
 
-    private void readFragment(int fragmentIndex, CompletableFuture<FragmentInput> part) {
-        WindowPlan.FragmentPlan fragment =
-                Objects.requireNonNull(request.fragments().get(fragmentIndex), "This hub does not read the fragment");
+    private void readFragment(Part part) {
+        WindowPlan.FragmentPlan fragment = Objects.requireNonNull(
+                request.fragments().get(part.fragmentIndex), "This hub does not read the fragment");
         CoverLease lease = findLease(fragment.coverIndex());
         if (lease == null) {
-            part.cancel(false);
+            part.releaseCells();
             return;
         }
-        completePart(
-                part,
-                lease.read(fragment.slice()),
-                cells -> new FragmentInput(
-                        cells.chunks(),
-                        cells.freshness(),
-                        new RunQuery.InputProfile(cells.cellCount(), 0, lease.getTransferredBytes())),
-                fragmentIndex);
-    }
-
-    private static <T> void completePart(
-            CompletableFuture<FragmentInput> part,
-            CompletableFuture<T> source,
-            Function<T, FragmentInput> converter,
-            int fragmentIndex) {
-        var _ = part.whenComplete((_, _) -> source.cancel(false));
-        var _ = source.thenApply(converter).whenComplete((input, error) -> {
-            if (error == null) {
-                part.complete(input);
-            } else {
-                failPart(part, error, fragmentIndex);
-            }
+        part.completeFrom(lease.read(fragment.slice()), cells -> {
+            part.memory.addChunks(cells.chunks());
+            return new FragmentInput(
+                    cells.chunks(),
+                    cells.freshness(),
+                    new RunQuery.InputProfile(cells.cellCount(), 0, lease.getTransferredBytes()));
         });
-    }
-
-    private static void failPart(CompletableFuture<FragmentInput> part, Throwable error, int fragmentIndex) {
-        part.completeExceptionally(
-                new Replies.FailureException(Replies.toFailure(error).withFragmentIndex(fragmentIndex)));
     }
 }
