@@ -8,6 +8,7 @@ import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.gateway.types.ScalarType;
+import dev.carpool.gateway.types.WireType;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -170,7 +171,7 @@ final class CatalogLoader {
                 true);
         for (int index = 0; index < columns.size(); index++) {
             ColumnSchema column = columns.get(index);
-            ScalarType type = ScalarType.of(column.type().kind());
+            ScalarType type = WireType.of(column.type()).scalar();
             addRow(
                     "pg_attribute",
                     "attrelid, attname, attnum, atttypid, attlen, atttypmod, attnotnull, attstorage, attstattarget, attislocal",

@@ -17,6 +17,7 @@ import javax.net.ssl.SSLSocketFactory;
 final class MessageStream {
     private static final int MAX_HANDSHAKE_MESSAGE_LENGTH = 10_000;
     private static final int MAX_MESSAGE_LENGTH = 8 << 20;
+    private static final int LOOKAHEAD_LENGTH = 4096;
 
     private Socket socket;
     private DataInputStream input;
@@ -60,9 +61,10 @@ final class MessageStream {
     boolean isClosedByPeer() {
         try {
             socket.setSoTimeout(1);
-            input.mark(1);
+            input.mark(LOOKAHEAD_LENGTH);
             try {
-                return input.read() < 0;
+                // Messages such as Sync may precede the end of the stream.
+                return input.readNBytes(LOOKAHEAD_LENGTH).length < LOOKAHEAD_LENGTH;
             } finally {
                 input.reset();
                 socket.setSoTimeout(0);

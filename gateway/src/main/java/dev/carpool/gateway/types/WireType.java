@@ -13,6 +13,9 @@ public record WireType(ScalarType scalar, boolean isArray) {
     private static final int UNKNOWN_OID = 705;
 
     public static WireType of(SqlType type) {
+        if (type.isBlankPadded()) {
+            return new WireType(ScalarType.BPCHAR, false);
+        }
         SqlType.Kind elementKind = type.elementKind();
         return new WireType(ScalarType.of(elementKind == null ? type.kind() : elementKind), elementKind != null);
     }

@@ -114,7 +114,11 @@ CREATE MACRO pg_relation_size(object_id) AS NULL::int8;
 CREATE MACRO pg_total_relation_size(object_id) AS NULL::int8;
 CREATE MACRO pg_database_size(object_id) AS NULL::int8;
 CREATE MACRO pg_size_pretty(byte_count) AS byte_count || ' bytes';
-CREATE MACRO pg_get_keywords() AS TABLE SELECT NULL::text AS word, NULL::text AS catcode WHERE false;
+
+-- pgjdbc asks for the keywords that are not in the SQL standard.
+CREATE MACRO pg_get_keywords() AS TABLE
+SELECT unnest(['analyse', 'analyze', 'concurrently', 'do', 'freeze', 'ilike', 'isnull', 'limit', 'notnull', 'offset',
+    'returning', 'variadic', 'verbose']) AS word, 'R' AS catcode;
 
 -- PostgreSQL functions that DuckDB lacks or defines differently.
 
@@ -151,7 +155,7 @@ SELECT 'carpool', 'public', relname, 'BASE TABLE', 'NO', 'NO' FROM pg_class WHER
 INSERT INTO standard_schema.columns BY NAME
 SELECT 'carpool' AS table_catalog, 'public' AS table_schema, relname AS table_name, attname AS column_name,
     attnum AS ordinal_position, if(attnotnull, 'NO', 'YES') AS is_nullable, format_type(atttypid, -1) AS data_type,
-    CASE WHEN typname = 'varchar' THEN nullif(atttypmod, -1) - 4 END AS character_maximum_length,
+    CASE WHEN typname IN ('varchar', 'bpchar') THEN nullif(atttypmod, -1) - 4 END AS character_maximum_length,
     CASE typname WHEN 'numeric' THEN (nullif(atttypmod, -1) - 4) >> 16 WHEN 'float4' THEN 24 WHEN 'float8' THEN 53
         ELSE if(typcategory = 'N', typlen * 8, NULL) END AS numeric_precision,
     CASE WHEN typname = 'numeric' THEN 10 WHEN typcategory = 'N' THEN 2 END AS numeric_precision_radix,

@@ -117,6 +117,11 @@ CREATE TABLE pg_matviews (
 CREATE TABLE pg_namespace (
     oid uint32 NOT NULL, nspname text NOT NULL, nspowner uint32 NOT NULL, nspacl text[]);
 
+CREATE TABLE pg_opclass (
+    oid uint32 NOT NULL, opcmethod uint32 NOT NULL, opcname text NOT NULL, opcnamespace uint32 NOT NULL,
+    opcowner uint32 NOT NULL, opcfamily uint32 NOT NULL, opcintype uint32 NOT NULL, opcdefault bool NOT NULL,
+    opckeytype uint32 NOT NULL);
+
 CREATE TABLE pg_partitioned_table (
     partrelid uint32 NOT NULL, partstrat text NOT NULL, partnatts int2 NOT NULL, partdefid uint32 NOT NULL,
     partattrs int2[] NOT NULL, partclass uint32[] NOT NULL, partcollation uint32[] NOT NULL, partexprs text);

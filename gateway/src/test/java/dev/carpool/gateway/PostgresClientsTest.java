@@ -1,0 +1,275 @@
+package dev.carpool.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.carpool.core.testing.TestingPostgres;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DatabaseMetaData;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs real clients, and compares what they read from the catalog with a real PostgreSQL that has the same table. */
+class PostgresClientsTest {
+    /** The interpreter that sees the distribution's python3-* packages. */
+    private static final String PYTHON = "/usr/bin/python3";
+
+    private static TestingCoordinators cluster;
+    private static TestingPostgres postgres;
+
+    private record ProcessOutput(int exitCode, String text) {}
+
+    private interface RowsQuery {
+        ResultSet run(Connection connection) throws SQLException;
+    }
+
+    @BeforeAll
+    static void startServers(@TempDir Path directory) throws Exception {
+        cluster = new TestingCoordinators(directory, 1, Map.of());
+        postgres = TestingPostgres.start();
+        try (Connection connection = postgres.connect();
+                Statement statement = connection.createStatement()) {
+            statement.execute("CREATE ROLE ann LOGIN");
+            statement.execute("CREATE DATABASE carpool OWNER ann");
+        }
+        try (Connection connection = connectToPostgres();
+                Statement statement = connection.createStatement()) {
+            statement.execute("CREATE TABLE items (id integer PRIMARY KEY, name text, price numeric(8, 2) NOT NULL)");
+        }
+    }
+
+    @AfterAll
+    static void stopServers() throws Exception {
+        cluster.close();
+        postgres.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "\\d",
+                "\\dt",
+                "\\dt public.it*",
+                "\\d items",
+                "\\d items_pkey",
+                "\\di",
+                "\\dv",
+                "\\dm",
+                "\\ds",
+                "\\df",
+                "\\dT",
+                "\\dD",
+                "\\dp"
+            })
+    void psqlDescribesTheSchemaAsPostgresDoes(String command) throws Exception {
+        assertThat(runClient(getCarpoolPort(), getPsql(), "-X", "-c", command))
+                .isEqualTo(runClient(postgres.getPort(), getPsql(), "-X", "-c", command));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"\\d+", "\\d+ items", "\\dt+", "\\di+", "\\dn+", "\\l", "\\du", "\\dx", "\\db", "\\dconfig"})
+    void psqlListsServerObjects(String command) throws Exception {
+        ProcessOutput output = runClient(getCarpoolPort(), getPsql(), "-X", "-c", command);
+
+        assertThat(output.exitCode()).as(output.text()).isZero();
+    }
+
+    @Test
+    void psqlRunsSeveralStatementsOverVerifiedTls() throws Exception {
+        String target =
+                "sslmode=verify-full sslrootcert=" + cluster.getConfig(0).tls().caFile();
+        ProcessOutput output = runClient(
+                getCarpoolPort(), getPsql(), "-XAt", target, "-c", "SELECT 'a;b'; SELECT count(*) FROM items");
+
+        assertThat(output.text())
+                .contains("a;b\n", "250\n")
+                .containsPattern("NOTICE:  snapshot version \\d+, query id \\d+");
+    }
+
+    @Test
+    void jdbcMetadataMatchesPostgres() throws SQLException {
+        assertSameRows(
+                connection -> connection.getMetaData().getTables(null, "public", "%", new String[] {"TABLE", "VIEW"}));
+        assertSameRows(connection -> connection.getMetaData().getColumns(null, "public", "items", "%"));
+        assertSameRows(connection -> connection.getMetaData().getPrimaryKeys(null, "public", "items"));
+        assertSameRows(connection -> connection.getMetaData().getImportedKeys(null, "public", "items"));
+        assertSameRows(connection -> connection.getMetaData().getExportedKeys(null, "public", "items"));
+        assertSameRows(connection -> connection.getMetaData().getBestRowIdentifier(null, "public", "items", 0, true));
+        assertSameRows(connection -> connection.getMetaData().getFunctions(null, "public", "%"));
+        assertSameRows(connection -> connection.getMetaData().getProcedures(null, "public", "%"));
+
+        assertSameRows(connection -> connection.getMetaData().getSchemas());
+        try (Connection connection = cluster.connect(0, "")) {
+            DatabaseMetaData metadata = connection.getMetaData();
+            assertThat(readRows(metadata.getCatalogs())).containsExactly(List.of("table_cat=carpool"));
+            assertThat(readRows(metadata.getIndexInfo(null, "public", "items", false, true))
+                            .getFirst())
+                    .contains("column_name=id");
+            assertThat(readRows(metadata.getTypeInfo())).anyMatch(row -> row.contains("type_name=int4"));
+            assertThat(readRows(metadata.getTablePrivileges(null, "public", "items")))
+                    .isNotEmpty();
+            assertThat(readRows(metadata.getUDTs(null, "public", "%", null))).isEmpty();
+            assertThat(metadata.getSQLKeywords()).isNotNull();
+            assertThat(metadata.getMaxTableNameLength()).isEqualTo(63);
+            assertThat(connection.getSchema()).isEqualTo("public");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT current_user, current_database(), pg_catalog.current_schema(), current_setting('standard_conforming_strings')",
+                "SELECT current_setting('server_version_num')::int / 10000",
+                "SELECT table_schema, table_name, table_type FROM information_schema.tables WHERE table_schema = 'public'",
+                "SELECT column_name, ordinal_position, is_nullable, data_type, numeric_precision, numeric_scale, udt_name"
+                        + " FROM information_schema.columns WHERE table_name = 'items' ORDER BY ordinal_position",
+                "SELECT k.column_name, c.constraint_type FROM information_schema.table_constraints c"
+                        + " JOIN information_schema.key_column_usage k USING (constraint_name) WHERE c.table_name = 'items'",
+                "SELECT tablename, has_table_privilege(current_user, quote_ident(schemaname) || '.' || tablename, 'SELECT')"
+                        + " FROM pg_catalog.pg_tables WHERE schemaname !~ '^pg_' AND schemaname <> 'information_schema'",
+                "SELECT attname, attrelid::regclass, atttypid::regtype FROM pg_attribute"
+                        + " WHERE attrelid = 'public.items'::regclass AND attnum > 0 ORDER BY attnum",
+                // The table list of Grafana's query builder.
+                """
+        SELECT quote_ident(table_name) AS "table" FROM information_schema.tables WHERE quote_ident(table_schema) IN (
+            SELECT CASE WHEN trim(s[i]) = '"$user"' THEN user ELSE trim(s[i]) END
+            FROM generate_series(array_lower(string_to_array(current_setting('search_path'), ','), 1),
+                array_upper(string_to_array(current_setting('search_path'), ','), 1)) AS i,
+                string_to_array(current_setting('search_path'), ',') s)""",
+                // The type loading of Npgsql.
+                """
+        SELECT a.typname, a.oid, CASE WHEN pg_proc.proname = 'array_recv' THEN 'a' ELSE a.typtype END AS type, a.typelem
+        FROM pg_type AS a JOIN pg_namespace AS ns ON ns.oid = a.typnamespace JOIN pg_proc ON pg_proc.oid = a.typreceive
+        LEFT OUTER JOIN pg_range ON pg_range.rngtypid = a.oid WHERE a.typname IN ('int4', '_numeric') ORDER BY a.oid"""
+            })
+    void catalogQueryMatchesPostgres(String sql) throws SQLException {
+        assertSameRows(connection -> connection.createStatement().executeQuery(sql));
+    }
+
+    @Test
+    void catalogRefusesWritesAndDuckDbFunctions() throws SQLException {
+        try (Connection connection = cluster.connect(0, "");
+                Statement statement = connection.createStatement()) {
+            Map.of(
+                            "DELETE FROM pg_class", "0A000",
+                            "WITH t AS (SELECT 1) DELETE FROM pg_class", "0A000",
+                            "SELECT * FROM pg_class, duckdb_settings()", "42704",
+                            "SELECT * FROM pg_class, read_text('pom.xml')", "42704",
+                            "SELECT * FROM pg_class, 'pom.csv'", "42501",
+                            "SELECT * FROM pg_class, items", "42P01")
+                    .forEach((sql, code) -> assertThatThrownBy(() -> statement.execute(sql), sql)
+                            .isInstanceOfSatisfying(
+                                    SQLException.class,
+                                    e -> assertThat(e.getSQLState())
+                                            .as(e.getMessage())
+                                            .isEqualTo(code)));
+            assertThat(readRows(statement.executeQuery("SELECT relname FROM pg_class")))
+                    .hasSize(2);
+        }
+    }
+
+    @Test
+    void sqlAlchemyReflectsTheSchemaAsFromPostgres() throws Exception {
+        assumeInstalled(PYTHON, "-c", "import sqlalchemy, psycopg2");
+        String script = "src/test/clients/sqlalchemy_client.py";
+
+        assertThat(runClient(getCarpoolPort(), PYTHON, script))
+                .isEqualTo(new ProcessOutput(
+                        0, runClient(postgres.getPort(), PYTHON, script).text()));
+    }
+
+    @Test
+    void psycopgWorks() throws Exception {
+        assumeInstalled(PYTHON, "-c", "import psycopg");
+
+        assertThat(runClient(getCarpoolPort(), PYTHON, "src/test/clients/psycopg_client.py"))
+                .isEqualTo(new ProcessOutput(0, ""));
+    }
+
+    @Test
+    void nodePostgresWorks() throws Exception {
+        assumeInstalled("node", "-e", "require('pg')");
+
+        assertThat(runClient(getCarpoolPort(), "node", "src/test/clients/node_client.js"))
+                .isEqualTo(new ProcessOutput(0, ""));
+    }
+
+    private static void assertSameRows(RowsQuery query) throws SQLException {
+        try (Connection actual = cluster.connect(0, "prepareThreshold=2");
+                Connection expected = connectToPostgres()) {
+            List<List<String>> expectedRows = readRows(query.run(expected));
+            for (int repetition = 0; repetition < 4; repetition++) {
+                assertThat(readRows(query.run(actual))).isEqualTo(expectedRows);
+            }
+        }
+    }
+
+    private static List<List<String>> readRows(ResultSet result) throws SQLException {
+        List<List<String>> rows = new ArrayList<>();
+        while (result.next()) {
+            List<String> row = new ArrayList<>();
+            for (int number = 1; number <= result.getMetaData().getColumnCount(); number++) {
+                row.add(result.getMetaData().getColumnLabel(number).toLowerCase(Locale.ROOT) + "="
+                        + result.getString(number));
+            }
+            rows.add(row);
+        }
+        return rows;
+    }
+
+    private static Connection connectToPostgres() throws SQLException {
+        return DriverManager.getConnection(
+                "jdbc:postgresql://127.0.0.1:" + postgres.getPort() + "/carpool", "ann", "ann");
+    }
+
+    private static int getCarpoolPort() {
+        return cluster.getConfig(0).postgresPort();
+    }
+
+    private static String getPsql() {
+        return postgres.getBinaryDirectory().resolve("psql").toString();
+    }
+
+    private static void assumeInstalled(String... command) throws Exception {
+        String[] viaEnv = Stream.concat(Stream.of("env"), Stream.of(command)).toArray(String[]::new);
+        assumeTrue(
+                runClient(getCarpoolPort(), viaEnv).exitCode() == 0,
+                "The client is not installed: " + List.of(command));
+    }
+
+    private static ProcessOutput runClient(int port, String... command) throws Exception {
+        ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
+        builder.environment()
+                .putAll(Map.of(
+                        "PGHOST",
+                        "127.0.0.1",
+                        "PGPORT",
+                        Integer.toString(port),
+                        "PGUSER",
+                        "ann",
+                        "PGPASSWORD",
+                        "ann",
+                        "PGDATABASE",
+                        "carpool"));
+        Process process = builder.start();
+        String text = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        return new ProcessOutput(process.waitFor(), text);
+    }
+}
