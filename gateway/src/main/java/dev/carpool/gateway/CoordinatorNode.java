@@ -27,6 +27,9 @@ public final class CoordinatorNode implements AutoCloseable {
 
     private final Deque<AutoCloseable> components = new ArrayDeque<>();
 
+    /** Created first, because addMetrics installs the registry in which the components record. */
+    private final Routes routes = new Routes().addMetrics();
+
     private CoordinatorNode() {}
 
     /** Returns once the node listens. {@code GET /health} tells when it can answer. */
@@ -74,7 +77,7 @@ public final class CoordinatorNode implements AutoCloseable {
         QueryService service = addComponent(
                 new QueryService(config, log, peers, schedulerFactory, resultReader, InstantSource.system()));
         addComponent(PostgresServer.start(config, service, peers));
-        Routes routes = new Routes().addHealth(log::findUnavailableReason).addMetrics();
+        routes.addHealth(log::findUnavailableReason);
         new QueryRoutes(service, log).addTo(routes);
         new StatusRoutes(config.name(), log, service.getReports()).addTo(routes);
         addComponent(HttpServer.start(config, routes));

@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
 /** The bootstrap marker of a coordinator. It holds the last applied log index, which exposes an empty or old disk. */
 final class ProgressMarker implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ProgressMarker.class);
-    private static final String FORMAT = "version=1 applied_index=%019d\n";
+
     private static final Pattern CONTENT = Pattern.compile("version=1 applied_index=(\\d{19})\n");
 
     private final Path path;
@@ -54,7 +54,8 @@ final class ProgressMarker implements AutoCloseable {
         }
         try {
             file.seek(0);
-            file.write(String.format(Locale.ROOT, FORMAT, recordedIndex).getBytes(StandardCharsets.ISO_8859_1));
+            file.write(String.format(Locale.ROOT, "version=1 applied_index=%019d\n", recordedIndex)
+                    .getBytes(StandardCharsets.ISO_8859_1));
         } catch (IOException e) {
             LOG.warn("Cannot update the bootstrap marker {}", path, e);
         }

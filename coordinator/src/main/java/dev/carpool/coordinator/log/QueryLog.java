@@ -14,6 +14,7 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -48,7 +49,19 @@ public final class QueryLog implements AutoCloseable {
      *     them.
      * @param completion completes on the thread that applies entries, once the query is no longer active
      */
-    public record Watch(long appliedAtNanos, CompletableFuture<Boolean> completion) {}
+    public record Watch(long appliedAtNanos, CompletableFuture<Boolean> completion) {
+        /** Returns whether the query stopped being active within the timeout. */
+        public boolean awaitCompletion(Duration timeout) {
+            try {
+                return completion.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+            } catch (TimeoutException | ExecutionException e) {
+                return false;
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                throw new CarpoolException(ErrorCode.CANNOT_CONNECT_NOW, "The coordinator is stopping", e);
+            }
+        }
+    }
 
     private QueryLog(NodeConfig config) throws IOException {
         long snapshotEntryCount = config.settings().getLong("raft.snapshot_entries", 20_000);
@@ -132,6 +145,9 @@ public final class QueryLog implements AutoCloseable {
     }
 
     public Optional<String> findUnavailableReason() {
+        if (!raft.isAlive()) {
+            return Optional.of("The query log has stopped after an error. See this node's log, and restart it");
+        }
         if (!hasCaughtUp) {
             return Optional.of(
                     raft.isDiskOutdated()

@@ -124,6 +124,10 @@ final class RaftNode implements AutoCloseable {
         isDiskOutdated = false;
     }
 
+    boolean isAlive() {
+        return division.getInfo().isAlive();
+    }
+
     Optional<String> findLeader() {
         DivisionInfo info = division.getInfo();
         return Optional.ofNullable(info.getLeaderId())

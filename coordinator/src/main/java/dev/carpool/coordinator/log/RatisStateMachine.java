@@ -26,6 +26,7 @@ import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.util.AtomicFileOutputStream;
+import org.apache.ratis.util.IOUtils;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MD5FileUtil;
 import org.slf4j.Logger;
@@ -37,6 +38,7 @@ final class RatisStateMachine extends BaseStateMachine {
 
     private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
     private final AtomicBoolean isWritingSnapshot = new AtomicBoolean();
+    private final AtomicBoolean hasLogFailed = new AtomicBoolean();
     private final QueryTable table;
     private final Listener listener;
     private final long snapshotEntryCount;
@@ -100,6 +102,18 @@ final class RatisStateMachine extends BaseStateMachine {
     public void notifyTermIndexUpdated(long term, long index) {
         super.notifyTermIndexUpdated(term, index);
         listener.onIndexApplied(index);
+    }
+
+    /** Ratis keeps leading after a failed write, although it can commit nothing more. Closing lets another node lead. */
+    @Override
+    public void notifyLogFailed(Throwable cause, LogEntryProto failedEntry) {
+        if (hasLogFailed.compareAndSet(false, true)) {
+            LOG.error("Cannot write the query log; this node leaves the Raft group until it is restarted", cause);
+            Thread.ofPlatform()
+                    .daemon()
+                    .name("query-log-shutdown")
+                    .start(() -> IOUtils.cleanup(LOG, getServer().join()));
+        }
     }
 
     /**

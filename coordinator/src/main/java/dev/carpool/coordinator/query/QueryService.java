@@ -124,12 +124,10 @@ public final class QueryService implements AutoCloseable {
         if (query instanceof QueryRecord.Finished) {
             return query;
         }
-        log.findWatch(queryId)
-                .ifPresent(watch -> watch.completion()
-                        .copy()
-                        .completeOnTimeout(false, maxWait.toNanos(), TimeUnit.NANOSECONDS)
-                        .join());
-        if (log.findLeader().isEmpty() && log.findWatch(queryId).isPresent()) {
+        boolean hasFinished = log.findWatch(queryId)
+                .map(watch -> watch.awaitCompletion(maxWait))
+                .orElse(true);
+        if (!hasFinished && log.findLeader().isEmpty()) {
             // A node that is cut off would report the query as active for ever. This waits for a leader, or throws.
             synchronizeWithLeader();
         }
@@ -144,9 +142,19 @@ public final class QueryService implements AutoCloseable {
         return getQuery(user, queryId);
     }
 
-    /** Returns the rows of one page of an answer. Values are in PostgreSQL's text format. */
+    /** Returns one page in PostgreSQL's text format, or throws OBJECT_NOT_IN_PREREQUISITE_STATE if it is gone. */
     public List<List<@Nullable String>> readPage(Outcome.Succeeded outcome, int pageIndex) {
-        return join(resultReader.readPage(outcome.answer().result(), pageIndex));
+        try {
+            return join(resultReader.readPage(outcome.answer().result(), pageIndex));
+        } catch (CarpoolException e) {
+            if (e.getCode() != ErrorCode.UNDEFINED_OBJECT) {
+                throw e;
+            }
+            throw new CarpoolException(
+                    ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "The query succeeded, but no hub holds its rows any more: " + e.getMessage(),
+                    e);
+        }
     }
 
     /** Throws INSUFFICIENT_PRIVILEGE unless the user's role may run queries. */

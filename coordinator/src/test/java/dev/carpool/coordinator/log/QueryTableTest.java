@@ -79,7 +79,7 @@ class QueryTableTest {
         Random random = new Random(7);
         QueryTable replica = new QueryTable();
         for (int step = 0; step < 500; step++) {
-            long queryId = 1 + random.nextInt(step / 2 + 1);
+            long queryId = 1L + random.nextInt(step / 2 + 1);
             Command command = switch (random.nextInt(6)) {
                 case 0 -> new Command.Cancel(queryId, step);
                 case 1 -> new Command.Finish(queryId, 1, SUCCESS);

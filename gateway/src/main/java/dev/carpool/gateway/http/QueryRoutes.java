@@ -113,15 +113,16 @@ public final class QueryRoutes {
         return Long.parseLong(text);
     }
 
-    /** Returns the body with status 200, or 404 if the resource does not exist. */
+    /** Returns the body with status 200, or 404 if the resource does not exist, or 410 if its rows are gone. */
     static HttpResponse respond(Supplier<?> body) {
         try {
             return HttpResponse.json(200, body.get());
         } catch (CarpoolException e) {
-            if (e.getCode() != ErrorCode.UNDEFINED_OBJECT) {
-                throw e;
-            }
-            return HttpResponse.error(404, e);
+            return switch (e.getCode()) {
+                case UNDEFINED_OBJECT -> HttpResponse.error(404, e);
+                case OBJECT_NOT_IN_PREREQUISITE_STATE -> HttpResponse.error(410, e);
+                default -> throw e;
+            };
         }
     }
 }
