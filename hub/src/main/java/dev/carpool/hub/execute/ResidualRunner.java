@@ -8,13 +8,11 @@ import dev.carpool.hub.result.EncodedResult;
 import dev.carpool.planner.protocol.RunQuery;
 import dev.carpool.storage.ChunkIo;
 import dev.carpool.storage.ChunkScan;
+import dev.carpool.storage.ConnectionInterrupter;
 import dev.carpool.storage.Database;
 import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.codec.ColumnVector;
-import java.lang.reflect.Field;
-import java.lang.reflect.Method;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -22,18 +20,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.Lock;
 import java.util.stream.Collectors;
 import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Runs a residual query over its fragments' chunks and the reference tables, and encodes its rows. */
 final class ResidualRunner {
-    private static final Logger LOG = LoggerFactory.getLogger(ResidualRunner.class);
-    private static final Duration INTERRUPT_INTERVAL = Duration.ofMillis(100);
     private static final long MAX_SERIAL_CELLS = 200_000;
 
     private final HubExecutor.Databases databases;
@@ -92,14 +84,14 @@ final class ResidualRunner {
     private EncodedResult executeSql(
             DuckDBConnection connection, String sql, int columnCount, CompletableFuture<?> query) throws SQLException {
         EncodedResult.Builder builder = new EncodedResult.Builder(maxResultSize);
-        try (Interrupter interrupter = new Interrupter(connection)) {
+        try (ConnectionInterrupter interrupter = new ConnectionInterrupter(connection)) {
             var _ = query.whenComplete((_, _) -> interrupter.interruptUntilClosed());
-            // A DuckDB relation has a column even when the answer has none.
-            List<SqlType> types = Collections.nCopies(Math.max(1, columnCount), SqlType.TEXT);
+
+            List<SqlType> types = Collections.nCopies(columnCount, SqlType.TEXT);
             ChunkIo.exportBatches(connection, sql, types, batch -> {
                 for (int row = 0; row < batch.rowCount(); row++) {
                     List<@Nullable String> values = new ArrayList<>(columnCount);
-                    for (ColumnVector column : batch.columns().subList(0, columnCount)) {
+                    for (ColumnVector column : batch.columns()) {
                         values.add(((ColumnVector.Texts) column).get(row));
                     }
                     builder.addRow(values);
@@ -107,48 +99,5 @@ final class ResidualRunner {
             });
         }
         return builder.build();
-    }
-
-    /** DuckDB ignores an interrupt that arrives before execution starts, so it is repeated. */
-    private static final class Interrupter implements AutoCloseable {
-        private final DuckDBConnection connection;
-        private boolean isClosed;
-
-        Interrupter(DuckDBConnection connection) {
-            this.connection = connection;
-        }
-
-        synchronized void interruptUntilClosed() {
-            if (isClosed) {
-                return;
-            }
-            try {
-                interruptConnection();
-            } catch (ReflectiveOperationException e) {
-                LOG.warn("Cannot interrupt a residual", e);
-            }
-            CompletableFuture.delayedExecutor(INTERRUPT_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)
-                    .execute(this::interruptUntilClosed);
-        }
-
-        @Override
-        public synchronized void close() {
-            isClosed = true;
-        }
-
-        /** Statement.cancel does nothing while a result streams, and the connection's method is not public. */
-        private void interruptConnection() throws ReflectiveOperationException {
-            Field lockField = DuckDBConnection.class.getDeclaredField("connRefLock");
-            Method interrupt = DuckDBConnection.class.getDeclaredMethod("interrupt");
-            lockField.setAccessible(true);
-            interrupt.setAccessible(true);
-            Lock lock = (Lock) lockField.get(connection);
-            lock.lock();
-            try {
-                interrupt.invoke(connection);
-            } finally {
-                lock.unlock();
-            }
-        }
     }
 }
