@@ -16,6 +16,7 @@ import dev.carpool.sql.function.TableFunctions;
 import dev.carpool.sql.parser.Node;
 import dev.carpool.sql.plan.Relation;
 import dev.carpool.sql.plan.Relation.AggregateCall;
+import dev.carpool.sql.plan.Relation.SortKey;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -30,6 +31,7 @@ final class Aggregation {
 
     private final QueryBinder queries;
     private final Scope inputScope;
+    private final List<SortKey> inputOrder;
     private final Stage inputStage = new Stage(false);
     private final ExpressionBinder inputBinder;
     private final GroupBuilder builder;
@@ -37,7 +39,13 @@ final class Aggregation {
     private final Map<Expression, Integer> keyIndexes = new HashMap<>();
     private final List<Set<Integer>> groupingSets = new ArrayList<>();
 
-    Aggregation(QueryBinder queries, Scope inputScope, List<List<Node>> sets, boolean removesDuplicateSets) {
+    Aggregation(
+            QueryBinder queries,
+            Scope inputScope,
+            List<SortKey> inputOrder,
+            List<List<Node>> sets,
+            boolean removesDuplicateSets) {
+        this.inputOrder = inputOrder;
         this.queries = queries;
         this.inputScope = inputScope;
         this.inputBinder =
@@ -84,6 +92,12 @@ final class Aggregation {
         return findInputValue(node).filter(value -> !(value instanceof Literal)).flatMap(this::findGroupedValue);
     }
 
+    /** Returns the grouped value of a whole select item. Even a constant is NULL in the grouping sets that omit it. */
+    Optional<Expression> findItemKey(Node item) {
+        return Optional.ofNullable(groupingSets.size() > 1 ? inputValuesByNode.get(item) : null)
+                .flatMap(this::findGroupedValue);
+    }
+
     /** Binds before grouping if that has no side effects. Aggregates and subqueries match only as written. */
     private Optional<Expression> findInputValue(Node node) {
         Expression value = inputValuesByNode.get(node);
@@ -97,6 +111,7 @@ final class Aggregation {
             case Node.FunctionCall call ->
                 call.window() != null
                         || call.name().equals("grouping")
+                        || call.name().equals("random")
                         || AggregateExpander.isAggregate(call.name())
                         || TableFunctions.isTableFunction(call.name());
             default -> false;
@@ -142,15 +157,16 @@ final class Aggregation {
     Expression bindAggregate(Node.FunctionCall call) {
         int localCount = inputScope.getResolvedFields().size();
         int outerCount = inputScope.getOuterReferenceCount();
-        Expression result = expand(call, inputBinder, builder::addCall);
+        Expression result = expand(call, inputBinder, inputOrder, builder::addCall);
         if (inputScope.getResolvedFields().size() == localCount && inputScope.getOuterReferenceCount() > outerCount) {
             throw unsupported("an aggregate in a subquery over only the columns of an outer query");
         }
         return result;
     }
 
-    /** Binds a call of an aggregate function, as a plain aggregate or over a window. */
-    static Expression expand(Node.FunctionCall call, ExpressionBinder binder, AggregateExpander.Sink sink) {
+    /** Binds a plain or a window aggregate. A call without DISTINCT and ORDER BY reads its rows in inputOrder. */
+    static Expression expand(
+            Node.FunctionCall call, ExpressionBinder binder, List<SortKey> inputOrder, AggregateExpander.Sink sink) {
         String name = call.name();
         if (call.isWithinGroup() != AggregateExpander.isOrderedSet(name)) {
             throw fail(
@@ -164,7 +180,7 @@ final class Aggregation {
                 sink,
                 call.isDistinct(),
                 binder.bindPredicate(call.filter(), "FILTER"),
-                binder.bindSortKeys(call.orderBy()));
+                call.orderBy().isEmpty() && !call.isDistinct() ? inputOrder : binder.bindSortKeys(call.orderBy()));
         if (name.equals("count") && call.isStar()) {
             return expander.countRows(List.of());
         }
@@ -173,8 +189,15 @@ final class Aggregation {
             if (ExpressionBinder.isRow(argument)) {
                 return expander.countRows(binder.bindRow(argument));
             }
-            if (argument instanceof Node.Star) {
-                throw unsupported("a whole-row reference");
+            if (argument instanceof Node.Star star && !call.isDistinct()) {
+                // The row is NULL only where an outer join has found no match, and so is its primary key.
+                List<Expression> primaryKey = binder.scope()
+                        .getFields()
+                        .get(binder.scope().expandStar(star.qualifier()).getFirst())
+                        .primaryKey();
+                if (!primaryKey.isEmpty()) {
+                    return expander.expand(name, primaryKey.subList(0, 1));
+                }
             }
         }
         return expander.expand(name, call.arguments().stream().map(binder::bind).toList());

@@ -3,6 +3,7 @@ package dev.carpool.sql.bind;
 import static dev.carpool.core.ErrorCode.STATEMENT_TOO_COMPLEX;
 import static dev.carpool.core.ErrorCode.UNDEFINED_PARAMETER;
 import static dev.carpool.sql.value.SqlErrors.fail;
+import static dev.carpool.sql.value.SqlErrors.unsupported;
 
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.SqlType;
@@ -13,11 +14,14 @@ import dev.carpool.core.expression.Expression.Literal;
 import dev.carpool.core.query.QueryContext;
 import dev.carpool.sql.function.BindingSession;
 import dev.carpool.sql.function.Casts;
+import dev.carpool.sql.parser.Node;
 import dev.carpool.sql.parser.SqlParser;
 import dev.carpool.sql.value.Types;
+import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -41,6 +45,7 @@ final class BindContext {
     private final boolean allowsMissingParameters;
     private final BindingSession session;
     private final IdentityHashMap<Call, Long> sizes = new IdentityHashMap<>();
+    private final Set<Node> volatileCalls = Collections.newSetFromMap(new IdentityHashMap<>());
     private int parameterCount;
     private int columnCount;
     private int stepCount;
@@ -94,6 +99,13 @@ final class BindContext {
         T result = step.get();
         depth--;
         return result;
+    }
+
+    /** Inlining would give each reference to a common table its own values of a volatile function. */
+    void checkBoundOnce(Node.FunctionCall call) {
+        if (!volatileCalls.add(call)) {
+            throw unsupported(call.name() + "() in an operand or a WITH query that is used several times");
+        }
     }
 
     Expression checkSize(Expression expression) {

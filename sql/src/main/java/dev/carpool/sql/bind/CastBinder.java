@@ -45,7 +45,7 @@ final class CastBinder {
         }
         List<Integer> modifiers = cast.modifiers();
         if (modifiers.isEmpty()) {
-            return name.equals("bpchar") ? bindUnboundedCharacter(value) : Casts.convertExplicitly(value, type);
+            return Casts.convertExplicitly(value, name.equals("bpchar") ? Types.CHARACTER : type);
         }
         int first = modifiers.getFirst();
         return switch (modifiers.size() > (type.kind() == Kind.NUMERIC ? 2 : 1) ? "" : name) {
@@ -61,18 +61,6 @@ final class CastBinder {
                 Casts.roundSeconds(Casts.convert(value, type), first);
             default -> throw fail(SYNTAX_ERROR, "invalid type modifiers %s for type \"%s\"", modifiers, name);
         };
-    }
-
-    private static Expression bindUnboundedCharacter(Expression value) {
-        if (value.type().isBlankPadded()) {
-            return value;
-        }
-        if (value instanceof Literal(String text, SqlType type) && Types.isString(type)) {
-            return text == null || text.isEmpty()
-                    ? cast(value, SqlType.TEXT)
-                    : cast(value, SqlType.character(text.codePointCount(0, text.length())));
-        }
-        throw unsupported("a cast to character without a length");
     }
 
     private static Expression bindNumeric(Expression value, int precision, int scale) {

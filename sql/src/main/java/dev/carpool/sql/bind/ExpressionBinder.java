@@ -251,6 +251,10 @@ record ExpressionBinder(
                     ? unsupported("the hypothetical-set aggregate " + name)
                     : fail(WRONG_OBJECT_TYPE, "window function %s requires an OVER clause", name);
         }
+        if (name.equals("random") && call.arguments().isEmpty()) {
+            queries.getContext().checkBoundOnce(call);
+            return stage.addVolatile("random()", queries.getContext().createColumn(SqlType.DOUBLE));
+        }
         List<Expression> arguments = bindAll(call.arguments());
         Expression result = TableFunctions.isTableFunction(name)
                 ? stage.addTableFunction(TableFunctions.create(name, arguments, queries.getContext()::createColumn))

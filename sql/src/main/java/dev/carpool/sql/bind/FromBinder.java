@@ -22,6 +22,7 @@ import dev.carpool.sql.parser.Node;
 import dev.carpool.sql.plan.Relation;
 import dev.carpool.sql.plan.Relation.JoinKind;
 import dev.carpool.sql.plan.Relation.ScanColumn;
+import dev.carpool.sql.plan.Relation.SortKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -33,8 +34,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Binds a FROM clause. */
 final class FromBinder {
-    /** A relation and the columns that it makes visible. */
-    record Input(Relation relation, List<Field> fields) {}
+    /** A relation, the columns that it makes visible, and its order if it is a subquery with ORDER BY. */
+    record Input(Relation relation, List<Field> fields, List<SortKey> order) {}
 
     private final QueryBinder queries;
     private final BindContext context;
@@ -51,7 +52,7 @@ final class FromBinder {
                 .reduce((left, right) ->
                         new FromItem.Join(FromItem.JoinType.INNER, left, right, false, List.of(), null))
                 .map(item -> bindItem(item, outer))
-                .orElseGet(() -> new Input(Plan.SINGLE_ROW, List.of()));
+                .orElseGet(() -> new Input(Plan.SINGLE_ROW, List.of(), List.of()));
     }
 
     /** The lateral scope adds the items on the left to the outer scope. */
@@ -89,7 +90,8 @@ final class FromBinder {
                 IntStream.range(0, names.size())
                         .mapToObj(index -> new Field(
                                 alias.name(), names.get(index), plan.values().get(index), false, primaryKey))
-                        .toList());
+                        .toList(),
+                plan.order());
     }
 
     private Input bindTable(FromItem.Table table) {
@@ -186,7 +188,7 @@ final class FromBinder {
                         scope.getResolvedFields());
             }
         }
-        return new Input(builder.build(), fields);
+        return new Input(builder.build(), fields, List.of());
     }
 
     private static List<String> findCommonNames(Input left, Input right) {

@@ -9,6 +9,7 @@ import dev.carpool.sql.function.ExpressionFactory;
 import dev.carpool.sql.function.MixedScale;
 import dev.carpool.sql.plan.Relation;
 import dev.carpool.sql.plan.Relation.Assignment;
+import dev.carpool.sql.plan.Relation.SortKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -17,10 +18,15 @@ import java.util.stream.Stream;
  * A bound query before its last projection.
  *
  * @param values the output values, as expressions over the relation; literals can still be untyped
+ * @param order the sort keys of a projected subquery with ORDER BY, over the relation's columns
  */
-record Plan(Relation relation, List<String> names, List<Expression> values) {
+record Plan(Relation relation, List<String> names, List<Expression> values, List<SortKey> order) {
     /** The input of a SELECT without FROM. */
     static final Relation SINGLE_ROW = new Relation.Values(List.of(List.of()), List.of());
+
+    Plan(Relation relation, List<String> names, List<Expression> values) {
+        this(relation, names, values, List.of());
+    }
 
     /** Projects each value to one column. */
     Plan materialize(BindContext context) {
@@ -40,10 +46,15 @@ record Plan(Relation relation, List<String> names, List<Expression> values) {
                         ? value.mapChildren(part -> assign(part, assignments, context))
                         : assign(value, assignments, context))
                 .toList();
+        List<SortKey> keys = (relation instanceof Relation.Sort sort ? sort.keys() : List.<SortKey>of())
+                .stream()
+                        .map(key -> new SortKey(
+                                assign(key.value(), assignments, context), key.isDescending(), key.isNullsFirst()))
+                        .toList();
         if (assignments.isEmpty()) {
             assign(ExpressionFactory.TRUE, assignments, context);
         }
-        return new Plan(new Relation.Project(relation, assignments), names, outputs);
+        return new Plan(new Relation.Project(relation, assignments), names, outputs, keys);
     }
 
     private static Expression assign(Expression value, List<Assignment> assignments, BindContext context) {

@@ -50,7 +50,7 @@ final class SelectBinder {
                 input.relation(),
                 new ExpressionBinder(queries, scope, whereStage, "WHERE").bindPredicate(select.where(), "WHERE"));
 
-        Aggregation aggregation = isAggregating() ? bindGroupBy(scope) : null;
+        Aggregation aggregation = isAggregating() ? bindGroupBy(scope, input.order()) : null;
         BiFunction<Stage, String, ExpressionBinder> createBinder = (stage, clause) -> aggregation == null
                 ? new ExpressionBinder(queries, scope, stage, clause)
                 : aggregation.createBinder(stage, clause);
@@ -63,8 +63,15 @@ final class SelectBinder {
         ExpressionBinder binder = createBinder
                 .apply(outputStage, "the select list")
                 .withWindows(new WindowBinder(
-                        createBinder.apply(windowStage, "window functions"), select.windows(), windowCalls));
-        List<Expression> values = items.stream().map(binder::bind).toList();
+                        createBinder.apply(windowStage, "window functions"),
+                        select.windows(),
+                        windowCalls,
+                        aggregation == null ? input.order() : List.of()));
+        List<Expression> values = items.stream()
+                .map(item -> Optional.ofNullable(aggregation)
+                        .flatMap(grouping -> grouping.findItemKey(item))
+                        .orElseGet(() -> binder.bind(item)))
+                .toList();
         List<SortKey> sortKeys = ordering.getItems().stream()
                 .map(item -> new SortKey(
                         bindKey(item.value(), values, binder, "ORDER BY"), item.isDescending(), item.isNullsFirst()))
@@ -129,7 +136,7 @@ final class SelectBinder {
     }
 
     /** In GROUP BY, an input column takes precedence over an output column of the same name. */
-    private Aggregation bindGroupBy(Scope scope) {
+    private Aggregation bindGroupBy(Scope scope, List<SortKey> inputOrder) {
         UnaryOperator<Node> resolveKey =
                 key -> key instanceof Node.Name(List<String> parts) && scope.hasColumn(parts.getFirst())
                         ? key
@@ -139,7 +146,8 @@ final class SelectBinder {
         List<List<Node>> sets = select.groupingSets().stream()
                 .map(set -> set.stream().map(resolveKey).toList())
                 .toList();
-        return new Aggregation(queries, scope, sets.isEmpty() ? List.of(List.of()) : sets, select.isGroupByDistinct());
+        return new Aggregation(
+                queries, scope, inputOrder, sets.isEmpty() ? List.of(List.of()) : sets, select.isGroupByDistinct());
     }
 
     private Expression bindKey(Node key, List<Expression> values, ExpressionBinder binder, String clause) {

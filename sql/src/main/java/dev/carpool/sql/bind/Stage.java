@@ -12,6 +12,7 @@ import dev.carpool.sql.function.ExpressionFactory;
 import dev.carpool.sql.plan.Relation;
 import dev.carpool.sql.plan.Relation.ApplyKind;
 import dev.carpool.sql.plan.Relation.JoinKind;
+import dev.carpool.sql.plan.Relation.WindowCall;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -21,7 +22,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The subqueries and set-returning functions that must be joined to a relation before expressions can use them. */
+/** The subqueries, set-returning and volatile functions whose columns a relation needs for its expressions. */
 final class Stage {
     private final List<UnaryOperator<Relation>> steps = new ArrayList<>();
     private final Set<Column> outputs = new HashSet<>();
@@ -38,6 +39,13 @@ final class Stage {
 
     Column addSubquery(ApplyKind kind, Relation subquery, @Nullable Expression comparison, Column output) {
         steps.add(input -> new Relation.Apply(input, kind, subquery, comparison, output));
+        outputs.add(output);
+        return output;
+    }
+
+    /** Evaluates SQL once for each row. No rewrite copies a Window operator or moves it below an aggregation. */
+    Column addVolatile(String sql, Column output) {
+        steps.add(input -> new Relation.Window(input, List.of(new WindowCall(output, sql, List.of()))));
         outputs.add(output);
         return output;
     }

@@ -27,6 +27,7 @@ import dev.carpool.sql.parser.WindowSpecification;
 import dev.carpool.sql.plan.Relation.SortKey;
 import dev.carpool.sql.value.Interval;
 import dev.carpool.sql.value.Types;
+import dev.carpool.sql.value.Values;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -37,14 +38,22 @@ import java.util.Set;
 final class WindowBinder {
     private static final Set<String> RANKING_NAMES = Set.of("row_number", "rank", "dense_rank");
     private static final Set<String> FRACTION_NAMES = Set.of("percent_rank", "cume_dist");
+    private static final Set<String> POSITIONAL_NAMES = Set.of("row_number", "ntile", "lag", "lead", "first_value");
     private static final Set<String> OTHER_NAMES =
             Set.of("ntile", "lag", "lead", "first_value", "last_value", "nth_value");
 
     private final ExpressionBinder binder;
     private final Map<String, WindowSpecification> namedWindows = new HashMap<>();
     private final WindowCalls calls;
+    private final List<SortKey> inputOrder;
 
-    WindowBinder(ExpressionBinder binder, Map<String, WindowSpecification> definitions, WindowCalls calls) {
+    /** PostgreSQL numbers the rows of an empty OVER clause in inputOrder, and queries rely on that. */
+    WindowBinder(
+            ExpressionBinder binder,
+            Map<String, WindowSpecification> definitions,
+            WindowCalls calls,
+            List<SortKey> inputOrder) {
+        this.inputOrder = inputOrder;
         this.binder = binder;
         this.calls = calls;
         definitions.forEach((name, definition) -> namedWindows.put(name, inherit(definition)));
@@ -60,8 +69,15 @@ final class WindowBinder {
             throw unsupported("DISTINCT, ORDER BY or WITHIN GROUP in a window function");
         }
         WindowCalls.Over over = bindOver(inherit(window));
+        WindowCalls.Frame frame = over.frame();
+        boolean countsRows = frame == null
+                ? POSITIONAL_NAMES.contains(name)
+                : frame.template().startsWith("ROWS") && !name.contains("rank") && !name.equals("cume_dist");
+        if (countsRows && over.partitionBy().isEmpty() && over.orderBy().isEmpty()) {
+            over = new WindowCalls.Over(List.of(), inputOrder, frame);
+        }
         if (AggregateExpander.isAggregate(name)) {
-            return Aggregation.expand(call, binder, calls.createSink(over));
+            return Aggregation.expand(call, binder, List.of(), calls.createSink(over));
         }
         if (!isWindowFunction(name)) {
             throw fail(
@@ -79,10 +95,10 @@ final class WindowBinder {
             case "nth_value" -> count == 2;
             default -> count == (OTHER_NAMES.contains(name) ? 1 : 0);
         };
+        int integerIndex = name.equals("ntile") ? 0 : 1;
         if (!isValid
-                || (count > 1 || name.equals("ntile"))
-                        && !Types.convertsImplicitly(
-                                arguments.get(Math.min(1, count - 1)).type(), SqlType.INTEGER)) {
+                || (integerIndex < count
+                        && !Types.convertsImplicitly(arguments.get(integerIndex).type(), SqlType.INTEGER))) {
             throw SpecialFunctions.createUndefinedError(name, arguments);
         }
         if (count == 0) {
@@ -193,9 +209,7 @@ final class WindowBinder {
         if (value == null) {
             throw fail(NULL_VALUE_NOT_ALLOWED, "a frame offset must not be null");
         }
-        if (value instanceof Interval interval
-                ? interval.compareTo(Interval.ZERO) < 0
-                : ((Number) value).doubleValue() < 0) {
+        if (value instanceof Number number ? number.doubleValue() < 0 : Values.compare(value, Interval.ZERO) < 0) {
             throw fail(INVALID_PRECEDING_OR_FOLLOWING_SIZE, "a frame offset must not be negative");
         }
         return offset;

@@ -8,7 +8,6 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -132,7 +131,7 @@ final class ArrayFunctions {
     }
 
     private static boolean isSame(@Nullable Object left, @Nullable Object right) {
-        return left == null || right == null ? left == null && right == null : Values.compare(left, right) == 0;
+        return (left == null || right == null) ? Objects.equals(left, right) : Values.compare(left, right) == 0;
     }
 
     private static boolean contains(List<?> array, @Nullable Object value) {
@@ -157,12 +156,13 @@ final class ArrayFunctions {
 
     private static String join(Arguments call) {
         SqlType elementType = Types.getElementType(call.types().getFirst());
-        return call.getArray(0).stream()
+        List<String> parts = call.getArray(0).stream()
                 .map(element -> element == null
                         ? (String) findNullText(call)
                         : Values.formatOutput(element, elementType, call.zone()))
                 .filter(Objects::nonNull)
-                .collect(Collectors.joining(call.getText(1)));
+                .toList();
+        return StringFunctions.join(parts, call.getText(1));
     }
 
     private static List<?> split(Arguments call) {

@@ -1,8 +1,13 @@
 package dev.carpool.sql.function;
 
+import static dev.carpool.core.ErrorCode.STATEMENT_TOO_COMPLEX;
+import static dev.carpool.sql.value.SqlErrors.fail;
+
 import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.expression.Expression.Literal;
 import dev.carpool.sql.value.DateTimes;
 import dev.carpool.sql.value.Types;
+import java.time.Duration;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -18,10 +23,15 @@ import java.util.function.Supplier;
 public final class BindingSession {
     private static final ScopedValue<BindingSession> CURRENT = ScopedValue.newInstance();
 
+    private static final long MAX_FOLDED_LENGTH = 1 << 23;
+    private static final Duration MAX_FOLDING_TIME = Duration.ofSeconds(5);
+
     private final ZoneId zone;
     private final long nowMicros;
     private final Map<Integer, SqlType> inferredParameterTypes = new HashMap<>();
     private boolean dependsOnTime;
+    private long foldedLength;
+    private long foldingNanos;
 
     public BindingSession(String timeZone, long nowMicros) {
         this.zone = DateTimes.parseSessionZone(timeZone);
@@ -47,6 +57,29 @@ public final class BindingSession {
         BindingSession session = CURRENT.get();
         session.dependsOnTime = true;
         return DateTimes.ofEpochMicros(session.nowMicros);
+    }
+
+    /** Folds a constant call within the statement's budget, since a short statement can ask for any amount of work. */
+    static Literal fold(Supplier<Literal> evaluation) {
+        if (!CURRENT.isBound()) {
+            return evaluation.get();
+        }
+        BindingSession session = CURRENT.get();
+        if (session.foldedLength > MAX_FOLDED_LENGTH || session.foldingNanos > MAX_FOLDING_TIME.toNanos()) {
+            throw fail(
+                    STATEMENT_TOO_COMPLEX,
+                    "the statement's constant expressions need more than %d characters or %d s",
+                    MAX_FOLDED_LENGTH,
+                    MAX_FOLDING_TIME.toSeconds());
+        }
+        long startNanos = System.nanoTime();
+        try {
+            Literal result = evaluation.get();
+            session.foldedLength += String.valueOf(result.text()).length();
+            return result;
+        } finally {
+            session.foldingNanos += System.nanoTime() - startNanos;
+        }
     }
 
     static void inferParameterType(int number, SqlType type) {

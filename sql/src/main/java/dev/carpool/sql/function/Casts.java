@@ -88,7 +88,14 @@ public final class Casts {
     public static Expression convert(Expression value, SqlType target) {
         SqlType source = value.type();
         if (Types.isUnknown(source)) {
-            return applyModifiers(parseLiteral((Literal) value, Types.removeModifiers(target)), target);
+            return convert(parseLiteral((Literal) value, Types.removeModifiers(target)), target);
+        }
+        if (source.equals(Types.CHARACTER) && !target.equals(source)) {
+            return convert(call("rtrim", relabel(value, SqlType.TEXT)), target);
+        }
+        if (target.equals(Types.CHARACTER) && !target.equals(source)) {
+            return relabel(
+                    source.isBlankPadded() ? TextFormat.padCharacter(value) : convert(value, SqlType.TEXT), target);
         }
         if (Types.isSameType(source, target) || (Types.isString(source) && Types.isString(target))) {
             return applyModifiers(value, target);

@@ -3,6 +3,8 @@ package dev.carpool.sql.function;
 import static dev.carpool.sql.function.ExpressionFactory.and;
 import static dev.carpool.sql.function.ExpressionFactory.call;
 import static dev.carpool.sql.function.ExpressionFactory.cast;
+import static dev.carpool.sql.function.ExpressionFactory.coalesce;
+import static dev.carpool.sql.function.ExpressionFactory.isNull;
 import static dev.carpool.sql.function.ExpressionFactory.literal;
 import static dev.carpool.sql.function.ExpressionFactory.nullOf;
 import static dev.carpool.sql.function.ExpressionFactory.or;
@@ -50,7 +52,10 @@ public final class Comparisons {
 
     /** Returns whether DuckDB's order or equality on the type's representation differs from PostgreSQL's. */
     public static boolean needsKey(SqlType type) {
-        return Types.isVariableScale(type) || Types.isArray(type) || type.kind() == Kind.INTERVAL;
+        return Types.isVariableScale(type)
+                || Types.isArray(type)
+                || type.kind() == Kind.INTERVAL
+                || type.equals(Types.CHARACTER);
     }
 
     /** Returns an expression that DuckDB sorts, groups and compares as PostgreSQL does the value. */
@@ -100,9 +105,9 @@ public final class Comparisons {
         SqlType type = getOperandType(operator, leftOperand.type(), rightOperand.type());
         Expression left = MixedScale.getValue(Casts.convert(leftOperand, type));
         Expression right = MixedScale.getValue(Casts.convert(rightOperand, type));
-        if (left.type().isBlankPadded() && Types.isUnknown(rightOperand.type())) {
+        if (ignoresTrailingSpaces(leftOperand.type(), rightOperand.type())) {
             right = call("rtrim", right);
-        } else if (right.type().isBlankPadded() && Types.isUnknown(leftOperand.type())) {
+        } else if (ignoresTrailingSpaces(rightOperand.type(), leftOperand.type())) {
             left = call("rtrim", left);
         }
         if (Literals.isNull(left) || Literals.isNull(right)) {
@@ -131,6 +136,13 @@ public final class Comparisons {
         }
         List<Expression> keys = toCommonKeys(List.of(left, right));
         return createCall(operator, keys.getFirst(), keys.getLast());
+    }
+
+    /** An untyped literal or a varchar is compared with a character value as character, but text is not. */
+    private static boolean ignoresTrailingSpaces(SqlType type, SqlType other) {
+        return type.isBlankPadded()
+                && !other.isBlankPadded()
+                && (Types.isUnknown(other) || other.kind() == Kind.VARCHAR);
     }
 
     private static Expression createExact(String operator, Expression left, Expression right) {
@@ -186,6 +198,9 @@ public final class Comparisons {
         }
         if (operands.stream().allMatch(Literal.class::isInstance)) {
             return create("=", left, right);
+        }
+        if (left.type().isBlankPadded() || right.type().isBlankPadded()) {
+            return coalesce(List.of(create("=", left, right), and(List.of(isNull(left), isNull(right)))));
         }
         return new Call(
                 "is_not_distinct_from",

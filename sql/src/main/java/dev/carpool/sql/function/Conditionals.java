@@ -29,6 +29,22 @@ public final class Conditionals {
     /** Converts the values to their common type. Numerics keep their own precision and scale. */
     public static List<Expression> convertToCommonType(String construct, List<Expression> values) {
         List<SqlType> types = values.stream().map(Expression::type).toList();
+        List<SqlType> usedTypes = values.stream()
+                .filter(value -> !Literals.isNull(value))
+                .map(Expression::type)
+                .distinct()
+                .toList();
+        // Among string types the first one wins, and character values keep their own padding.
+        if (types.stream().allMatch(Types::isString)
+                && types.stream()
+                        .filter(type -> !Types.isUnknown(type))
+                        .limit(1)
+                        .anyMatch(SqlType::isBlankPadded)) {
+            SqlType character = usedTypes.size() == 1 && usedTypes.getFirst().isBlankPadded()
+                    ? usedTypes.getFirst()
+                    : Types.CHARACTER;
+            return values.stream().map(value -> Casts.convert(value, character)).toList();
+        }
         SqlType common = Types.findCommonType(types)
                 .orElseThrow(() -> fail(
                         DATATYPE_MISMATCH,
@@ -39,7 +55,9 @@ public final class Conditionals {
                                 .map(Types::describe)
                                 .distinct()
                                 .collect(Collectors.joining(" and "))));
-        return values.stream().map(value -> Casts.convert(value, common)).toList();
+        return values.stream()
+                .map(value -> value.type().isBlankPadded() ? cast(value, common) : Casts.convert(value, common))
+                .toList();
     }
 
     /** Converts the values to one exact type, which for numerics of several scales is the variable-scale one. */
@@ -52,16 +70,10 @@ public final class Conditionals {
         return converted.stream().map(value -> cast(value, type)).toList();
     }
 
-    /** Returns the common type of converted values, without modifiers unless all are the same character(n). */
+    /** Returns the common type of converted values, without modifiers unless it is a character type. */
     private static SqlType getSharedType(List<Expression> values) {
-        List<SqlType> types = values.stream()
-                .filter(value -> !Literals.isNull(value))
-                .map(Expression::type)
-                .distinct()
-                .toList();
-        return types.size() == 1 && types.getFirst().isBlankPadded()
-                ? types.getFirst()
-                : Types.removeModifiers(values.getFirst().type());
+        SqlType type = values.getFirst().type();
+        return type.isBlankPadded() ? type : Types.removeModifiers(type);
     }
 
     /** Returns the exact type that holds the {@link MixedScale#getValue} of all numerics, if there is one. */
@@ -189,7 +201,8 @@ public final class Conditionals {
             }
         }
         if (values.size() <= 1) {
-            return values.isEmpty() ? converted.getFirst() : values.getFirst();
+            return Casts.convertExplicitly(
+                    values.isEmpty() ? converted.getFirst() : values.getFirst(), getSharedType(converted));
         }
         return choose(
                 values,
@@ -207,12 +220,13 @@ public final class Conditionals {
         List<Expression> values = convertToCommonType(name.toUpperCase(Locale.ROOT), arguments);
         if (values.stream().allMatch(Literal.class::isInstance)) {
             String operator = name.equals("greatest") ? ">" : "<";
-            return values.stream()
+            Expression extreme = values.stream()
                     .reduce((best, value) -> Literals.isNull(best)
                                     || compare(operator, value, best).equals(ExpressionFactory.TRUE)
                             ? value
                             : best)
                     .orElseThrow();
+            return Casts.convertExplicitly(extreme, getSharedType(values));
         }
         Function<List<Expression>, Expression> chooseExtreme = results -> {
             List<Expression> keys = Comparisons.toCommonKeys(values);
@@ -229,7 +243,8 @@ public final class Conditionals {
 
     static Expression createNullIf(Expression value, Expression other) {
         Expression isEqual = compare("=", value, other);
-        boolean keepsType = Types.isInteger(value.type()) && Types.isInteger(other.type());
+        boolean keepsType =
+                value.type().isBlankPadded() || (Types.isInteger(value.type()) && Types.isInteger(other.type()));
         Expression result =
                 keepsType ? value : Casts.convert(value, Comparisons.getOperandType("=", value.type(), other.type()));
         if (MixedScale.isPair(result)) {

@@ -3,6 +3,7 @@ package dev.carpool.sql.function;
 import static dev.carpool.core.ErrorCode.DATETIME_FIELD_OVERFLOW;
 import static dev.carpool.sql.function.ExpressionFactory.call;
 import static dev.carpool.sql.function.ExpressionFactory.cast;
+import static dev.carpool.sql.function.ExpressionFactory.literal;
 import static dev.carpool.sql.value.SqlErrors.fail;
 import static dev.carpool.sql.value.SqlErrors.unsupported;
 
@@ -295,6 +296,16 @@ final class DateTimeFunctions {
                 (int) (micros % 1_000_000) * 1000);
     }
 
+    /** {@code AT TIME ZONE 'UTC'} changes only the type. */
+    private static @Nullable Expression specializeUtc(List<Expression> arguments, SqlType type) {
+        if (!(Literals.findValue(arguments.getFirst()) instanceof String zone) || !zone.equalsIgnoreCase("UTC")) {
+            return null;
+        }
+        return BindingSession.isUtc()
+                ? cast(arguments.getLast(), type)
+                : new Call("at_utc", "{0}", List.of(arguments.getLast()), type, false);
+    }
+
     private static void registerZones(FunctionRegistry registry) {
         for (String zoneType : List.of("text", "interval")) {
             Function<Arguments, ZoneId> zone = call -> call.get(0) instanceof Interval offset
@@ -305,12 +316,35 @@ final class DateTimeFunctions {
             registry.define(
                             "timezone(" + zoneType + ", timestamptz) timestamp",
                             call -> DateTimes.toLocal(call.getTimestamp(1), zone.apply(call)))
+                    .withSpecialization(arguments -> specializeUtc(arguments, SqlType.TIMESTAMP))
                     .neverFailsIf(arguments -> acceptsConstants("timezone", arguments, 1));
             registry.define(
                             "timezone(" + zoneType + ", timestamp) timestamptz",
                             call -> DateTimes.toUtc(call.getTimestamp(1), zone.apply(call)))
+                    .withSpecialization(arguments -> specializeUtc(arguments, Types.TIMESTAMPTZ))
                     .neverFailsIf(arguments -> acceptsConstants("timezone", arguments, 1));
         }
+    }
+
+    private static @Nullable Expression specializeFormat(List<Expression> arguments) {
+        if (!(Literals.findValue(arguments.getLast()) instanceof String format)) {
+            return null;
+        }
+        DateTimePattern pattern = DateTimePattern.parse(format);
+        Expression local = cast(arguments.getFirst(), SqlType.TIMESTAMP);
+        Expression value = pattern.hasOnlyDateFields() ? cast(cast(local, SqlType.DATE), SqlType.TIMESTAMP) : local;
+        // A value per day makes the calls repeat, and lets a transfer by date answer the query.
+        if (pattern.hasOnlyDateFields() && !value.equals(arguments.getFirst())) {
+            return call("to_char", value, arguments.getLast());
+        }
+        return pattern.findStrftimeFormat()
+                .map(strftime -> new Call(
+                        "strftime",
+                        "strftime({0}, {1})",
+                        List.of(removeDateCast(value), literal(strftime)),
+                        SqlType.TEXT,
+                        false))
+                .orElse(null);
     }
 
     private static void registerFormats(FunctionRegistry registry) {
@@ -318,11 +352,13 @@ final class DateTimeFunctions {
         registry.define(
                         "to_char(timestamp, text) text",
                         call -> DateTimePattern.parse(call.getText(1)).format(call.getTimestamp(0), null))
+                .withSpecialization(DateTimeFunctions::specializeFormat)
                 .neverFailsIf(hasValidFormat);
         registry.define(
                         "to_char(timestamptz, text) text",
                         call -> DateTimePattern.parse(call.getText(1))
                                 .format(getLocal(call, 0), DateTimes.getOffset(call.getTimestamp(0), call.zone())))
+                .withSpecialization(DateTimeFunctions::specializeFormat)
                 .neverFailsIf(hasValidFormat);
         registry.define(
                         "to_char(interval, text) text",

@@ -5,6 +5,7 @@ import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Call;
 import dev.carpool.core.expression.Expression.Literal;
 import dev.carpool.core.expression.Expressions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -16,6 +17,9 @@ import java.util.stream.Stream;
 public final class ExpressionFactory {
     public static final Literal TRUE = new Literal("true", SqlType.BOOLEAN);
     public static final Literal FALSE = new Literal("false", SqlType.BOOLEAN);
+
+    /** Each guard repeats the operands before it, so the SQL grows quadratically up to this count. */
+    private static final int MAX_GUARDED_OPERANDS = 32;
 
     private ExpressionFactory() {}
 
@@ -44,7 +48,7 @@ public final class ExpressionFactory {
         return createJunction("or", operands, FALSE, TRUE);
     }
 
-    /** Keeps the operands in order, since an earlier one may guard a later one that can fail. */
+    /** DuckDB does not short-circuit, so an operand that can fail is evaluated only if those before it do not decide. */
     private static Expression createJunction(
             String name, List<Expression> operands, Literal identity, Literal absorbing) {
         List<Expression> terms = operands.stream()
@@ -59,7 +63,16 @@ public final class ExpressionFactory {
             return terms.isEmpty() ? identity : terms.getFirst();
         }
         String separator = " " + name.toUpperCase(Locale.ROOT) + " ";
-        return new Call(name, "(" + joinPlaceholders(0, terms.size(), separator) + ")", terms, SqlType.BOOLEAN, false);
+        List<String> operandSql = new ArrayList<>();
+        for (int index = 0; index < terms.size(); index++) {
+            boolean needsGuard = index > 0 && index < MAX_GUARDED_OPERANDS && Expressions.canFail(terms.get(index));
+            operandSql.add(
+                    needsGuard
+                            ? "(CASE WHEN (%s) IS %2$s THEN %2$s ELSE {%3$d} END)"
+                                    .formatted(joinPlaceholders(0, index, separator), absorbing.text(), index)
+                            : "{" + index + "}");
+        }
+        return new Call(name, "(" + String.join(separator, operandSql) + ")", terms, SqlType.BOOLEAN, false);
     }
 
     public static Expression not(Expression operand) {

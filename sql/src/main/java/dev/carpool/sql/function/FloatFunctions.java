@@ -160,7 +160,7 @@ final class FloatFunctions {
         if (width > 0 ? value >= call.getDouble(2) : value <= call.getDouble(2)) {
             return count + 1;
         }
-        return (long) Math.max(0, count * (value - call.getDouble(1)) / width + 1)
-                * ((value - call.getDouble(1)) / width < 0 ? 0 : 1);
+        double position = count * (value - call.getDouble(1)) / width;
+        return position < 0 ? 0 : (long) (position + 1);
     }
 }

@@ -28,8 +28,7 @@ final class IntegerFunctions {
                     .withSpecialization(arguments -> createDivision(
                             "/", "({0} // {1})", arguments, arguments.getFirst().type()));
             registry.define("%" + binary, call -> call.getLong(0) % getDivisor(call))
-                    .withSpecialization(arguments -> createDivision(
-                            "%", "({0} % {1})", arguments, arguments.getFirst().type()));
+                    .withSpecialization(arguments -> createRemainder(arguments));
             registry.define("&" + binary, call -> call.getLong(0) & call.getLong(1))
                     .withSql("({0} & {1})");
             registry.define("|" + binary, call -> call.getLong(0) | call.getLong(1))
@@ -96,6 +95,17 @@ final class IntegerFunctions {
             return new Call(name, template, arguments, type, canOverflow);
         }
         return new Call(name, template.replace("{1}", CHECKED_DIVISOR), arguments, type, true);
+    }
+
+    /** DuckDB reports an overflow for the minimum value modulo -1, so a divisor that can be -1 needs a wider type. */
+    private static Expression createRemainder(List<Expression> arguments) {
+        SqlType type = arguments.getFirst().type();
+        boolean isPositive = Literals.findValue(arguments.getLast()) instanceof Long divisor && divisor > 0;
+        return createDivision(
+                "%",
+                isPositive ? "({0} % {1})" : "CAST(CAST({0} AS HUGEINT) % {1} AS " + type.getDuckDbType() + ")",
+                arguments,
+                type);
     }
 
     private static long getDivisor(Arguments call) {

@@ -147,6 +147,8 @@ final class PatternFunctions {
         StringBuilder result = new StringBuilder();
         int end = 0;
         for (MatchResult match : findAll(call, call.getText(3, ""))) {
+            StringFunctions.checkLength(
+                    result.length() + (long) call.getText(2).length() * Math.max(1, match.end() - match.start()));
             result.append(text, end, match.start())
                     .append(REPLACEMENT_ESCAPE.matcher(call.getText(2)).replaceAll(escape -> {
                         char symbol = escape.group(1).charAt(0);

@@ -1,5 +1,6 @@
 package dev.carpool.sql.function;
 
+import static dev.carpool.core.ErrorCode.STATEMENT_TOO_COMPLEX;
 import static dev.carpool.sql.function.ExpressionFactory.nullOf;
 
 import dev.carpool.core.CarpoolException;
@@ -10,7 +11,6 @@ import dev.carpool.core.expression.Expression.Literal;
 import dev.carpool.sql.value.Values;
 import java.time.DateTimeException;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -118,7 +118,7 @@ final class ScalarFunction {
 
     @Nullable
     Object evaluate(Arguments arguments) {
-        if (isStrict && arguments.values().stream().anyMatch(Objects::isNull)) {
+        if (isStrict && arguments.values().contains(null)) {
             return null;
         }
         try {
@@ -136,13 +136,15 @@ final class ScalarFunction {
         JavaCall javaCall = new JavaCall(
                 this, arguments.stream().map(Expression::type).toList(), resultType, BindingSession.getZone());
         if (arguments.stream().allMatch(Literal.class::isInstance)) {
+            List<@Nullable String> texts = arguments.stream()
+                    .<@Nullable String>map(argument -> ((Literal) argument).text())
+                    .toList();
             try {
-                return Literals.of(
-                        javaCall.evaluate(arguments.stream()
-                                .map(argument -> ((Literal) argument).text())
-                                .toList()),
-                        resultType);
-            } catch (CarpoolException _) {
+                return BindingSession.fold(() -> Literals.of(javaCall.evaluate(texts), resultType));
+            } catch (CarpoolException exception) {
+                if (exception.getCode() == STATEMENT_TOO_COMPLEX) {
+                    throw exception;
+                }
                 return new Call(name, javaCall.toTemplate(), arguments, resultType, true);
             }
         }

@@ -78,6 +78,9 @@ public final class SpecialFunctions {
         return switch (count == 0 ? "" : name) {
             case "coalesce" -> coalesce(arguments);
             case "greatest", "least" -> Conditionals.createExtreme(name, arguments);
+            case "concat", "concat_ws", "format", "octet_length" ->
+                FunctionRegistry.BUILT_IN.createCall(
+                        name, arguments.stream().map(TextFormat::padCharacter).toList());
             case "position" -> FunctionRegistry.BUILT_IN.createCall("strpos", arguments);
             case "num_nulls", "num_nonnulls" ->
                 arguments.stream()
@@ -110,7 +113,7 @@ public final class SpecialFunctions {
                 new Call(name, "make_timestamp(" + SNAPSHOT_VERSION_SQL + ")", List.of(), Types.TIMESTAMPTZ, true);
             case "current_schema" -> literal("public");
             case "current_catalog", "current_database" -> literal("carpool");
-            case "random", "gen_random_uuid" -> throw unsupported("the volatile function " + name);
+
             case "current_time", "current_user", "current_role", "session_user", "user" ->
                 throw unsupported(name + " in a query over tables");
             default -> null;

@@ -22,7 +22,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** The string functions. Positions count code points, and only ASCII letters have case, as in the C locale. */
@@ -55,9 +54,7 @@ final class StringFunctions {
                 .neverFails();
         registry.define(
                         "replace(text, text, text) text",
-                        call -> call.getText(1).isEmpty()
-                                ? call.get(0)
-                                : call.getText(0).replace(call.getText(1), call.getText(2)))
+                        call -> join(split(call.getText(0), call.getText(1)), call.getText(2)))
                 .withSql("replace({0}, {1}, {2})");
         registry.define(
                         "reverse(text) text",
@@ -80,7 +77,10 @@ final class StringFunctions {
         registry.define("chr(int4) text", call -> {
             int code = call.getInt(0);
             if (code <= 0 || !Character.isValidCodePoint(code) || Character.getType(code) == Character.SURROGATE) {
-                throw fail(PROGRAM_LIMIT_EXCEEDED, "requested character not valid for encoding: %d", code);
+                throw fail(
+                        code < 0 ? INVALID_PARAMETER_VALUE : PROGRAM_LIMIT_EXCEEDED,
+                        "requested character not valid for encoding: %d",
+                        code);
             }
             return Character.toString(code);
         });
@@ -258,7 +258,15 @@ final class StringFunctions {
         return Literals.findValue(arguments.get(1)) instanceof Long count && count <= MAX_RESULT_LENGTH;
     }
 
-    private static void checkLength(long length) {
+    /** Joins the parts, unless the result would exceed the length limit. */
+    static String join(List<String> parts, String separator) {
+        checkLength(parts.stream()
+                .mapToLong(part -> (long) part.length() + separator.length())
+                .sum());
+        return String.join(separator, parts);
+    }
+
+    static void checkLength(long length) {
         if (length > MAX_RESULT_LENGTH) {
             throw fail(
                     PROGRAM_LIMIT_EXCEEDED, "requested length %d exceeds the limit of %d", length, MAX_RESULT_LENGTH);
@@ -275,10 +283,12 @@ final class StringFunctions {
     }
 
     private static String joinOutputs(Arguments call, int startIndex, String separator) {
-        return IntStream.range(startIndex, call.size())
-                .filter(index -> !call.isNull(index))
-                .mapToObj(call::getOutput)
-                .collect(Collectors.joining(separator));
+        return join(
+                IntStream.range(startIndex, call.size())
+                        .filter(index -> !call.isNull(index))
+                        .mapToObj(call::getOutput)
+                        .toList(),
+                separator);
     }
 
     private static String format(Arguments call) {

@@ -125,8 +125,7 @@ public final class TableFunctions {
     private static Relation createSeries(List<Expression> arguments, Function<SqlType, Column> columnFactory) {
         List<SqlType> types = arguments.stream().map(Expression::type).toList();
         boolean isTemporal = types.stream()
-                .anyMatch(type -> Types.convertsImplicitly(type, Types.TIMESTAMPTZ) && !Types.isUnknown(type)
-                        || type.kind() == Kind.INTERVAL);
+                .anyMatch(type -> Types.getCategory(type) == Types.Category.DATETIME || type.kind() == Kind.INTERVAL);
         List<Expression> operands = new ArrayList<>(arguments);
         SqlType type;
         if (isTemporal) {

@@ -8,6 +8,7 @@ import dev.carpool.core.catalog.SqlType.Kind;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Call;
 import dev.carpool.core.expression.Expression.Literal;
+import dev.carpool.sql.value.Types;
 import java.util.List;
 import java.util.UUID;
 
@@ -43,6 +44,9 @@ public final class TextFormat {
 
     /** Restores the trailing spaces of a {@code character(n)} value. Other values are returned unchanged. */
     static Expression padCharacter(Expression value) {
+        if (value.type().equals(Types.CHARACTER)) {
+            return Casts.relabel(value, SqlType.TEXT);
+        }
         return value.type().isBlankPadded()
                 ? call("rpad", value, literal(value.type().precision()))
                 : value;

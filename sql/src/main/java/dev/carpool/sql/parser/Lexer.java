@@ -91,9 +91,9 @@ final class Lexer {
             position++;
         } else if (startsComment(position)) {
             skipComment();
-        } else if (next == '\'' || (peek(1) == '\'' && "eEnN".indexOf(next) >= 0)) {
+        } else if (next == '\'' || (peek(1) == '\'' && (next == 'e' || next == 'E'))) {
             position += next == '\'' ? 0 : 1;
-            addToken(Token.Type.STRING, readQuoted('\'', next == 'e' || next == 'E'), start);
+            addToken(Token.Type.STRING, readQuoted('\'', next != '\''), start);
         } else if (next == '"') {
             String name = readQuoted('"', false);
             if (name.isEmpty()) {

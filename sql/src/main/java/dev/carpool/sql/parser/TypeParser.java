@@ -65,7 +65,10 @@ final class TypeParser {
         tokens.accept("pg_catalog", ".");
         String word = tokens.accept("double", "precision") ? "float8" : tokens.expectLabel();
         String name = SPELLINGS.getOrDefault(word, word);
-        if (name.equals("char") || name.equals("character")) {
+        if (name.equals("n") && tokens.peek().type() == Token.Type.STRING) {
+            // N'text' is a national character literal.
+            name = "bpchar";
+        } else if (name.equals("char") || name.equals("character")) {
             name = tokens.accept("varying") ? "varchar" : "bpchar";
         }
         List<Integer> modifiers =

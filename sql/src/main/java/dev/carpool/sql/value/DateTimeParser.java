@@ -80,6 +80,26 @@ public final class DateTimeParser {
         return type.kind() == Kind.TIMESTAMPTZ ? DateTimes.toUtc(local, zone) : local;
     }
 
+    /** Parses DuckDB's text, whose fields have fixed positions in the years 1 to 9999. */
+    static LocalDateTime parseStored(String text) {
+        if (text.length() < 10 || text.charAt(4) != '-' || text.contains("(BC)")) {
+            throw createRangeError(text);
+        }
+        LocalDate date = LocalDate.of(
+                Integer.parseInt(text, 0, 4, 10), Integer.parseInt(text, 5, 7, 10), Integer.parseInt(text, 8, 10, 10));
+        if (text.length() == 10) {
+            return date.atStartOfDay();
+        }
+        int nanos = text.length() > 20
+                ? Integer.parseInt(text, 20, text.length(), 10) * Math.powExact(10, 29 - text.length())
+                : 0;
+        return date.atTime(
+                Integer.parseInt(text, 11, 13, 10),
+                Integer.parseInt(text, 14, 16, 10),
+                Integer.parseInt(text, 17, 19, 10),
+                nanos);
+    }
+
     public static LocalTime parseTime(String text) {
         Matcher fields = TIME_ONLY.matcher(text.strip().toLowerCase(Locale.ROOT));
         if (!fields.matches()) {

@@ -14,8 +14,10 @@ import java.time.temporal.JulianFields;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -36,6 +38,10 @@ public record DateTimePattern(List<Element> elements) {
                             NUMERIC_FIELDS,
                             NUMERIC_FIELDS.toLowerCase(Locale.ROOT)),
             Pattern.DOTALL);
+    private static final Map<String, String> STRFTIME_SPECIFIERS = Map.of(
+            "YYYY", "%Y", "MM", "%m", "DD", "%d", "HH24", "%H", "MI", "%M", "SS", "%S", "Mon", "%b", "Dy", "%a", "IYYY",
+            "%G", "IW", "%V");
+    private static final Set<String> ZONE_FIELDS = Set.of("TZ", "TZH", "TZM", "OF");
     private static final List<String> ROMAN_MONTHS =
             List.of("I", "II", "III", "IV", "V", "VI", "VII", "VIII", "IX", "X", "XI", "XII");
     private static final LoadingCache<String, DateTimePattern> CACHE =
@@ -77,14 +83,33 @@ public record DateTimePattern(List<Element> elements) {
         return new DateTimePattern(List.copyOf(elements));
     }
 
+    public boolean hasOnlyDateFields() {
+        return elements.stream()
+                .noneMatch(element -> ZONE_FIELDS.contains(element.field())
+                        || formatTimeField(element, 0).isPresent());
+    }
+
+    /** Returns the equivalent format of DuckDB's {@code strftime}, if there is one. */
+    public Optional<String> findStrftimeFormat() {
+        StringBuilder format = new StringBuilder();
+        for (Element element : elements) {
+            String specifier = element.isPadded() && element.ordinalSuffix().isEmpty()
+                    ? STRFTIME_SPECIFIERS.get(element.text())
+                    : null;
+            if (specifier == null && !element.field().isEmpty()) {
+                return Optional.empty();
+            }
+            format.append(specifier != null ? specifier : element.text().replace("%", "%%"));
+        }
+        return format.isEmpty() ? Optional.empty() : Optional.of(format.toString());
+    }
+
     /** The offset is null for a timestamp without time zone. An empty format gives null. */
     public @Nullable String format(LocalDateTime local, @Nullable ZoneOffset offset) {
-        return formatElements(element -> switch (element.field()) {
-            case "TZ", "TZH", "TZM", "OF" -> formatZone(element, offset);
-            default ->
-                formatTimeField(element, DateTimes.toMicros(local.toLocalTime()))
-                        .orElseGet(() -> formatDateField(element, local.toLocalDate()));
-        });
+        return formatElements(element -> ZONE_FIELDS.contains(element.field())
+                ? formatZone(element, offset)
+                : formatTimeField(element, DateTimes.toMicros(local.toLocalTime()))
+                        .orElseGet(() -> formatDateField(element, local.toLocalDate())));
     }
 
     public @Nullable String format(Interval interval) {

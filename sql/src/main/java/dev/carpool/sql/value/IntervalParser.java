@@ -19,8 +19,8 @@ public final class IntervalParser {
     private static final String NUMBER = "[-+]?(?:\\d+\\.?\\d*|\\.\\d+)";
     private static final Pattern FIELD = Pattern.compile("\\G[\\s,@]*(?:"
             + "(?<clockSign>[-+]?)(?<first>\\d+):(?<second>\\d+(?:\\.\\d+)?)(?::(?<third>\\d+(?:\\.\\d*)?))?"
-            + "|(?<yearSign>[-+]?)(?<years>\\d+)-(?<months>\\d+)"
-            + "|(?<amount>[-+]? *(?:\\d+\\.?\\d*|\\.\\d+))\\s*(?<unit>(?!ago)[a-z]+)?"
+            + "|(?<yearSign>[-+]?)(?<years>\\d+)-(?<months>\\d++)(?!-)"
+            + "|(?<amount>[-+]? *(?:\\d++\\.?\\d*+|\\.\\d++))(?!-)\\s*(?<unit>(?!ago)[a-z]+)?"
             + "|(?<ago>ago))\\s*");
     private static final Pattern ISO = Pattern.compile(
             "p(?=.)(?:(#)y)?(?:(#)m)?(?:(#)w)?(?:(#)d)?(?:t(?:(#)h)?(?:(#)m)?(?:(#)s)?)?".replace("#", NUMBER));

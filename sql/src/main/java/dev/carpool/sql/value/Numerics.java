@@ -24,7 +24,9 @@ public final class Numerics {
     private static final int GROUP_DIGITS = 4;
 
     private static final int GUARD_DIGITS = 30;
-    private static final double LOG10_E = Math.log10(Math.E);
+    /** PostgreSQL's value, whose last digit decides the scale of some results. */
+    private static final double LOG10_E = 0.434294481903252;
+
     private static final double MAX_EXP_ARGUMENT = 6000;
 
     private Numerics() {}
@@ -250,7 +252,15 @@ public final class Numerics {
                     weight < -MAX_DISPLAY_SCALE - 2 ? BigDecimal.ZERO : base.pow(exponent.intValue(), context);
             return result.setScale(integerScale, RoundingMode.HALF_UP);
         }
-        int decimalWeight = (int) Math.clamp(weight, -3000, 3000);
+        // PostgreSQL estimates the weight from a logarithm of about 8 significant digits.
+        int estimateScale = Math.max(0, 8 - estimateLnWeight(base.abs()));
+        BigDecimal roughLn =
+                computeLn(base.abs(), estimateScale + GUARD_DIGITS).setScale(estimateScale, RoundingMode.HALF_UP);
+        double roughWeight = roughLn.multiply(exponent)
+                        .setScale(estimateScale, RoundingMode.HALF_UP)
+                        .doubleValue()
+                * LOG10_E;
+        int decimalWeight = (int) Math.clamp(roughWeight, -3000, 3000);
         int scale =
                 isSmallInteger ? integerScale : chooseScale(decimalWeight, Math.max(base.scale(), exponent.scale()));
         int digits = scale + GUARD_DIGITS + Math.max(0, decimalWeight) + Math.clamp(getExponent(exponent), 0, 1000);

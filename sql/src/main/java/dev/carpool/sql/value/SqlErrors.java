@@ -2,6 +2,7 @@ package dev.carpool.sql.value;
 
 import static dev.carpool.core.ErrorCode.FEATURE_NOT_SUPPORTED;
 
+import com.google.errorprone.annotations.FormatMethod;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 
@@ -10,6 +11,7 @@ public final class SqlErrors {
     private SqlErrors() {}
 
     /** Returns an error whose message is {@code format} applied to the arguments. */
+    @FormatMethod
     public static CarpoolException fail(ErrorCode code, String format, Object... arguments) {
         return new CarpoolException(code, format.formatted(arguments));
     }

@@ -19,6 +19,9 @@ public final class Types {
     public static final SqlType TIMESTAMPTZ = SqlType.of(Kind.TIMESTAMPTZ);
     public static final SqlType INTERVAL = SqlType.of(Kind.INTERVAL);
 
+    /** A character value of any length. Unlike character(n), it is held with its trailing spaces. */
+    public static final SqlType CHARACTER = SqlType.character(0);
+
     /** The type of a quoted literal or NULL until its context gives it one. */
     public static final SqlType UNKNOWN = ofUntypedParameter(0);
 

@@ -85,6 +85,8 @@ public final class Values {
         return switch (type.kind()) {
             case SMALLINT, INTEGER, BIGINT -> Long.parseLong(text);
             case NUMERIC -> new BigDecimal(text);
+            case DATE -> DateTimeParser.parseStored(text).toLocalDate();
+            case TIMESTAMP, TIMESTAMPTZ -> DateTimeParser.parseStored(text);
             default -> parseInput(text, type, ZoneOffset.UTC);
         };
     }

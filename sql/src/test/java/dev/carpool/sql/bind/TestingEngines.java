@@ -1,0 +1,177 @@
+package dev.carpool.sql.bind;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.SqlText;
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.config.Settings;
+import dev.carpool.core.expression.Expression;
+import dev.carpool.core.query.QueryContext;
+import dev.carpool.core.testing.TestingPostgres;
+import dev.carpool.sql.function.PostgresFunctions;
+import dev.carpool.sql.function.TextFormat;
+import dev.carpool.sql.plan.BoundQuery;
+import dev.carpool.sql.plan.Relation;
+import dev.carpool.sql.plan.Relation.SortKey;
+import dev.carpool.sql.value.Types;
+import dev.carpool.sql.write.RelationWriter;
+import dev.carpool.storage.Database;
+import dev.carpool.storage.schema.SchemaParser;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.ResultSetMetaData;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.postgresql.PGConnection;
+
+/** The same fixture in PostgreSQL and in DuckDB, where bound queries run without being decomposed. */
+final class TestingEngines implements AutoCloseable {
+    private static final Pattern ALTERNATIVES = Pattern.compile("\\{\\{(.*?)}}(?!})");
+
+    private final TestingPostgres postgres = TestingPostgres.start();
+    private final Connection connection = postgres.connect();
+    private final Database database = Database.openInMemory();
+    private final Catalog catalog;
+
+    /** An answer as text: a header of names and types and then the rows, or else only the SQLSTATE. */
+    record Outcome(List<String> lines, String errorMessage) {
+        boolean isError() {
+            return !errorMessage.isEmpty();
+        }
+    }
+
+    TestingEngines(String fixtureName) throws SQLException {
+        catalog = loadCatalog(fixtureName);
+        String fixture = readResource(fixtureName);
+        Database.execute(connection, fixture);
+        database.run(PostgresFunctions::install);
+        database.execute(fixture);
+    }
+
+    static Catalog loadCatalog(String fixtureName) {
+        List<MatchResult> tables = Pattern.compile("CREATE TABLE (\\w+)[^;]*;")
+                .matcher(readResource(fixtureName))
+                .results()
+                .toList();
+        return SchemaParser.parse(
+                tables.stream().map(MatchResult::group).collect(Collectors.joining("\n")),
+                tables.stream().map(table -> table.group(1)).collect(Collectors.toSet()),
+                new Settings(Map.of()));
+    }
+
+    static String readResource(String name) {
+        try (InputStream input = TestingEngines.class.getResourceAsStream(name)) {
+            return new String(input.readAllBytes(), StandardCharsets.UTF_8);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    /** Returns the lines of a file of cases, without comments. */
+    static Stream<String> readCases(String name) {
+        return readResource(name).lines().filter(line -> !line.startsWith("--"));
+    }
+
+    /** Returns the text with each combination of its alternatives. */
+    static List<String> expandAlternatives(String text) {
+        Matcher matcher = ALTERNATIVES.matcher(text);
+        if (!matcher.find()) {
+            return List.of(text);
+        }
+        return Arrays.stream(matcher.group(1).split(";", -1))
+                .flatMap(choice ->
+                        expandAlternatives(text.substring(0, matcher.start()) + choice + text.substring(matcher.end()))
+                                .stream())
+                .toList();
+    }
+
+    /** Loads a file of rows with fields separated by a vertical bar. */
+    void loadTable(String table, Path file) throws SQLException, IOException {
+        try (InputStream input = Files.newInputStream(file)) {
+            connection
+                    .unwrap(PGConnection.class)
+                    .getCopyAPI()
+                    .copyIn("COPY " + table + " FROM STDIN (DELIMITER '|')", input);
+        }
+        Database.execute(connection, "ANALYZE " + table);
+        database.execute(
+                "COPY " + table + " FROM " + SqlText.quoteLiteral(file.toString()) + " (DELIMITER '|', HEADER false)");
+    }
+
+    Catalog getCatalog() {
+        return catalog;
+    }
+
+    Outcome runInPostgres(String sql, String timeZone) {
+        try (Statement statement = connection.createStatement()) {
+            statement.setEscapeProcessing(false);
+            statement.execute("SET TimeZone = " + SqlText.quoteLiteral(timeZone));
+            try (ResultSet rows = statement.executeQuery(sql)) {
+                ResultSetMetaData metadata = rows.getMetaData();
+                List<String> header = new ArrayList<>();
+                for (int column = 1; column <= metadata.getColumnCount(); column++) {
+                    header.add(metadata.getColumnLabel(column) + " "
+                            + metadata.getColumnTypeName(column).replaceFirst("^_(.*)", "$1[]"));
+                }
+                List<String> lines = new ArrayList<>(List.of(header.toString()));
+                while (rows.next()) {
+                    lines.add(formatRow(rows));
+                }
+                return new Outcome(lines, "");
+            }
+        } catch (SQLException exception) {
+            return new Outcome(List.of(exception.getSQLState()), exception.getMessage());
+        }
+    }
+
+    Outcome runInDuckDb(String sql, QueryContext context) {
+        try {
+            BoundQuery query = new Binder(catalog).bind(sql, context);
+            Relation.Project root = (Relation.Project) query.root();
+            List<Expression> texts = root.assignments().stream()
+                    .map(assignment -> TextFormat.toText(assignment.value(), context.timeZone()))
+                    .toList();
+            List<SortKey> keys = root.input() instanceof Relation.Sort sort ? sort.keys() : List.of();
+            List<String> header = query.columns().stream()
+                    .map(column -> column.name() + " "
+                            + (column.type().isBlankPadded() ? "bpchar" : Types.getName(column.type())))
+                    .toList();
+            List<String> lines = new ArrayList<>(List.of(header.toString()));
+            lines.addAll(database.query(
+                    new RelationWriter(catalog).toQuerySql(root.input(), texts, keys), TestingEngines::formatRow));
+            return new Outcome(lines, "");
+        } catch (CarpoolException exception) {
+            return new Outcome(List.of(exception.getCode().getSqlState()), exception.getMessage());
+        }
+    }
+
+    private static String formatRow(ResultSet row) throws SQLException {
+        List<String> values = new ArrayList<>();
+        for (int column = 1; column <= row.getMetaData().getColumnCount(); column++) {
+            values.add(Objects.requireNonNullElse(row.getString(column), "<null>"));
+        }
+        return String.join(" | ", values);
+    }
+
+    @Override
+    public void close() throws SQLException {
+        database.close();
+        connection.close();
+        postgres.close();
+    }
+}
