@@ -18,6 +18,7 @@ final class AggregateRegistry {
     static final class Entry {
         final StoredAggregate aggregate;
         final DerivedRollups rollups;
+        final ReferenceCorrections corrections;
         private int handleCount;
         private double useCount = 1;
         private long usedNanos = System.nanoTime();
@@ -25,6 +26,12 @@ final class AggregateRegistry {
         private Entry(StoreContext store, AggregateDefinition definition) {
             aggregate = new StoredAggregate(store, definition);
             rollups = new DerivedRollups(store, aggregate);
+            corrections = new ReferenceCorrections(store, aggregate);
+        }
+
+        void dropDerivedTables() {
+            rollups.dropAll();
+            corrections.dropAll();
         }
     }
 
@@ -41,8 +48,8 @@ final class AggregateRegistry {
             return entry.aggregate;
         }
 
-        DerivedRollups getRollups() {
-            return entry.rollups;
+        Entry getEntry() {
+            return entry;
         }
 
         /** Blocks while it drops an aggregate that is not retained. */
@@ -106,7 +113,7 @@ final class AggregateRegistry {
     }
 
     private void drop(Entry entry) {
-        entry.rollups.dropAll();
+        entry.dropDerivedTables();
         store.workers.run(0, entry.aggregate.table::drop);
     }
 }

@@ -13,13 +13,20 @@ import java.util.stream.Stream;
 
 /** The SQL that selects segments of a {@link CellTable} and applies patches to their bases. */
 final class CellSql {
+    private static final int MAX_HINTED_ROWS = 8000;
+
     private CellSql() {}
 
     /** Returns a relation with the stored rows, in which a key can repeat and counts can be negative. */
     static String selectRows(CellTable table, List<Segment> segments, IntRanges dates) {
-        return "(FROM %s WHERE %s AND %s)"
+        // The limit cuts nothing. It tells the optimizer to build hash tables on these rows, not on reference tables.
+        long rowCount = Segment.countRows(segments);
+        return "(FROM %s WHERE %s AND %s%s)"
                 .formatted(
-                        table.name, CellTable.toSegmentPredicateSql(Segment.getIds(segments)), toDateSql(table, dates));
+                        table.name,
+                        CellTable.toSegmentPredicateSql(Segment.getIds(segments)),
+                        toDateSql(table, dates),
+                        rowCount <= MAX_HINTED_ROWS ? " LIMIT " + (rowCount + 1) : "");
     }
 
     /**
@@ -85,6 +92,14 @@ final class CellSql {
     /** Returns a SELECT that adds up the rows of a relation with the columns of an additive definition's cells. */
     static String sumCells(AggregateDefinition definition, String rowsSql) {
         return consolidate(definition, rowsSql, getKeyColumns(definition), List.of());
+    }
+
+    /** Returns a SELECT of the cells that cancel those of another. */
+    static String negateCells(AggregateDefinition definition, String cellsSql) {
+        return Stream.concat(
+                        getKeyColumns(definition).stream(),
+                        getValueColumns(definition).stream().map(column -> "-" + column))
+                .collect(Collectors.joining(", ", "SELECT ", " FROM (" + cellsSql + ")"));
     }
 
     /** Returns a predicate that rejects signed cells without an effect. */

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -30,7 +31,8 @@ import org.slf4j.LoggerFactory;
 /**
  * The coarser aggregates that a hub derives from one cover to save CPU. Each mirrors the cover's base segments under
  * the same ids. Recent changes stay in the cover's patches, which {@link FragmentReader} adds, so a derived table
- * needs no maintenance. It serves only the version of the reference columns that it was built from.
+ * needs no maintenance. It serves only the version of the reference columns that it was built from, and
+ * {@link ReferenceCorrections} bridges to later ones.
  */
 final class DerivedRollups {
     private static final Logger LOG = LoggerFactory.getLogger(DerivedRollups.class);
@@ -47,8 +49,10 @@ final class DerivedRollups {
     /** Its owner's lock guards the mutable fields. */
     private static final class DerivedTable {
         private final CellTable cells;
-        private final Map<String, Set<String>> lookups;
-        private final long referenceVersion;
+
+        /** The last change of each looked-up table and column, in the snapshot that the table was built from. */
+        private final Map<Map.Entry<String, String>, Long> changeVersions;
+
         private final Map<Long, Segment> segments = new HashMap<>();
         private int readerCount;
 
@@ -57,29 +61,33 @@ final class DerivedRollups {
 
         private long usedNanos = System.nanoTime();
 
-        DerivedTable(CellTable cells, Map<String, Set<String>> lookups, long referenceVersion) {
+        DerivedTable(CellTable cells, Map<Map.Entry<String, String>, Long> changeVersions) {
             this.cells = cells;
-            this.lookups = lookups;
-            this.referenceVersion = referenceVersion;
+            this.changeVersions = changeVersions;
         }
 
-        boolean isValidAt(@Nullable ReferenceSnapshot references) {
-            return lookups.isEmpty()
-                    || (references != null
-                            && DefinitionInputs.getLastChangeVersion(lookups, references) == referenceVersion);
+        long getReferenceVersion() {
+            return changeVersions.values().stream()
+                    .mapToLong(version -> version)
+                    .max()
+                    .orElse(0);
+        }
+
+        /** Keys that a fragment does not look up only split its cells, so their version does not matter. */
+        boolean agreesWith(Map<Map.Entry<String, String>, Long> readVersions) {
+            return readVersions.entrySet().stream()
+                    .allMatch(read -> changeVersions
+                            .getOrDefault(read.getKey(), read.getValue())
+                            .equals(read.getValue()));
         }
     }
 
-    private record Ancestor(DerivedTable table, Rollup rollup, long rowCount) {}
+    private record Ancestor(DerivedTable table, Rollup rollup, List<Segment> segments, long rowCount) {}
 
     DerivedRollups(StoreContext store, StoredAggregate cover) {
         this.store = store;
         this.cover = cover;
         this.advisor = new RollupAdvisor(cover.definition, cover.inputs);
-    }
-
-    CellTable getCoverTable() {
-        return cover.table;
     }
 
     /** Estimates the rows of the smallest ancestor. */
@@ -105,7 +113,7 @@ final class DerivedRollups {
             return executor.apply(scan.toSql(store.catalog));
         }
         try {
-            String inputSql = CellSql.selectRows(ancestor.table().cells, scan.segments(), scan.dates());
+            String inputSql = CellSql.selectRows(ancestor.table().cells, ancestor.segments(), scan.dates());
             return executor.apply(
                     ancestor.rollup().toSql(inputSql, store.catalog, DefinitionInputs.getTableSql(scan.references())));
         } finally {
@@ -133,7 +141,7 @@ final class DerivedRollups {
                         <= table.segments.size()
                 || tables.stream()
                         .anyMatch(other -> other.cells.definition.equals(table.cells.definition)
-                                && other.referenceVersion > table.referenceVersion));
+                                && other.getReferenceVersion() > table.getReferenceVersion()));
     }
 
     void dropAll() {
@@ -142,14 +150,15 @@ final class DerivedRollups {
 
     private synchronized Optional<Ancestor> findSmallestAncestor(FragmentScan scan) {
         List<Ancestor> ancestors = new ArrayList<>();
+        Map<Map.Entry<String, String>, Long> readVersions = getChangeVersions(scan.rollup(), scan.references());
         for (DerivedTable table : tables) {
             List<Segment> mirrors = scan.segments().stream()
                     .flatMap(segment -> Stream.ofNullable(table.segments.get(segment.id())))
                     .toList();
-            if (mirrors.size() == scan.segments().size() && table.isValidAt(scan.references())) {
+            if (mirrors.size() == scan.segments().size() && table.agreesWith(readVersions)) {
                 Rollup.fromCells(table.cells.definition, scan.rollup().target(), store.catalog)
                         .ifPresent(rollup -> ancestors.add(
-                                new Ancestor(table, rollup, cover.table.estimateRows(mirrors, scan.dates()))));
+                                new Ancestor(table, rollup, mirrors, cover.table.estimateRows(mirrors, scan.dates()))));
             }
         }
         return ancestors.stream().min(Comparator.comparingLong(Ancestor::rowCount));
@@ -240,25 +249,36 @@ final class DerivedRollups {
 
     private synchronized DerivedTable openTable(Rollup rollup, @Nullable ReferenceSnapshot references) {
         AggregateDefinition definition = rollup.target();
+        Map<Map.Entry<String, String>, Long> changeVersions = getChangeVersions(rollup, references);
         DerivedTable table = tables.stream()
                 .filter(candidate -> !candidate.hasUnlistedRows
                         && candidate.cells.definition.equals(definition)
-                        && candidate.isValidAt(references))
+                        && candidate.changeVersions.equals(changeVersions))
                 .findFirst()
                 .orElse(null);
         if (table == null) {
-            Map<String, Set<String>> lookups = DefinitionInputs.findLookups(rollup.streamExpressions());
+
             table = new DerivedTable(
                     new CellTable(
                             store,
                             definition,
                             DefinitionInputs.of(definition, store.catalog).dateKey()),
-                    lookups,
-                    DefinitionInputs.getLastChangeVersion(lookups, references));
+                    changeVersions);
             tables.add(table);
         }
         table.readerCount++;
         return table;
+    }
+
+    private static Map<Map.Entry<String, String>, Long> getChangeVersions(
+            Rollup rollup, @Nullable ReferenceSnapshot references) {
+        Map<Map.Entry<String, String>, Long> versions = new HashMap<>();
+        rollup.streamExpressions()
+                .flatMap(Expressions::streamLookups)
+                .forEach(lookup -> versions.put(
+                        Map.entry(lookup.table(), lookup.column()),
+                        Objects.requireNonNull(references).getLastChangeVersion(lookup.table(), lookup.column())));
+        return versions;
     }
 
     /** Keeps the list in order of last use. */

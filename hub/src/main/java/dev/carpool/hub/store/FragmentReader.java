@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Cells;
+import dev.carpool.hub.store.ReferenceCorrections.AffectedCells;
 import dev.carpool.storage.ChunkIo;
 import dev.carpool.storage.ChunkScan;
 import dev.carpool.transport.codec.ChunkCodec;
@@ -44,24 +45,21 @@ final class FragmentReader {
     }
 
     /** Blocks until the cells are computed. Work that has not started when isCancelled turns true is skipped. */
-    List<byte[]> read(FragmentScan scan, BooleanSupplier isCancelled) {
+    List<byte[]> read(AggregateRegistry.Entry cover, FragmentScan scan, BooleanSupplier isCancelled) {
         if (scan.segments().isEmpty()) {
             return List.of();
         }
         if (!store.settings.isRetaining()) {
-            return compute(scan, isCancelled);
+            return compute(cover, scan, isCancelled);
         }
         AggregateDefinition fragment = scan.rollup().target();
-        // The segments already reflect the lookups that the sites evaluated.
-        long referenceVersion = DefinitionInputs.getLastChangeVersion(
-                DefinitionInputs.findLookups(scan.rollup().streamExpressions()), scan.references());
-        Key key = new Key(fragment, scan.dates(), Segment.getIds(scan.segments()), referenceVersion);
+        Key key = new Key(fragment, scan.dates(), Segment.getIds(scan.segments()), scan.getReferenceVersion());
         while (true) {
             CompletableFuture<List<byte[]>> computation = new CompletableFuture<>();
             CompletableFuture<List<byte[]>> result = cache.get(key, (_, _) -> computation);
             if (result.equals(computation)) {
                 try {
-                    computation.complete(compute(scan, isCancelled));
+                    computation.complete(compute(cover, scan, isCancelled));
                 } catch (RuntimeException | Error e) {
                     computation.completeExceptionally(e);
                 }
@@ -78,23 +76,60 @@ final class FragmentReader {
         }
     }
 
-    private List<byte[]> compute(FragmentScan scan, BooleanSupplier isCancelled) {
-        FragmentScan patches = scan.withSegments(false);
-        long rowCount = scan.estimateRows();
-        if (!scan.isLinear() || patches.segments().isEmpty() || rowCount < store.settings.minRollupCells()) {
-            return store.workers.call(scan.source().estimateRows(scan), () -> {
-                throwIfCancelled(isCancelled);
-                return scan.source().scan(scan, sql -> export(scan, sql));
-            });
+    private List<byte[]> compute(AggregateRegistry.Entry cover, FragmentScan scan, BooleanSupplier isCancelled) {
+        if (!scan.isLinear()
+                || !store.settings.isRetaining()
+                || scan.estimateRows() < store.settings.minRollupCells()) {
+            return scanAncestor(cover, scan, isCancelled);
         }
-        List<byte[]> baseCells = read(scan.withSegments(true), isCancelled);
-        AggregateDefinition fragment = scan.rollup().target();
-        return store.workers.call(patches.estimateRows() + ChunkCodec.getRowCount(baseCells), () -> {
+        FragmentScan patches = scan.selectSegments(false);
+        if (!patches.segments().isEmpty()) {
+            List<byte[]> baseCells = read(cover, scan.selectSegments(true), isCancelled);
+            return addCells(scan, baseCells, patches.toSql(store.catalog), patches.estimateRows(), isCancelled);
+        }
+        FragmentScan baseline = cover.corrections.moveToBaseline(scan);
+        if (baseline.getReferenceVersion() == scan.getReferenceVersion()) {
+            return scanAncestor(cover, baseline, isCancelled);
+        }
+        try (AffectedCells affected = cover.corrections.openAffectedCells(scan, baseline)) {
+            if (affected == null) {
+                return scanAncestor(cover, scan, isCancelled);
+            }
+            List<Segment> copies = affected.getCopies(scan.segments());
+            String correctionSql = "(%s) UNION ALL (%s)"
+                    .formatted(
+                            scan.withSegments(affected.table, copies).toSql(store.catalog),
+                            CellSql.negateCells(
+                                    scan.rollup().target(),
+                                    baseline.withSegments(affected.table, copies)
+                                            .toSql(store.catalog)));
+            return addCells(
+                    scan, read(cover, baseline, isCancelled), correctionSql, Segment.countRows(copies), isCancelled);
+        }
+    }
+
+    private List<byte[]> scanAncestor(AggregateRegistry.Entry cover, FragmentScan scan, BooleanSupplier isCancelled) {
+        return store.workers.call(cover.rollups.estimateRows(scan), () -> {
             throwIfCancelled(isCancelled);
-            try (ChunkScan base = ChunkScan.open(Cells.getColumns(fragment), baseCells)) {
-                String rowsSql =
-                        "(FROM %s UNION ALL (%s))".formatted(base.getRelationSql(), patches.toSql(store.catalog));
-                return export(scan, CellSql.sumCells(fragment, rowsSql));
+            return cover.rollups.scan(scan, sql -> export(scan, sql));
+        });
+    }
+
+    private List<byte[]> addCells(
+            FragmentScan scan,
+            List<byte[]> cells,
+            String signedCellsSql,
+            long inputRowCount,
+            BooleanSupplier isCancelled) {
+        AggregateDefinition fragment = scan.rollup().target();
+        return store.workers.call(inputRowCount + ChunkCodec.getRowCount(cells), () -> {
+            throwIfCancelled(isCancelled);
+            try (ChunkScan chunks = ChunkScan.open(Cells.getColumns(fragment), cells)) {
+                return export(
+                        scan,
+                        CellSql.sumCells(
+                                fragment,
+                                "(FROM %s UNION ALL (%s))".formatted(chunks.getRelationSql(), signedCellsSql)));
             }
         });
     }

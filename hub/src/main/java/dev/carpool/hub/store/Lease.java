@@ -145,7 +145,9 @@ final class Lease implements AggregateStore.CoverLease {
                                 == entry.getValue().incarnation())) {
                     aggregate.awaitLoaded(pin.segments);
                     List<byte[]> chunks = reader.read(
-                            new FragmentScan(handle.getRollups(), rollup, pin.segments, fragment.dates(), references),
+                            handle.getEntry(),
+                            new FragmentScan(
+                                    aggregate.table, rollup, pin.segments, fragment.dates(), version, references),
                             closed::isDone);
                     return new FragmentCells(
                             chunks, ChunkCodec.getRowCount(chunks), getFreshness(fragment, confirmations, references));

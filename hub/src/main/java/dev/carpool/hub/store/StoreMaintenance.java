@@ -57,6 +57,7 @@ final class StoreMaintenance {
                 mergePatches(entry.aggregate);
                 removeGarbage(entry.aggregate, false);
                 entry.rollups.dropObsolete();
+                entry.corrections.dropIdle();
                 usages.add(measure(entry));
             }
         }
@@ -168,7 +169,7 @@ final class StoreMaintenance {
             if (totalBytes > store.settings.budgetBytes() && registry.evict(entry, connectedSites)) {
                 totalBytes -= usage.heldBytes();
                 if (!registry.dropIfEmpty(entry)) {
-                    entry.rollups.dropAll();
+                    entry.dropDerivedTables();
                     removeGarbage(entry.aggregate, true);
                     totalBytes += measure(entry).heldBytes();
                 }

@@ -220,7 +220,7 @@ class HubAggregateStoreTest {
     }
 
     @Test
-    void repeatedScansBuyARollupThatServesOtherFragmentsUntilItsLookupChanges() {
+    void repeatedScansBuyARollupThatServesOtherFragmentsAndSurvivesAReferenceChange() {
         startHub(TestingHub.RETAINING);
         IntStream.range(0, 1500).forEach(index -> sources.insert(1 + index % 3, index / 3 % TestingSources.DAY_COUNT));
         for (int end = 6; end < 12; end++) {
@@ -241,7 +241,7 @@ class HubAggregateStoreTest {
             hub.verifyRead(FINE_SLICE, categories, sources.moveProduct());
             assertThat(meters.counter("carpool.store.scanned.cells", "source", "cover")
                             .count())
-                    .isPositive();
+                    .isZero();
         } finally {
             Metrics.removeRegistry(meters);
         }

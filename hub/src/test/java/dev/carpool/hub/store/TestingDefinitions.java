@@ -25,6 +25,7 @@ final class TestingDefinitions {
     static final Column AMOUNT = new Column("amount", SqlType.numeric(20, 2));
     static final List<Column> SALES_COLUMNS = List.of(DAY, PRODUCT, CHANNEL, RECEIPT, AMOUNT);
     static final Lookup CATEGORY = new Lookup("products", "category", List.of(PRODUCT), SqlType.INTEGER);
+    static final Lookup NESTED_CATEGORY = new Lookup("products", "category", List.of(CATEGORY), SqlType.INTEGER);
     static final Catalog CATALOG = new Catalog(List.of(
             new TableSchema(
                     "sales",
@@ -57,6 +58,7 @@ final class TestingDefinitions {
             List.of(
                     FINE,
                     BY_CATEGORY,
+                    define(List.of(NESTED_CATEGORY), SUM),
                     DAILY_CATEGORY,
                     TOTAL,
                     filter(define(List.of(Cells.SITE, CATEGORY), SUM), IS_FIRST_CHANNEL),

@@ -30,7 +30,9 @@ import java.util.stream.Stream;
 /** The history of every source, and aggregates over it computed in plain Java. One thread writes. */
 final class TestingSources {
     static final int DAY_COUNT = 12;
-    static final int PRODUCT_COUNT = 30;
+    static final int PRODUCT_COUNT = 60;
+    private static final List<String> COLUMN_NAMES =
+            TestingDefinitions.SALES_COLUMNS.stream().map(Column::name).toList();
 
     final List<Change> changes = new CopyOnWriteArrayList<>();
     final NavigableMap<Long, Map<Long, Long>> categories = new ConcurrentSkipListMap<>();
@@ -40,10 +42,7 @@ final class TestingSources {
 
     record Row(int siteId, List<Long> values) {
         Long get(String column) {
-            return values.get(TestingDefinitions.SALES_COLUMNS.stream()
-                    .map(Column::name)
-                    .toList()
-                    .indexOf(column));
+            return values.get(COLUMN_NAMES.indexOf(column));
         }
     }
 

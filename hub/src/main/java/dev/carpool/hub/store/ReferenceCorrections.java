@@ -1,0 +1,239 @@
+package dev.carpool.hub.store;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.SqlText;
+import dev.carpool.core.aggregate.LookupJoins;
+import dev.carpool.core.catalog.ColumnSchema;
+import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Lookup;
+import dev.carpool.core.expression.Expressions;
+import dev.carpool.hub.store.StoredAggregate.Pin;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps cached results and derived roll-ups useful after reference rows change. Large scans of one cover look up an
+ * older snapshot, the baseline. The few cells whose lookups have changed since are copied to a table of their own, and
+ * a fragment subtracts their roll-up at the baseline and adds it at its own version.
+ */
+final class ReferenceCorrections {
+    private static final int MAX_CHANGED_KEYS = 1000;
+    private static final double MAX_AFFECTED_SHARE = 0.1;
+    private static final long IDLE_TIMEOUT_NANOS = Duration.ofMinutes(2).toNanos();
+
+    private final StoreContext store;
+    private final StoredAggregate cover;
+
+    /** Held during statements, so that concurrent fragments copy the affected cells once. */
+    private final ReentrantLock lock = new ReentrantLock();
+
+    private final Map<Difference, AffectedCells> affectedCells = new HashMap<>();
+    private volatile long baselineVersion;
+
+    private record Join(String table, List<Expression> key) {}
+
+    /** The joins whose tables differ from the baseline, each with the version of its last change. */
+    private record Difference(long baselineVersion, Map<Join, Long> changeVersions) {}
+
+    /** A copy of the cover's rows that a difference affects, under the same segment ids. */
+    final class AffectedCells implements AutoCloseable {
+        final CellTable table = new CellTable(store, cover.definition, cover.inputs.dateKey());
+        private final Map<Long, Segment> segments = new ConcurrentHashMap<>();
+        private final AtomicInteger readerCount = new AtomicInteger();
+        private final String inputSuffixSql;
+        private volatile long usedNanos = System.nanoTime();
+        private boolean hasFailed;
+
+        private AffectedCells(String inputSuffixSql) {
+            this.inputSuffixSql = inputSuffixSql;
+        }
+
+        /** Returns the copies of some of the cover's segments. */
+        List<Segment> getCopies(List<Segment> originals) {
+            return originals.stream()
+                    .map(original -> Objects.requireNonNull(segments.get(original.id())))
+                    .toList();
+        }
+
+        @Override
+        public void close() {
+            usedNanos = System.nanoTime();
+            readerCount.decrementAndGet();
+        }
+    }
+
+    ReferenceCorrections(StoreContext store, StoredAggregate cover) {
+        this.store = store;
+        this.cover = cover;
+    }
+
+    /** Returns a scan at the baseline, or at its own version if that is not newer or becomes the baseline. */
+    FragmentScan moveToBaseline(FragmentScan scan) {
+        long version = baselineVersion;
+        if (scan.references() == null || (version != 0 && scan.version() <= version)) {
+            return scan;
+        }
+        if (version != 0) {
+            try {
+                return scan.withReferences(version, SqlWorkers.await(store.references.open(version)));
+            } catch (CarpoolException e) {
+                if (e.getCode() != ErrorCode.SNAPSHOT_TOO_OLD) {
+                    throw e;
+                }
+            }
+        }
+        baselineVersion = scan.version();
+        return scan;
+    }
+
+    /**
+     * Returns the cells of a scan's segments whose lookups may differ at the baseline. If there are too many, the scan's
+     * version becomes the baseline, and the result is null. It blocks, and the caller closes the result.
+     */
+    @Nullable
+    AffectedCells openAffectedCells(FragmentScan scan, FragmentScan baseline) {
+        Difference difference = findDifference(scan, baseline);
+        lock.lock();
+        try {
+            if (baseline.version() != baselineVersion) {
+                return null;
+            }
+            AffectedCells cells = affectedCells.get(difference);
+            if (cells == null) {
+                String suffixSql = store.workers
+                        .call(0, () -> selectAffectedRows(difference, scan, baseline))
+                        .orElse(null);
+                if (suffixSql == null) {
+                    baselineVersion = scan.version();
+                    return null;
+                }
+                cells = new AffectedCells(suffixSql);
+                affectedCells.put(difference, cells);
+            }
+            if (cells.hasFailed || !copySegments(cells, scan)) {
+                baselineVersion = scan.version();
+                return null;
+            }
+            cells.readerCount.incrementAndGet();
+            return cells;
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    void dropIdle() {
+        drop(cells -> System.nanoTime() - cells.usedNanos > IDLE_TIMEOUT_NANOS);
+    }
+
+    void dropAll() {
+        drop(_ -> true);
+    }
+
+    private Difference findDifference(FragmentScan scan, FragmentScan baseline) {
+        Map<Join, Long> changeVersions = new HashMap<>();
+        for (Lookup lookup : scan.rollup()
+                .streamExpressions()
+                .flatMap(Expressions::streamLookups)
+                .toList()) {
+            Set<String> columns = store.catalog.getTable(lookup.table()).columns().stream()
+                    .map(ColumnSchema::name)
+                    .collect(Collectors.toSet());
+            long changeVersion =
+                    DefinitionInputs.getLastChangeVersion(Map.of(lookup.table(), columns), scan.references());
+            if (changeVersion > baseline.version()) {
+                changeVersions.put(new Join(lookup.table(), lookup.key()), changeVersion);
+            }
+        }
+        return new Difference(baseline.version(), changeVersions);
+    }
+
+    /**
+     * Returns the joins and the WHERE clause that follow an input with the alias i; nothing if too many keys changed.
+     * Keys are evaluated at the baseline: where no key there has changed, no nested lookup has either.
+     */
+    private Optional<String> selectAffectedRows(Difference difference, FragmentScan scan, FragmentScan baseline) {
+        LookupJoins joins = new LookupJoins(store.catalog, DefinitionInputs.getTableSql(baseline.references()));
+        List<String> conditions = new ArrayList<>(List.of("false"));
+        for (Join join : difference.changeVersions().keySet()) {
+            // Selecting by the first column of a composite key takes a superset.
+            TableSchema table = store.catalog.getTable(join.table());
+            ColumnSchema keyColumn = table.getColumn(table.primaryKey().getFirst());
+            List<String> changedKeys = store.database.query(
+                    "SELECT DISTINCT CAST(%1$s AS VARCHAR) FROM ((FROM %2$s EXCEPT FROM %3$s) UNION ALL (FROM %3$s EXCEPT FROM %2$s)) LIMIT %4$d"
+                            .formatted(
+                                    SqlText.quoteIdentifier(keyColumn.name()),
+                                    getRelationSql(scan, table),
+                                    getRelationSql(baseline, table),
+                                    MAX_CHANGED_KEYS + 1),
+                    row -> Expressions.toSql(new Expression.Literal(row.getString(1), keyColumn.type())));
+            if (changedKeys.size() > MAX_CHANGED_KEYS) {
+                return Optional.empty();
+            }
+            if (!changedKeys.isEmpty()) {
+                conditions.add(
+                        "%s IN (%s)".formatted(joins.toSql(join.key().getFirst()), String.join(", ", changedKeys)));
+            }
+        }
+        return Optional.of(joins.getJoinsSql() + " WHERE " + String.join(" OR ", conditions));
+    }
+
+    /** Copies all base segments at once, since other fragments follow. Returns whether the copy is small enough. */
+    private boolean copySegments(AffectedCells cells, FragmentScan scan) {
+        if (cells.segments.keySet().containsAll(Segment.getIds(scan.segments()))) {
+            return true;
+        }
+        try (Pin bases = cover.pinBaseSegments()) {
+            List<Segment> missing = Stream.concat(bases.segments.stream(), scan.segments().stream())
+                    .distinct()
+                    .filter(segment -> !cells.segments.containsKey(segment.id()))
+                    .toList();
+            cells.hasFailed = true;
+            List<Segment> copies = store.workers.call(0, () -> {
+                cells.table.insert(
+                        "SELECT i.* FROM %s i%s"
+                                .formatted(
+                                        CellSql.selectRows(cover.table, missing, IntRanges.ALL), cells.inputSuffixSql),
+                        0);
+                return cells.table.countRows(missing);
+            });
+            cells.hasFailed = false;
+            copies.forEach(copy -> cells.segments.put(copy.id(), copy));
+            return Segment.countRows(copies) <= MAX_AFFECTED_SHARE * Segment.countRows(missing);
+        }
+    }
+
+    private void drop(Predicate<AffectedCells> isObsolete) {
+        lock.lock();
+        try {
+            for (Map.Entry<Difference, AffectedCells> entry :
+                    Map.copyOf(affectedCells).entrySet()) {
+                if (entry.getValue().readerCount.get() == 0 && isObsolete.test(entry.getValue())) {
+                    affectedCells.remove(entry.getKey());
+                    store.workers.run(0, entry.getValue().table::drop);
+                }
+            }
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private static String getRelationSql(FragmentScan scan, TableSchema table) {
+        return DefinitionInputs.getTableSql(scan.references()).apply(table.name());
+    }
+}
