@@ -10,13 +10,12 @@ import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.planner.protocol.Failure;
 import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -107,7 +106,7 @@ final class QueryTracker {
     }
 
     private Window createWindow(long version, List<PendingQuery> queries) {
-        Set<Attempt> attempts = new LinkedHashSet<>();
+        List<Attempt> attempts = new ArrayList<>();
         int reusedQueryCount = 0;
         for (PendingQuery query : queries) {
             boolean allowsRerun = query.getFixedVersion() == 0 && query.rerunCount < MAX_RERUN_COUNT;
@@ -121,7 +120,7 @@ final class QueryTracker {
                 if (isShared) {
                     sharedAttempts.put(key, attempt);
                 }
-            } else if (!attempts.contains(attempt)) {
+            } else if (attempt.window != null || attempt.result != null) {
                 reusedQueryCount++;
             }
             if (attempt.result != null) {

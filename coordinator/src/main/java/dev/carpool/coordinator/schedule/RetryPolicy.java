@@ -3,6 +3,7 @@ package dev.carpool.coordinator.schedule;
 import dev.carpool.core.IntRanges;
 import dev.carpool.planner.protocol.Failure;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 
 /** Decides what happens to a query after a failed attempt, and records that decision in the query. */
 final class RetryPolicy {
@@ -10,6 +11,9 @@ final class RetryPolicy {
     private static final int MAX_ERROR_COUNT = 3;
     /** Each violation rules out one assumption, and a query has few. */
     private static final int MAX_VIOLATION_COUNT = 8;
+
+    /** A version this close to the failed one gives an answer that is not stale. */
+    private static final long RECENT_FALLBACK_MICROS = TimeUnit.SECONDS.toMicros(30);
 
     private static final Duration FIRST_DELAY = Duration.ofMillis(50);
     private static final Duration MAX_DELAY = Duration.ofSeconds(2);
@@ -51,16 +55,20 @@ final class RetryPolicy {
     private static Decision decideUnavailable(
             PendingQuery query, long version, Failure failure, IntRanges connectedSites) {
         query.laggingSites = query.laggingSites.subtract(connectedSites).union(failure.unavailableSites());
-        if (connectedSites.containsAll(failure.unavailableSites()) && !query.hasRetriedUnavailableSites) {
-            // Another hub reaches the sites, so a fresh answer is possible.
+        long readableVersion = failure.readableVersion();
+        boolean canFallBack = query.request.pinnedVersion() == 0
+                && readableVersion > 0
+                && readableVersion < version
+                && readableVersion >= query.request.minVersion();
+        boolean hasRecentFallback = canFallBack && version - readableVersion < RECENT_FALLBACK_MICROS;
+        if (!hasRecentFallback
+                && connectedSites.containsAll(failure.unavailableSites())
+                && !query.hasRetriedUnavailableSites) {
+            // Another hub reaches the sites, or has not noticed their silence yet and will take as long to do so.
             query.hasRetriedUnavailableSites = true;
             return createRetry(query);
         }
-        long readableVersion = failure.readableVersion();
-        if (query.request.pinnedVersion() == 0
-                && readableVersion > 0
-                && readableVersion < version
-                && readableVersion >= query.request.minVersion()) {
+        if (canFallBack) {
             query.fallbackVersion = readableVersion;
             return new Retry(Duration.ZERO);
         }
