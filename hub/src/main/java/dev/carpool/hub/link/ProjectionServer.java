@@ -7,6 +7,7 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.replica.HistoryTable;
+import dev.carpool.transport.codec.Compression;
 import dev.carpool.transport.protocol.LinkProtocol.ProjectionChanges;
 import dev.carpool.transport.protocol.LinkProtocol.ProjectionRequest;
 import dev.carpool.transport.protocol.ReferenceProjection;
@@ -65,7 +66,8 @@ final class ProjectionServer {
                                     ? HistoryTable.getCopySql(
                                             table.getSnapshotSql(readVersion), fromVersion, changesSql)
                                     : changesSql,
-                            projection.getColumnSchemas(catalog));
+                            projection.getColumnSchemas(catalog),
+                            Compression.COMPACT);
                 })
                 .join();
         return new ProjectionChanges(isCopy ? fromVersion : 0, toVersion, chunks);

@@ -7,6 +7,7 @@ import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.replica.HistorySchema;
 import dev.carpool.storage.replica.HistoryTable;
+import dev.carpool.transport.codec.Compression;
 import dev.carpool.transport.protocol.ChangeReport;
 import dev.carpool.transport.protocol.ChangeReport.TableReport;
 import dev.carpool.transport.protocol.ReferenceProjection;
@@ -130,7 +131,7 @@ final class ReferenceCopy {
                                 copyVersion,
                                 table.getChangesSql(copyVersion, laterVersion));
                 List<byte[]> chunks = HistoryTable.exportNetChanges(
-                        database, signedSql, catalog.getTable(name).columns());
+                        database, signedSql, catalog.getTable(name).columns(), Compression.FAST);
                 if (!chunks.isEmpty()) {
                     reports.add(new TableReport(name, IntRanges.ALL, chunks));
                 }
@@ -157,7 +158,7 @@ final class ReferenceCopy {
         for (Map.Entry<ReferenceProjection, NavigableSet<Long>> entry : changeVersions.entrySet()) {
             if (entry.getKey().table().equals(table)) {
                 String netSql =
-                        HistoryTable.getNetChangesSql(changesSql, entry.getKey().columns());
+                        HistoryTable.getNetChangesSql(changesSql, entry.getKey().getColumnSchemas(catalog));
                 entry.getValue()
                         .addAll(Database.query(
                                 connection,

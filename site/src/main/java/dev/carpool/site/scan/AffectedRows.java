@@ -11,6 +11,7 @@ import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expression.Lookup;
 import dev.carpool.core.expression.Expressions;
 import dev.carpool.storage.Database;
+import dev.carpool.storage.replica.HistoryTable;
 import dev.carpool.transport.protocol.TransferKey;
 import java.util.HashMap;
 import java.util.List;
@@ -113,7 +114,8 @@ final class AffectedRows {
     }
 
     private Optional<String> createChangedKeysSql(TableSchema table) {
-        String keySql = joinNames(table.primaryKey().stream());
+        String keySql =
+                table.primaryKey().stream().map(SqlText::quoteIdentifier).collect(Collectors.joining(", "));
         if (table.isReference()) {
             return Optional.of(getReferenceChangesSql(table.name()).stream()
                     .map(changesSql -> "SELECT %s FROM %s AS c".formatted(keySql, changesSql))
@@ -126,7 +128,11 @@ final class AffectedRows {
                 .formatted(
                         keySql,
                         inputs.reader().getDifferenceSql(table.name(), key.fromVersion(), key.toVersion()),
-                        joinNames(Stream.concat(table.primaryKey().stream(), columns)));
+                        Stream.concat(table.primaryKey().stream(), columns)
+                                .distinct()
+                                .map(table::getColumn)
+                                .map(HistoryTable::getIdentitySql)
+                                .collect(Collectors.joining(", ")));
         return Optional.of(sql).filter(inputs::hasRows);
     }
 
@@ -142,9 +148,5 @@ final class AffectedRows {
 
     private Stream<Lookup> streamLookups() {
         return key.definition().streamExpressions().flatMap(Expressions::streamLookups);
-    }
-
-    private static String joinNames(Stream<String> names) {
-        return names.distinct().map(SqlText::quoteIdentifier).collect(Collectors.joining(", "));
     }
 }

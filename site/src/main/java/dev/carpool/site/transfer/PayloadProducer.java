@@ -17,6 +17,7 @@ import dev.carpool.storage.replica.HistoryTable;
 import dev.carpool.storage.version.ClosedVersion;
 import dev.carpool.storage.version.StoreReader;
 import dev.carpool.storage.version.VersionedStore;
+import dev.carpool.transport.codec.Compression;
 import dev.carpool.transport.protocol.ChangeReport;
 import dev.carpool.transport.protocol.ChangeReport.TableReport;
 import dev.carpool.transport.protocol.LinkProtocol.ProjectionChanges;
@@ -26,6 +27,8 @@ import dev.carpool.transport.protocol.SiteRequest.Fetch;
 import dev.carpool.transport.protocol.StatisticsCodec;
 import dev.carpool.transport.protocol.TransferKey;
 import dev.carpool.transport.protocol.WireWriter;
+import io.micrometer.core.instrument.Metrics;
+import io.micrometer.core.instrument.Timer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -35,9 +38,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.duckdb.DuckDBConnection;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Computes the payloads of requests. Its methods block, and are called on virtual threads. */
 final class PayloadProducer {
+    private static final Logger LOG = LoggerFactory.getLogger(PayloadProducer.class);
+
     private final NodeConfig config;
     private final Catalog catalog;
     private final Database database;
@@ -110,7 +117,8 @@ final class PayloadProducer {
                         tables.add(new TableReport(
                                 table.name(),
                                 IntRanges.ALL,
-                                HistoryTable.exportNetChanges(database, signedSql, table.columns())));
+                                HistoryTable.exportNetChanges(
+                                        database, signedSql, table.columns(), Compression.COMPACT)));
                     }
                 }
                 return spoolBytes(new ChangeReport(closed.latestCommitVersion(), omittedAgeMs, baseVersion, tables)
@@ -143,17 +151,26 @@ final class PayloadProducer {
     private Payload computeCells(
             DuckDBConnection connection, SpoolKey key, ReferenceView references, Requester requester) {
         TransferKey transfer = key.transfer();
+        Timer.Sample sample = Timer.start();
         try (StoreReader reader = openReader(transfer.getEarlierVersion(), requester)) {
             ScanInputs inputs =
                     new ScanInputs(connection, config.siteId(), catalog, transfer.definition(), reader, references);
             verifier.verify(inputs, transfer);
-            return spool.write(
+            Payload payload = spool.write(
                     key,
                     output -> scanner.scanCells(inputs, transfer, chunk -> {
                         WireWriter frame = new WireWriter();
                         frame.writeBytes(chunk);
                         output.accept(frame.toByteArray());
                     }));
+            long elapsedNanos =
+                    sample.stop(Metrics.timer("carpool.site.scan", "kind", transfer.isDiff() ? "diff" : "full"));
+            LOG.debug(
+                    "Computed byte_count={} in elapsed_ms={}: {}",
+                    payload.byteCount(),
+                    TimeUnit.NANOSECONDS.toMillis(elapsedNanos),
+                    transfer);
+            return payload;
         }
     }
 
@@ -170,7 +187,8 @@ final class PayloadProducer {
                                         reader.getChangesSql(table, advance.fromVersion(), advance.toVersion()),
                                         columns.stream()
                                                 .map(catalog.getTable(table)::getColumn)
-                                                .toList());
+                                                .toList(),
+                                        Compression.COMPACT);
                         reports.add(new TableReport(table, dates, chunks));
                     });
             return reports;

@@ -36,14 +36,14 @@ public final class HistoryTable {
         this.columns = List.copyOf(columns);
     }
 
-    /** Returns the chunks of {@link #getNetChangesSql}, compressed for a site link. */
-    public static List<byte[]> exportNetChanges(Database database, String signedSql, List<ColumnSchema> columns) {
-        String sql = getNetChangesSql(
-                signedSql, columns.stream().map(ColumnSchema::name).toList());
+    /** Returns the chunks of {@link #getNetChangesSql}. */
+    public static List<byte[]> exportNetChanges(
+            Database database, String signedSql, List<ColumnSchema> columns, Compression compression) {
+        String sql = getNetChangesSql(signedSql, columns);
         List<SqlType> types =
                 getSignedColumns(columns).stream().map(Column::type).toList();
         List<byte[]> chunks = new ArrayList<>();
-        database.run(connection -> ChunkIo.export(connection, sql, types, Compression.COMPACT, chunks::add));
+        database.run(connection -> ChunkIo.export(connection, sql, types, compression, chunks::add));
         return chunks;
     }
 
@@ -53,12 +53,25 @@ public final class HistoryTable {
      *
      * @param signedSql a relation with {@link #VERSION}, {@link #WEIGHT} and the columns
      */
-    public static String getNetChangesSql(String signedSql, List<String> columnNames) {
-        String columnsSql =
-                columnNames.stream().map(name -> ", " + quoteIdentifier(name)).collect(Collectors.joining());
+    public static String getNetChangesSql(String signedSql, List<ColumnSchema> columns) {
+        String columnsSql = columns.stream()
+                .map(column -> ", " + quoteIdentifier(column.name()))
+                .collect(Collectors.joining());
         return """
                 SELECT "$version", CAST(sum("$weight") AS BIGINT) AS "$weight"%1$s FROM %2$s AS s
-                GROUP BY "$version"%1$s HAVING sum(s."$weight") <> 0 ORDER BY 1, 2%1$s""".formatted(columnsSql, signedSql);
+                GROUP BY "$version"%3$s HAVING sum(s."$weight") <> 0 ORDER BY 1, 2%1$s""".formatted(
+                columnsSql,
+                signedSql,
+                columns.stream().map(column -> ", " + getIdentitySql(column)).collect(Collectors.joining()));
+    }
+
+    /** Returns grouping expressions that also separate equal values with different text: 0 and -0, 1 day and 24 hours. */
+    public static String getIdentitySql(ColumnSchema column) {
+        String nameSql = quoteIdentifier(column.name());
+        return switch (column.type().kind()) {
+            case REAL, DOUBLE, INTERVAL -> "%1$s, CAST(%1$s AS VARCHAR)".formatted(nameSql);
+            default -> nameSql;
+        };
     }
 
     /** Returns signed rows that insert a snapshot at baseVersion, followed by later changes. */

@@ -1,0 +1,84 @@
+package dev.carpool.storage.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.catalog.ColumnSchema;
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.storage.Database;
+import dev.carpool.transport.codec.Compression;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class HistoryTableTest {
+    private static final List<ColumnSchema> COLUMNS =
+            List.of(new ColumnSchema("span", SqlType.of(SqlType.Kind.INTERVAL), true));
+
+    private final Database database = Database.openInMemory();
+    private final HistorySchema schema = new HistorySchema(database);
+    private final HistoryTable table = database.call(connection -> schema.createTable(connection, COLUMNS));
+
+    @AfterEach
+    void closeDatabase() {
+        database.close();
+    }
+
+    @Test
+    void countsDuplicateRowsAndNulls() {
+        applyRows("(1, 3, NULL), (2, -1, NULL), (3, -2, NULL), (4, 1, NULL)", 0);
+
+        assertThat(IntStream.rangeClosed(0, 4)
+                        .map(version -> readValues(version).size()))
+                .containsExactly(0, 3, 2, 0, 1);
+    }
+
+    @Test
+    void skipsVersionsThatAreAppliedAlready() {
+        applyRows("(1, 1, '1 day')", 0);
+        applyRows("(1, 1, '1 day'), (2, 1, '2 days')", 1);
+
+        assertThat(readValues(2)).containsExactlyInAnyOrder("1 day", "2 days");
+    }
+
+    @Test
+    void keepsAChangeBetweenEqualValuesWithDifferentText() {
+        applyRows("(1, 1, '1 day'), (2, -1, '1 day'), (2, 1, '24 hours')", 0);
+
+        assertThat(readValues(1)).containsExactly("1 day");
+        assertThat(readValues(2)).containsExactly("24:00:00");
+    }
+
+    @Test
+    void pruningKeepsTheRetainedVersions() {
+        applyRows("(1, 1, '1 day'), (1, 1, '2 days'), (2, -1, '1 day'), (3, -1, '2 days')", 0);
+
+        table.pruneHistory(database, 2);
+
+        assertThat(readValues(1)).containsExactly("2 days");
+        assertThat(readValues(2)).containsExactly("2 days");
+    }
+
+    @Test
+    void refusesToRemoveAMissingRow() {
+        assertThatThrownBy(() -> applyRows("(1, 1, '2 days'), (2, -1, '1 day')", 0))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.DATA_CORRUPTED);
+        assertThat(readValues(1)).isEmpty();
+    }
+
+    /** Each row has a version, a weight and a value. */
+    private void applyRows(String rowsSql, long afterVersion) {
+        String signedSql =
+                "(SELECT #1 AS \"$version\", #2 AS \"$weight\", CAST(#3 AS INTERVAL) AS span FROM (VALUES %s))"
+                        .formatted(rowsSql);
+        List<byte[]> chunks = HistoryTable.exportNetChanges(database, signedSql, COLUMNS, Compression.COMPACT);
+        database.runInTransaction(connection -> table.applyChanges(connection, chunks, afterVersion));
+    }
+
+    private List<String> readValues(long version) {
+        return database.query(
+                "SELECT CAST(span AS VARCHAR) FROM " + table.getSnapshotSql(version), row -> row.getString(1));
+    }
+}
