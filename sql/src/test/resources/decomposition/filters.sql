@@ -1,58 +1,94 @@
--- Site filters, date ranges, raw rows and limits. The statements of one case are spellings of one query.
+-- Site filters, date ranges, raw rows and limits. All statements of a case must give the fragments that it lists.
 
 -- name: date_range
+-- fragment: sales dates[2026-01-01, 2027-01-01]
 SELECT count(*) FROM sales WHERE sale_date BETWEEN '2026-01-01' AND '2026-12-31';
 SELECT count(*) FROM sales WHERE extract(year FROM sale_date) = 2026;
 SELECT count(*) FROM sales WHERE date_part('year', sale_date) IN (2026);
 SELECT count(*) FROM sales WHERE date_trunc('year', sale_date) = '2026-01-01';
-SELECT count(*) FROM sales WHERE sale_date > TIMESTAMP '2025-12-31 12:00' AND CAST(date_trunc('month', sale_date) AS date) <= '2026-12-15';
-SELECT count(*) FROM (SELECT CAST(sale_date AS timestamp) AS t FROM sales) x WHERE t >= '2026-01-01' AND NOT t >= '2027-01-01';
+SELECT count(*) FROM sales WHERE sale_date > TIMESTAMP '2025-12-31 12:00' AND CAST(date_trunc('month', sale_date) AS
+  date) <= '2026-12-15';
+SELECT count(*) FROM (SELECT CAST(sale_date AS timestamp) AS t FROM sales) x
+  WHERE t >= '2026-01-01' AND NOT t >= '2027-01-01';
 
 -- name: date_list
+-- fragment: sales dates[*, 2026-01-01, 2026-01-31, 2026-02-02]
 SELECT count(*) FROM sales WHERE sale_date IN ('2026-01-31', '2026-02-01') OR sale_date < '2026-01-01';
 
 -- name: bounds_implied_by_disjunction
-SELECT count(*) FROM sales WHERE (site_id = 1 AND sale_date = '2026-01-01' AND quantity > 0) OR (site_id = 2 AND sale_date = '2026-06-01' AND quantity > 0);
+-- fragment: sales where[(quantity > 0.000), ((($site = 1) and (sale_date = 2026-01-01)) or (($site = 2) and (sale_date = 2026-06-01)))] sites[in($site, 1, 2)] dates[2026-01-01, 2026-01-02, 2026-06-01, 2026-06-02]
+SELECT count(*) FROM sales WHERE (site_id = 1 AND sale_date = '2026-01-01' AND quantity > 0) OR (site_id = 2 AND
+  sale_date = '2026-06-01' AND quantity > 0);
 
 -- name: calendar_filter
-SELECT c.fiscal_week, sum(s.net_amount) FROM sales s JOIN calendar c ON c.calendar_date = s.sale_date WHERE c.fiscal_year = 2026 AND c.calendar_date < '2026-07-01' GROUP BY 1;
+-- fragment: sales by[calendar[sale_date].fiscal_week] measures[SUM(net_amount)] dates[*, 2026-07-01] calendar[is_not_null(calendar[sale_date].calendar_date), (calendar[sale_date].fiscal_year = 2026)]
+SELECT c.fiscal_week, sum(s.net_amount) FROM sales s JOIN calendar c ON c.calendar_date = s.sale_date
+  WHERE c.fiscal_year = 2026 AND c.calendar_date < '2026-07-01' GROUP BY 1;
 
 -- name: outer_calendar_join_keeps_other_dates
+-- fragment: sales where[not(is_not_distinct_from(calendar[sale_date].is_holiday, true))]
 SELECT count(*) FROM sales s LEFT JOIN calendar c ON c.calendar_date = s.sale_date WHERE c.is_holiday IS NOT TRUE;
 
 -- name: calendar_row_by_constant
-SELECT count(*) FROM sales s JOIN calendar c ON c.calendar_date = s.sale_date WHERE c.fiscal_period = (SELECT fiscal_period FROM calendar WHERE calendar_date = '2026-06-01');
+-- fragment: sales calendar[is_not_null(calendar[sale_date].calendar_date), (calendar[sale_date].fiscal_period = calendar[2026-06-01].fiscal_period)]
+SELECT count(*) FROM sales s JOIN calendar c ON c.calendar_date = s.sale_date
+  WHERE c.fiscal_period = (SELECT fiscal_period FROM calendar WHERE calendar_date = '2026-06-01');
 
 -- name: no_rows_needed
+-- fragment: none
 SELECT * FROM sales LIMIT 0;
 SELECT count(*), sum(net_amount) FROM sales JOIN stock USING (product_id) WHERE 1 <> 1;
 SELECT channel, count(*) FROM sales WHERE sale_date > '2026-02-01' AND sale_date < '2026-01-01' GROUP BY 1;
 SELECT * FROM (SELECT channel, count(*) FROM sales GROUP BY 1) t WHERE NULL;
 
 -- name: raw_rows_keep_duplicates
+-- fragment: sales by[channel, quantity] sites[($site = 1)]
 SELECT channel, quantity * 2 FROM sales WHERE site_id = 1;
 SELECT channel, quantity, row_number() OVER (ORDER BY channel, quantity) FROM sales WHERE site_id = 1;
 
 -- name: limit_at_sites
-SELECT s.site_id, s.receipt_id, p.product_name, s.net_amount FROM sales s JOIN products p USING (product_id) WHERE s.site_id > 1 ORDER BY s.net_amount DESC, 1, 2, 3 LIMIT 5 OFFSET 2;
+-- fragment: derived[products, sales] by[$c1, $c2, $c3, $site] sites[($site > 1)]
+SELECT s.site_id, s.receipt_id, p.product_name, s.net_amount FROM sales s
+  JOIN products p USING (product_id) WHERE s.site_id > 1 ORDER BY s.net_amount DESC, 1, 2, 3 LIMIT 5 OFFSET 2;
 
 -- name: limit_without_order
+-- fragment: derived[sales]
 SELECT count(*) FROM (SELECT * FROM sales LIMIT 7) t;
+
+-- name: limit_without_columns
+-- fragment: derived[sales]
 SELECT EXISTS (SELECT 1 FROM sales WHERE quantity < 0 LIMIT 1);
 
 -- name: order_of_subquery
 SELECT * FROM (SELECT channel, sum(net_amount) AS net FROM sales GROUP BY 1 ORDER BY 2 DESC) t LIMIT 1;
 SELECT DISTINCT ON (site_id) site_id, sold_at FROM sales ORDER BY site_id, sold_at DESC;
 
--- name: volatile_filter_sees_each_row
-SELECT count(*) BETWEEN 1 AND 200 FROM sales WHERE random() < 0.5 AND sale_date > '2026-01-01';
+-- name: truncation_compared_with_null
+SELECT count(*) FROM sales s LEFT JOIN promotions m USING (promotion_id)
+  WHERE date_trunc('week', m.starts_on) <> '2026-01-01' OR s.quantity < 0;
 
 -- name: bi_tool_wrappers
-SELECT date_trunc('month', sale_date), sum(net_amount) FROM sales WHERE sale_date >= '2026-01-01' AND sale_date < '2026-07-01' GROUP BY 1;
-SELECT DATE_TRUNC('month', sale_date) AS __timestamp, SUM(net_amount) AS "SUM(net_amount)" FROM (SELECT * FROM public.sales) AS virtual_table WHERE sale_date >= TO_DATE('2026-01-01', 'YYYY-MM-DD') AND sale_date < TO_TIMESTAMP('2026-07-01 00:00:00.000000', 'YYYY-MM-DD HH24:MI:SS.US') GROUP BY DATE_TRUNC('month', sale_date) ORDER BY "SUM(net_amount)" DESC LIMIT 10000;
-SELECT CAST(DATE_TRUNC('month', CAST("public"."sales"."sale_date" AS timestamp)) AS date), SUM("public"."sales"."net_amount") FROM "public"."sales" LEFT JOIN "public"."products" AS "Products" ON "public"."sales"."product_id" = "Products"."product_id" WHERE CAST("public"."sales"."sale_date" AS date) BETWEEN '2026-01-01' AND '2026-06-30' GROUP BY 1;
-SELECT DATE_TRUNC('MONTH', CAST("sales"."sale_date" AS TIMESTAMP)) AS "tmn:date:ok", SUM("sales"."net_amount") FROM "public"."sales" "sales" WHERE "sales"."sale_date" >= (DATE '2026-01-01') AND "sales"."sale_date" <= (DATE '2026-06-30') GROUP BY 1 HAVING (COUNT(1) > 0);
-SELECT "_"."month", "_"."a0" FROM (SELECT "rows"."month", sum(CAST("rows"."net_amount" AS NUMERIC)) AS "a0" FROM (SELECT date_trunc('month', "_"."sale_date") AS "month", "_"."net_amount" FROM "public"."sales" "_" WHERE "_"."sale_date" >= TIMESTAMP '2026-01-01 00:00:00' AND "_"."sale_date" < TIMESTAMP '2026-07-01 00:00:00') "rows" GROUP BY "month") "_" WHERE NOT "_"."a0" IS NULL LIMIT 1000001;
+-- fragment: sales by[date_trunc_month(sale_date)] measures[SUM(net_amount)] dates[2026-01-01, 2026-07-01]
+SELECT date_trunc('month', sale_date), sum(net_amount) FROM sales WHERE sale_date >= '2026-01-01' AND sale_date <
+  '2026-07-01' GROUP BY 1;
+SELECT DATE_TRUNC('month', sale_date) AS __timestamp, SUM(net_amount) AS "SUM(net_amount)"
+  FROM (SELECT * FROM public.sales) AS virtual_table WHERE sale_date >= TO_DATE('2026-01-01', 'YYYY-MM-DD') AND
+  sale_date < TO_TIMESTAMP('2026-07-01 00:00:00.000000', 'YYYY-MM-DD HH24:MI:SS.US')
+  GROUP BY DATE_TRUNC('month', sale_date) ORDER BY "SUM(net_amount)" DESC LIMIT 10000;
+SELECT CAST(DATE_TRUNC('month', CAST("public"."sales"."sale_date" AS timestamp)) AS date),
+  SUM("public"."sales"."net_amount") FROM "public"."sales" LEFT JOIN "public"."products" AS "Products" ON
+  "public"."sales"."product_id" = "Products"."product_id" WHERE CAST("public"."sales"."sale_date" AS date) BETWEEN
+  '2026-01-01' AND '2026-06-30' GROUP BY 1;
+SELECT DATE_TRUNC('MONTH', CAST("sales"."sale_date" AS TIMESTAMP)) AS "tmn:date:ok", SUM("sales"."net_amount")
+  FROM "public"."sales" "sales" WHERE "sales"."sale_date" >= (DATE '2026-01-01') AND "sales"."sale_date" <= (DATE
+  '2026-06-30') GROUP BY 1 HAVING (COUNT(1) > 0);
+SELECT "_"."month", "_"."a0" FROM (SELECT "rows"."month", sum(CAST("rows"."net_amount" AS NUMERIC)) AS "a0"
+  FROM (SELECT date_trunc('month', "_"."sale_date") AS "month", "_"."net_amount"
+  FROM "public"."sales" "_" WHERE "_"."sale_date" >= TIMESTAMP '2026-01-01 00:00:00' AND "_"."sale_date" < TIMESTAMP
+  '2026-07-01 00:00:00') "rows" GROUP BY "month") "_" WHERE NOT "_"."a0" IS NULL LIMIT 1000001;
 
 -- name: grafana_time_buckets
-SELECT floor(extract(epoch FROM sold_at) / 300) * 300 AS "time", sum(net_amount) FROM sales WHERE sold_at BETWEEN '2026-01-01T00:00:00Z' AND '2026-07-01T00:00:00Z' GROUP BY 1 ORDER BY 1;
+-- fragment: sales by[(floor_divide(extract_epoch(sold_at), 300) * 300)] measures[SUM(net_amount)] where[(sold_at <= 2026-07-01 00:00:00), (sold_at >= 2026-01-01 00:00:00)]
+SELECT floor(extract(epoch FROM sold_at) / 300) * 300 AS "time", sum(net_amount)
+  FROM sales WHERE sold_at BETWEEN '2026-01-01T00:00:00Z' AND '2026-07-01T00:00:00Z'
+  GROUP BY 1 ORDER BY 1;

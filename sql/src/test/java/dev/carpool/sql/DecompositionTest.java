@@ -25,6 +25,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares decomposed queries with PostgreSQL, and their fragments with the expected ones. */
 class DecompositionTest {
@@ -78,14 +80,18 @@ class DecompositionTest {
                         error -> assertThat(error.getCode()).isEqualTo(ErrorCode.DIVISION_BY_ZERO));
     }
 
-    @Test
-    void refusesAnExpressionThatInliningDoublesAtEachLevel() {
-        String sql = "SELECT channel AS x FROM sales";
-        for (int level = 0; level < 30; level++) {
-            sql = "SELECT x || x AS x FROM (" + sql + ") t";
-        }
-        String nested = sql;
-        assertThatThrownBy(() -> databases.compile(nested))
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT x || x AS x FROM (%s) t",
+                "SELECT count(DISTINCT x) || max(region) AS x FROM (%s) t JOIN sites ON region = x"
+            })
+    void refusesAQueryWhosePlanDoublesAtEachLevel(String levelTemplate) {
+        String sql = Stream.iterate("SELECT channel AS x FROM sales", levelTemplate::formatted)
+                .skip(30)
+                .findFirst()
+                .orElseThrow();
+        assertThatThrownBy(() -> databases.compile(sql))
                 .isInstanceOfSatisfying(
                         CarpoolException.class,
                         error -> assertThat(error.getCode()).isEqualTo(ErrorCode.STATEMENT_TOO_COMPLEX));
@@ -120,9 +126,6 @@ class DecompositionTest {
         for (String sql : statements.strip().split(";\\s*", 0)) {
             CompiledQuery query = checkStatement(sql);
             fragmentSets.add(Set.copyOf(query.fragments()));
-            if (System.getProperty("dump") != null)
-                System.out.println("DUMP " + text.lines().findFirst().get() + " :: "
-                        + TestingDatabases.describe(query).replace("\n", " ;; "));
             if (!expected.isEmpty()) {
                 assertThat(
                                 query.fragments().isEmpty()

@@ -58,7 +58,7 @@ public final class TestingBodega {
         return databases;
     }
 
-    private void insertReferenceRows(TestingDatabases databases) throws SQLException {
+    private void insertReferenceRows(TestingDatabases databases) throws IOException, SQLException {
         databases.insert(
                 "sites",
                 List.of(
@@ -117,7 +117,7 @@ public final class TestingBodega {
                         .toList());
     }
 
-    private void insertSales(TestingDatabases databases) throws SQLException {
+    private void insertSales(TestingDatabases databases) throws IOException, SQLException {
         List<List<Object>> rows = new ArrayList<>();
         for (int site : STORES) {
             for (int receipt = 1; receipt <= 20 + 3 * site; receipt++) {
@@ -148,7 +148,7 @@ public final class TestingBodega {
         databases.insert("sales", rows);
     }
 
-    private void insertInventory(TestingDatabases databases) throws SQLException {
+    private void insertInventory(TestingDatabases databases) throws IOException, SQLException {
         Map<String, List<List<Object>>> rows = new TreeMap<>();
         for (int site : List.of(1, 2, 3, WAREHOUSE)) {
             for (int product = 1; product <= PRODUCT_COUNT; product++) {

@@ -24,6 +24,10 @@ import dev.carpool.sql.function.PostgresFunctions;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.DuckDbErrors;
 import dev.carpool.storage.schema.SchemaParser;
+import java.io.IOException;
+import java.io.StringReader;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -36,6 +40,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.duckdb.DuckDBConnection;
+import org.postgresql.PGConnection;
 
 /**
  * The same rows in PostgreSQL, the oracle, and in DuckDB, where each fragment runs once per site. A fragment and a
@@ -70,14 +75,29 @@ public final class TestingDatabases implements AutoCloseable {
     }
 
     /** Each value is inserted as its string form. */
-    public void insert(String table, List<? extends List<?>> rows) throws SQLException {
-        String values = rows.stream()
+    public void insert(String table, List<? extends List<?>> rows) throws IOException, SQLException {
+        String csv = rows.stream()
                 .map(row -> row.stream()
-                        .map(value -> value == null ? "NULL" : SqlText.quoteLiteral(value.toString()))
-                        .collect(Collectors.joining(", ", "(", ")")))
-                .collect(Collectors.joining(", "));
-        Database.execute(postgres, "INSERT INTO %1$s VALUES %2$s; ANALYZE %1$s".formatted(table, values));
-        Database.execute(duckDb, "INSERT INTO stored.%s VALUES %s".formatted(table, values));
+                        .map(value -> value == null ? "" : SqlText.quoteIdentifier(value.toString()))
+                        .collect(Collectors.joining(",", "", "\n")))
+                .collect(Collectors.joining());
+        postgres.unwrap(PGConnection.class)
+                .getCopyAPI()
+                .copyIn("COPY " + table + " FROM STDIN (FORMAT csv)", new StringReader(csv));
+        executeOnPostgres("ANALYZE " + table);
+        Path file = Files.writeString(Files.createTempFile("carpool", ".csv"), csv);
+        try {
+            Database.execute(
+                    duckDb,
+                    "COPY stored.%s FROM %s (HEADER false, AUTO_DETECT false)"
+                            .formatted(table, SqlText.quoteLiteral(file.toString())));
+        } finally {
+            Files.delete(file);
+        }
+    }
+
+    public void executeOnPostgres(String sql) throws SQLException {
+        Database.execute(postgres, sql);
     }
 
     public CompiledQuery compile(String sql) {
@@ -171,7 +191,7 @@ public final class TestingDatabases implements AutoCloseable {
         return columnsByTable.isEmpty()
                 ? ""
                 : columnsByTable.entrySet().stream()
-                        .map(entry -> "%s AS (SELECT %s FROM %s)"
+                        .map(entry -> "%s AS NOT MATERIALIZED (SELECT %s FROM %s)"
                                 .formatted(
                                         entry.getKey(),
                                         String.join(", ", entry.getValue()),

@@ -231,7 +231,7 @@ final class TestingQueryGenerator {
                 switch (field.domain()) {
                     case DATE -> "CAST(date_trunc('month', " + field.sql() + ") AS date)";
                     case LABEL -> "coalesce(" + field.sql() + ", 'none')";
-                    case AMOUNT -> "round(" + field.sql() + ")";
+                    case AMOUNT -> "round(" + field.sql() + " * 1.5)";
                     default ->
                         choose(
                                 field.sql() + " % 3",

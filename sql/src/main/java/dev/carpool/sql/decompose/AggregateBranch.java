@@ -5,6 +5,7 @@ import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expression.Literal;
+import dev.carpool.core.expression.Expressions;
 import dev.carpool.sql.function.ExpressionFactory;
 import dev.carpool.sql.plan.Relation;
 import dev.carpool.sql.plan.Relation.AggregateCall;
@@ -13,6 +14,7 @@ import dev.carpool.sql.plan.Relation.Window;
 import dev.carpool.sql.plan.Relation.WindowCall;
 import dev.carpool.sql.rewrite.CaseBranch;
 import dev.carpool.sql.rewrite.ColumnAllocator;
+import dev.carpool.sql.rewrite.Nullability;
 import dev.carpool.sql.rewrite.Predicates;
 import dev.carpool.sql.rewrite.Relations;
 import java.util.ArrayList;
@@ -36,6 +38,7 @@ import java.util.stream.Stream;
 final class AggregateBranch {
     private final ColumnAllocator allocator;
     private final List<Expression> groupKeys;
+    private final Nullability nullability;
     private final PartialRows rows;
     private final Map<Expression, Column> operands = new LinkedHashMap<>();
     private final List<AggregateCall> finalCalls = new ArrayList<>();
@@ -51,6 +54,7 @@ final class AggregateBranch {
             List<AggregateCall> calls) {
         this.allocator = decomposer.getAllocator();
         this.groupKeys = groupKeys;
+        this.nullability = Nullability.of(input, decomposer.getCatalog());
         Function<AggregateCall, Measure> toDistinctCount =
                 call -> classifier.findSiteDistinctCount(call).orElseThrow();
         this.rows = switch (strategy) {
@@ -92,15 +96,7 @@ final class AggregateBranch {
                     switch (strategy) {
                         case MEASURE -> mergeMeasures(call);
                         case SITE_DISTINCT_COUNT -> mergeCounts(rows.getMeasure(toDistinctCount.apply(call)));
-                        case WEIGHTED_SUM -> {
-                            Expression product = Partials.createCall(
-                                    "({0} * CAST({1} AS DOUBLE))",
-                                    SqlType.DOUBLE, rows.getKey(call.arguments().getFirst()), rows.weight());
-                            yield addFinalCall(
-                                    "sum",
-                                    CaseBranch.createGuard(getFilter(call), product),
-                                    call.output().type());
-                        }
+                        case WEIGHTED_SUM -> sumProducts(call);
                         default -> callOnKeys(call);
                     });
         }
@@ -135,11 +131,9 @@ final class AggregateBranch {
     }
 
     /** A sum also needs the count of its values, which decides whether it is NULL. */
-    private static List<Measure> toMeasures(AggregateCall call) {
+    private List<Measure> toMeasures(AggregateCall call) {
         List<Expression> filter = CallClassifier.getConjuncts(call);
-        List<Expression> nullCheck = call.arguments().size() == 1
-                ? List.of(ExpressionFactory.isNotNull(call.arguments().getFirst()))
-                : List.of();
+        List<Expression> nullCheck = call.arguments().size() == 1 ? toNotNullConjuncts(call) : List.of();
         Measure count = new Measure(
                 Measure.Kind.COUNT, List.of(), Predicates.splitConjuncts(Predicates.concat(filter, nullCheck)));
         if (call.name().equals("count")) {
@@ -148,6 +142,16 @@ final class AggregateBranch {
         Measure measure =
                 new Measure(Measure.Kind.valueOf(call.name().toUpperCase(Locale.ROOT)), call.arguments(), filter);
         return measure.kind() == Measure.Kind.SUM ? List.of(measure, count) : List.of(measure);
+    }
+
+    /** The reduced conjuncts can go to different inputs of a join. A count still evaluates an argument that can fail. */
+    private List<Expression> toNotNullConjuncts(AggregateCall call) {
+        Expression argument = call.arguments().getFirst();
+        List<Expression> reduced = nullability.toNotNullConjuncts(argument);
+        boolean canFail = call.name().equals("count")
+                ? Expressions.canFail(argument)
+                : reduced.stream().anyMatch(Expressions::canFail);
+        return canFail ? List.of(ExpressionFactory.isNotNull(argument)) : reduced;
     }
 
     private Expression mergeMeasures(AggregateCall call) {
@@ -168,6 +172,17 @@ final class AggregateBranch {
 
     private Expression mergeCounts(Expression partial) {
         return Partials.createCall("coalesce({0}, 0)", SqlType.BIGINT, addFinalCall("sum", partial, SqlType.BIGINT));
+    }
+
+    private Expression sumProducts(AggregateCall call) {
+        Expression value = rows.getKey(call.arguments().getFirst());
+        Expression product = rows.weight().equals(Partials.ONE)
+                ? value
+                : ExpressionFactory.cast(ExpressionFactory.arithmetic("*", value, rows.weight()), value.type());
+        return addFinalCall(
+                call.name(),
+                CaseBranch.createGuard(getFilter(call), product),
+                call.output().type());
     }
 
     private Expression callOnKeys(AggregateCall call) {

@@ -41,9 +41,7 @@ final class AggregateDecomposer {
     private record BranchKey(CallStrategy strategy, List<Expression> operands, List<Expression> filter) {}
 
     Relation decompose(Aggregate original) {
-        if (Relations.isVolatile(original)) {
-            return evaluateOnRows(original);
-        }
+
         SelectBlock block = SelectBlock.of(original.input());
         Substitution inlining = block.getInlining();
         Aggregate aggregate = new Aggregate(
@@ -62,8 +60,9 @@ final class AggregateDecomposer {
         }
         Optional<SiteRows> siteRows = decomposer.getLocality().findSiteRows(aggregate.input());
         CallClassifier classifier = new CallClassifier(aggregate, siteRows.orElse(null), decomposer.getCatalog());
-        boolean isRepeatable = Relations.streamNodes(aggregate)
-                .noneMatch(node -> Relations.isVolatile(node) || node instanceof Sort || node instanceof Window);
+        // Among rows that tie, two evaluations of a limit or a window can differ.
+        boolean isRepeatable =
+                Relations.streamNodes(aggregate).noneMatch(node -> node instanceof Sort || node instanceof Window);
         if (!Relations.isPlainGroupBy(aggregate)
                 && aggregate.calls().stream()
                         .anyMatch(call -> classifier.classify(call).needsOneGroupingSet())) {
@@ -76,8 +75,7 @@ final class AggregateDecomposer {
     }
 
     private Relation evaluateOnRows(Aggregate aggregate) {
-        boolean keepsDuplicates = Relations.isVolatile(aggregate)
-                || !aggregate.calls().stream().allMatch(CallClassifier::ignoresDuplicates);
+        boolean keepsDuplicates = !aggregate.calls().stream().allMatch(CallClassifier::ignoresDuplicates);
         return Relations.mapInputs(aggregate, input -> decomposer.rewrite(input, keepsDuplicates));
     }
 

@@ -26,7 +26,6 @@ record AggregateMerger(Decomposer decomposer) {
     Optional<Aggregate> merge(Aggregate outer) {
         if (!(outer.input() instanceof Aggregate inner)
                 || !Relations.isPlainGroupBy(inner)
-                || Relations.isVolatile(inner)
                 || !decomposer.getLocality().isGroupedByTransaction(inner)) {
             return Optional.empty();
         }

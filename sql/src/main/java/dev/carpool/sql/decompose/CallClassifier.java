@@ -40,6 +40,7 @@ record CallClassifier(Aggregate aggregate, @Nullable SiteRows siteRows, Catalog 
         }
         return switch (call.name()) {
             case "count" -> CallStrategy.MEASURE;
+            case "$addends" -> CallStrategy.WEIGHTED_SUM;
             case "sum" -> {
                 SqlType type = arguments.getFirst().type();
                 if (type.isExactNumber()) {

@@ -10,7 +10,7 @@ enum CallStrategy {
     DISTINCT_VALUES,
     /** The operand is a key, and a running total of the weights locates the percentile. */
     WEIGHTED_PERCENTILE,
-    /** The operand, a double, is a key, and is multiplied by its weight. */
+    /** The operand, a double or a numeric of variable scale, is a key, and is multiplied by its weight. */
     WEIGHTED_SUM,
     /** The operands are keys, and each row is repeated as often as its weight says. */
     EXPANDED_ROWS;

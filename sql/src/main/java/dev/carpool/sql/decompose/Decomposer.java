@@ -1,5 +1,7 @@
 package dev.carpool.sql.decompose;
 
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
 import dev.carpool.core.aggregate.Fragment;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.expression.Expression;
@@ -33,10 +35,14 @@ import java.util.stream.Stream;
  * aggregates, so every scan of a site table ends in a fragment, at worst one that counts equal rows.
  */
 public final class Decomposer {
+    /** The branches of an aggregate repeat its input, so nested aggregates can multiply the size of a plan. */
+    private static final int MAX_OPERATOR_COUNT = 10_000;
+
     private final Catalog catalog;
     private final ColumnAllocator allocator;
     private final SiteLocality locality;
     private final FragmentBuilder fragmentBuilder;
+    private int operatorCount;
 
     public Decomposer(Catalog catalog, ColumnAllocator allocator) {
         this.catalog = catalog;
@@ -87,6 +93,11 @@ public final class Decomposer {
     }
 
     PartialRows aggregatePartially(Relation relation, PartialRequest request) {
+        if (++operatorCount > MAX_OPERATOR_COUNT) {
+            throw new CarpoolException(
+                    ErrorCode.STATEMENT_TOO_COMPLEX,
+                    "the query's plan has more than %d operators".formatted(MAX_OPERATOR_COUNT));
+        }
         if (!readsSiteTable(relation)) {
             return PartialRows.ofRows(relation, request);
         }
@@ -100,12 +111,11 @@ public final class Decomposer {
 
     /** Returns whether a request can pass the top operator, or become a fragment there. */
     boolean isAggregatable(Relation relation) {
-        return !Relations.isVolatile(relation)
-                && switch (relation) {
-                    case Scan _, Filter _, Project _, Join _, Apply _ -> true;
-                    case SetOperation operation -> operation.kind() == SetKind.UNION && operation.isAll();
-                    default -> locality.findSiteRows(relation).isPresent();
-                };
+        return switch (relation) {
+            case Scan _, Filter _, Project _, Join _, Apply _ -> true;
+            case SetOperation operation -> operation.kind() == SetKind.UNION && operation.isAll();
+            default -> locality.findSiteRows(relation).isPresent();
+        };
     }
 
     /** No expression of the request can fail or is correlated. */

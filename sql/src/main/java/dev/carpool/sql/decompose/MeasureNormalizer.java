@@ -58,7 +58,7 @@ record MeasureNormalizer(Nullability nullability) {
                     ? List.of()
                     : createTerm(coefficient.multiply(constant), Kind.COUNT, List.of(), filter);
         }
-        if (Predicates.isCall(value, "case")) {
+        if (CaseBranch.isSplittable(value)) {
             return CaseBranch.split((Call) value).stream()
                     .flatMap(branch ->
                             splitSum(coefficient, branch.result(), Predicates.concat(filter, branch.conjuncts()))
@@ -121,7 +121,8 @@ record MeasureNormalizer(Nullability nullability) {
 
     private List<Term> createTerm(
             BigDecimal coefficient, Kind kind, List<Expression> arguments, List<Expression> filter) {
-        List<Expression> conjuncts = new ArrayList<>(Predicates.splitConjuncts(filter));
+        List<Expression> conjuncts = new ArrayList<>(Predicates.splitConjuncts(
+                filter.stream().map(nullability::removeTruthTest).toList()));
         List<Expression> nullChecks =
                 Predicates.extract(conjuncts, conjunct -> Predicates.isCall(conjunct, "is_not_null"));
         Nullability filtered = nullability.assume(List.copyOf(conjuncts));

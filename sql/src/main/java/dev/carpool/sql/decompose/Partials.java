@@ -9,11 +9,11 @@ import dev.carpool.core.expression.Expression.Literal;
 import dev.carpool.core.expression.Expressions;
 import dev.carpool.sql.function.ExpressionFactory;
 import dev.carpool.sql.plan.Relation;
-import dev.carpool.sql.plan.Relation.Assignment;
+import dev.carpool.sql.plan.Relation.Window;
+import dev.carpool.sql.plan.Relation.WindowCall;
 import dev.carpool.sql.rewrite.CaseBranch;
 import dev.carpool.sql.rewrite.ColumnAllocator;
 import dev.carpool.sql.rewrite.Predicates;
-import dev.carpool.sql.rewrite.Relations;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -86,19 +86,18 @@ final class Partials {
             return rows.relation();
         }
         Column remaining = allocator.createColumn(SqlType.BIGINT);
-        Relation batches = addUnnest(rows.relation(), remaining, "range({0}, 0, -%d)", rows.weight());
-        return addUnnest(batches, allocator.createColumn(SqlType.BIGINT), "range(least({0}, %d))", remaining);
+        Relation batches =
+                addUnnest(rows.relation(), remaining, "range({0}, 0, -" + EXPANSION_BATCH_SIZE + ")", rows.weight());
+        return addUnnest(
+                batches,
+                allocator.createColumn(SqlType.BIGINT),
+                "range(least({0}, " + EXPANSION_BATCH_SIZE + "))",
+                remaining);
     }
 
-    /** The call counts as volatile, so the Project is never merged with another. */
+    /** A Window renders its template in a select list of its own, where a Project would be merged with others. */
     private static Relation addUnnest(Relation input, Column output, String listTemplate, Expression argument) {
-        Expression function = new Call("$unnest", "unnest", List.of(), SqlType.BIGINT, true);
-        Expression elements = createCall(
-                "{1}(" + listTemplate.replace("%d", Integer.toString(EXPANSION_BATCH_SIZE)) + ")",
-                SqlType.BIGINT,
-                argument,
-                function);
-        return Relations.addColumns(input, List.of(new Assignment(output, elements)));
+        return new Window(input, List.of(new WindowCall(output, "unnest(" + listTemplate + ")", List.of(argument))));
     }
 
     /** Returns a call that only the residual evaluates, and that no rewrite interprets. */

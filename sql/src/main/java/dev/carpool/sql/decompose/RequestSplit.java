@@ -10,6 +10,7 @@ import dev.carpool.sql.function.MixedScale;
 import dev.carpool.sql.plan.Relation;
 import dev.carpool.sql.rewrite.Predicates;
 import dev.carpool.sql.rewrite.Substitution;
+import dev.carpool.sql.value.Types;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -111,12 +112,9 @@ final class RequestSplit {
                             inputIndex, new Measure(measure.kind(), arguments, filter), Partials.ONE, guard));
         }
         Expression product = arguments.getFirst();
-        if (measure.kind() == Measure.Kind.SUM && Predicates.isCall(product, "*") && !Expressions.canFail(product)) {
+        if (measure.kind() == Measure.Kind.SUM && isFactorable(product)) {
             List<Expression> factors = product.getChildren();
-            for (int index = 0;
-                    index < 2
-                            && factors.stream().allMatch(factor -> factor.type().isExactNumber());
-                    index++) {
+            for (int index = 0; index < 2; index++) {
                 if (isPushable(factors.get(index), columns)) {
                     return Optional.of(new PushedMeasure(
                             inputIndex,
@@ -129,8 +127,18 @@ final class RequestSplit {
         return Optional.empty();
     }
 
+    /** An integer product must report its overflow, but PostgreSQL's numeric has no limit of 38 digits. */
+    private static boolean isFactorable(Expression value) {
+        return Predicates.isCall(value, "*")
+                && value.getChildren().stream()
+                        .allMatch(factor -> factor.type().isExactNumber() && !Expressions.canFail(factor))
+                && (value.type().kind() == SqlType.Kind.NUMERIC || !Expressions.canFail(value));
+    }
+
     private void addKeys(Expression expression) {
-        for (int index = 0; index < inputColumns.size(); index++) {
+        // An exact number compresses better than its double.
+        boolean isFloatCast = Predicates.isCall(expression, "cast") && Types.isFloat(expression.type());
+        for (int index = 0; index < inputColumns.size() && !isFloatCast; index++) {
             if (isPushable(expression, inputColumns.get(index))) {
                 inputKeys.get(index).add(expression);
                 return;

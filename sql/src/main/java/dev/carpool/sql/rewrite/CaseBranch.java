@@ -9,6 +9,14 @@ import java.util.List;
 
 /** One result of a CASE, with the conjuncts that select it. The branches of a CASE partition the rows. */
 public record CaseBranch(List<Expression> conjuncts, Expression result) {
+    /** Each branch repeats the earlier conditions, so the cost of splitting is quadratic. */
+    private static final int MAX_BRANCH_COUNT = 16;
+
+    /** Returns whether value is a CASE with few enough branches to split. */
+    public static boolean isSplittable(Expression value) {
+        return Predicates.isCall(value, "case") && value.getChildren().size() < 2 * MAX_BRANCH_COUNT;
+    }
+
     public static List<CaseBranch> split(Call caseCall) {
         List<Expression> arguments = caseCall.arguments();
         List<CaseBranch> branches = new ArrayList<>();
@@ -26,7 +34,7 @@ public record CaseBranch(List<Expression> conjuncts, Expression result) {
 
     /** Reads {@code CASE WHEN c THEN x END} as x under the conjuncts of c, and any other value as itself. */
     public static CaseBranch findOnlyNonNull(Expression value) {
-        if (Predicates.isCall(value, "case")) {
+        if (isSplittable(value)) {
             List<CaseBranch> branches = split((Call) value).stream()
                     .filter(branch -> !Literals.isNull(branch.result))
                     .toList();

@@ -69,7 +69,7 @@ public final class ColumnPruner {
                         Relations.getColumns(Relations.streamExpressions(apply).toList());
                 Relation subquery = apply.kind() == ApplyKind.SCALAR
                         ? pruneTo(apply.subquery(), apply.subquery().getOutput())
-                        : prune(apply.subquery(), compared);
+                        : pruneExactly(apply.subquery(), compared);
                 Set<Column> inputRequired = union(union(required, compared), Relations.getCorrelatedColumns(subquery));
                 yield new Apply(
                         prune(apply.input(), inputRequired),
@@ -104,11 +104,25 @@ public final class ColumnPruner {
         return Relations.createProject(prune(relation, Set.copyOf(output)), Relations.toIdentity(output));
     }
 
+    /** Also drops the columns that only a filter reads, which would otherwise become keys of a fragment. */
+    private static Relation pruneExactly(Relation relation, Set<Column> required) {
+        return pruneTo(
+                relation,
+                relation.getOutput().stream()
+                        .filter(required::contains)
+                        .distinct()
+                        .toList());
+    }
+
     private static Relation pruneInputs(Relation relation, Set<Column> required) {
         Set<Column> inputRequired = union(
                 required,
                 Relations.getColumns(Relations.streamExpressions(relation).toList()));
-        return Relations.mapInputs(relation, input -> prune(input, inputRequired));
+        return Relations.mapInputs(
+                relation,
+                input -> relation instanceof Filter || relation instanceof Join
+                        ? prune(input, inputRequired)
+                        : pruneExactly(input, inputRequired));
     }
 
     private static List<Column> select(List<Column> columns, List<Integer> indexes) {

@@ -52,14 +52,11 @@ final class FilterPushdown {
                 || (relation instanceof Sort sort && sort.limit() == 0)) {
             return Relations.createEmpty(relation.getOutput());
         }
-        List<Expression> volatileConjuncts = extract(conjuncts, Predicates::isVolatile);
-        if (!volatileConjuncts.isEmpty()) {
-            return Relations.createFilter(push(relation, conjuncts), volatileConjuncts);
-        }
+
         if (relation instanceof Filter filter) {
             return push(filter.input(), concat(List.of(filter.predicate()), conjuncts));
         }
-        if (relation instanceof Project project && !Relations.isVolatile(project)) {
+        if (relation instanceof Project project) {
             Relation input =
                     push(project.input(), Substitution.of(project.assignments()).applyAll(conjuncts));
             return Relations.isEmpty(input)
@@ -177,8 +174,7 @@ final class FilterPushdown {
         List<Expression> pushed = List.of();
         if (aggregate.groupingSets().stream().noneMatch(List::isEmpty)) {
             List<Assignment> keys = Relations.getCommonKeys(aggregate).stream()
-                    .filter(key ->
-                            Predicates.hasExactEquality(key.output().type()) && !Predicates.isVolatile(key.value()))
+                    .filter(key -> Predicates.hasExactEquality(key.output().type()))
                     .toList();
             pushed = Substitution.of(keys)
                     .applyAll(extractPushable(

@@ -49,7 +49,7 @@ record LookupMatch(LookupTable table, SelectBlock block, List<Expression> conjun
             return Optional.empty();
         }
         List<Expression> conjuncts = new ArrayList<>(inline(block, condition));
-        Set<Column> otherColumns = Relations.getOutputSet(other);
+
         Optional<Equality> siteEquality = Predicates.findEqualities(conjuncts).stream()
                 .filter(equality -> equality.left().equals(site.get())
                         && otherBlock.getInlining().apply(equality.right()).equals(otherSite.get()))
@@ -62,14 +62,11 @@ record LookupMatch(LookupTable table, SelectBlock block, List<Expression> conjun
         if (table.get().primaryKey().contains(table.get().siteColumn())) {
             conjuncts.addFirst(siteEquality.get().conjunct());
         }
-        return match(
-                table.get(),
-                block,
-                conjuncts,
-                value -> Predicates.usesAny(value, otherColumns)
-                        && Predicates.isSafeOver(
-                                otherBlock.getInlining().apply(value),
-                                otherBlock.base().getOutput()));
+        List<Column> scanColumns = otherBlock.base().getOutput();
+        return match(table.get(), block, conjuncts, value -> {
+            Expression inlined = otherBlock.getInlining().apply(value);
+            return Predicates.usesAny(inlined, scanColumns) && Predicates.isSafeOver(inlined, scanColumns);
+        });
     }
 
     /** Returns the table's outputs on the rows that have a match. */

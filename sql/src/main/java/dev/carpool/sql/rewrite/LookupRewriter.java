@@ -39,9 +39,7 @@ final class LookupRewriter {
             return new InnerJoinGraph(relation).toRelation();
         }
         Relation result = Relations.mapInputs(relation, this::rewrite);
-        if (Relations.isVolatile(result)) {
-            return result;
-        }
+
         return switch (result) {
             case Join join
             when join.kind() == JoinKind.LEFT ->
@@ -70,12 +68,11 @@ final class LookupRewriter {
     }
 
     private static boolean isInnerJoinTree(Relation relation) {
-        return !Relations.isVolatile(relation)
-                && switch (relation) {
-                    case Join join -> join.kind() == JoinKind.INNER && !join.isLateral();
-                    case Filter filter -> isInnerJoinTree(filter.input());
-                    default -> false;
-                };
+        return switch (relation) {
+            case Join join -> join.kind() == JoinKind.INNER && !join.isLateral();
+            case Filter filter -> isInnerJoinTree(filter.input());
+            default -> false;
+        };
     }
 
     /** The inputs and conjuncts of a tree of inner joins, in no particular order. */

@@ -25,6 +25,7 @@ import dev.carpool.sql.plan.Relation.Sort;
 import dev.carpool.sql.plan.Relation.TableFunction;
 import dev.carpool.sql.plan.Relation.Values;
 import dev.carpool.sql.plan.Relation.Window;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -50,6 +51,17 @@ public record Nullability(Catalog catalog, Set<Column> nonNullColumns, List<Expr
 
     public boolean isNeverNull(Expression value) {
         return toNotNullConjuncts(value).isEmpty();
+    }
+
+    /** Simplifies {@code NOT (c IS TRUE)}, which selects the later branches of a CASE, if c is never NULL. */
+    public Expression removeTruthTest(Expression conjunct) {
+        if (Predicates.isCall(conjunct, "not")
+                && Predicates.isCall(conjunct.getChildren().getFirst(), Predicates.IS_TRUE)) {
+            Expression condition =
+                    conjunct.getChildren().getFirst().getChildren().getFirst();
+            return isNeverNull(condition) ? ExpressionFactory.not(condition) : conjunct;
+        }
+        return conjunct;
     }
 
     /** Returns conjuncts equivalent to {@code value IS NOT NULL}, reduced to the leaves that can be NULL. */
@@ -93,20 +105,21 @@ public record Nullability(Catalog catalog, Set<Column> nonNullColumns, List<Expr
                         ExpressionFactory.or(arguments.stream()
                                 .map(argument -> ExpressionFactory.and(toNotNullConjuncts(argument)))
                                 .toList());
-                    case "case" -> {
-                        List<CaseBranch> branches = CaseBranch.split(call);
-                        if (branches.stream()
-                                .allMatch(branch -> assume(branch.conjuncts()).isNeverNull(branch.result()))) {
-                            yield ExpressionFactory.TRUE;
-                        }
-                        yield ExpressionFactory.or(branches.stream()
-                                .map(branch -> ExpressionFactory.and(Predicates.concat(
-                                        branch.conjuncts(),
-                                        assume(branch.conjuncts()).toNotNullConjuncts(branch.result()))))
-                                .toList());
-                    }
+                    case "case" -> CaseBranch.isSplittable(call) ? reduceCase(call) : unreduced;
                     default -> unreduced;
                 });
+    }
+
+    private Expression reduceCase(Call call) {
+        List<CaseBranch> branches = CaseBranch.split(call);
+        List<Expression> disjuncts = new ArrayList<>();
+        boolean isNeverNull = true;
+        for (CaseBranch branch : branches) {
+            List<Expression> checks = assume(branch.conjuncts()).toNotNullConjuncts(branch.result());
+            isNeverNull &= checks.isEmpty();
+            disjuncts.add(ExpressionFactory.and(Predicates.concat(branch.conjuncts(), checks)));
+        }
+        return isNeverNull ? ExpressionFactory.TRUE : ExpressionFactory.or(disjuncts);
     }
 
     private static Stream<Column> findNonNullColumns(Relation relation, Catalog catalog) {

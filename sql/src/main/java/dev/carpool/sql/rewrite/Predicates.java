@@ -9,6 +9,7 @@ import dev.carpool.core.expression.Expression.Literal;
 import dev.carpool.core.expression.Expressions;
 import dev.carpool.sql.function.Comparisons;
 import dev.carpool.sql.function.ExpressionFactory;
+import dev.carpool.sql.function.Literals;
 import dev.carpool.sql.value.Types;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -22,7 +23,7 @@ import java.util.stream.Stream;
 
 /** Analysis of predicates in positions where NULL and false both reject a row. */
 public final class Predicates {
-    private static final String IS_TRUE = "$is_true";
+    static final String IS_TRUE = "$is_true";
 
     private Predicates() {}
 
@@ -31,13 +32,6 @@ public final class Predicates {
 
     public static boolean isCall(Expression expression, String name) {
         return expression instanceof Call call && call.name().equals(name);
-    }
-
-    /** Returns whether two evaluations can differ, as for {@code random()}. */
-    public static boolean isVolatile(Expression expression) {
-        return expression instanceof Call call && call.arguments().isEmpty()
-                ? call.canFail()
-                : expression.getChildren().stream().anyMatch(Predicates::isVolatile);
     }
 
     public static boolean usesOnly(Expression expression, Collection<Column> columns) {
@@ -97,6 +91,12 @@ public final class Predicates {
             } else if (isCall(predicate, "=")
                     && predicate.getChildren().getLast().equals(ExpressionFactory.FALSE)) {
                 conjuncts.add(ExpressionFactory.not(predicate.getChildren().getFirst()));
+            } else if (isCall(predicate, "is_not_distinct_from")
+                    && Literals.findValue(predicate.getChildren().getLast()) != null) {
+                conjuncts.addAll(splitConjuncts(ExpressionFactory.compare(
+                        "=",
+                        predicate.getChildren().getFirst(),
+                        predicate.getChildren().getLast())));
             } else {
                 conjuncts.add(predicate);
             }

@@ -179,10 +179,6 @@ public final class Relations {
         return new LinkedHashSet<>(relation.getOutput());
     }
 
-    public static boolean isVolatile(Relation relation) {
-        return streamExpressions(relation).anyMatch(Predicates::isVolatile);
-    }
-
     public static boolean readsSiteTable(Relation relation, Catalog catalog) {
         return relation instanceof Scan scan
                 ? catalog.findTable(scan.name())
@@ -217,9 +213,7 @@ public final class Relations {
 
     /** Returns a Project, merged with one directly below it, or input itself if nothing changes. */
     public static Relation createProject(Relation input, List<Assignment> assignments) {
-        if (input instanceof Project inner
-                && !isVolatile(inner)
-                && getValues(assignments).stream().noneMatch(Predicates::isVolatile)) {
+        if (input instanceof Project inner) {
             return createProject(
                     inner.input(), Substitution.of(inner.assignments()).applyToValues(assignments));
         }

@@ -8,17 +8,17 @@ import dev.carpool.sql.plan.Relation.Project;
 import java.util.List;
 
 /**
- * A chain of non-volatile Filters and Projects, as {@code SELECT assignments FROM base WHERE conjuncts}. The values and
+ * A chain of Filters and Projects, as {@code SELECT assignments FROM base WHERE conjuncts}. The values and
  * the conjuncts are over the columns of base.
  */
 public record SelectBlock(Relation base, List<Assignment> assignments, List<Expression> conjuncts) {
     public static SelectBlock of(Relation relation) {
-        if (relation instanceof Project project && !Relations.isVolatile(project)) {
+        if (relation instanceof Project project) {
             SelectBlock inner = of(project.input());
             return new SelectBlock(
                     inner.base, inner.getInlining().applyToValues(project.assignments()), inner.conjuncts);
         }
-        if (relation instanceof Filter filter && !Relations.isVolatile(filter)) {
+        if (relation instanceof Filter filter) {
             SelectBlock inner = of(filter.input());
             List<Expression> conjuncts = Predicates.concat(
                     inner.conjuncts, List.of(inner.getInlining().apply(filter.predicate())));
