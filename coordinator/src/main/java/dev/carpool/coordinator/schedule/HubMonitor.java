@@ -10,6 +10,7 @@ import dev.carpool.planner.protocol.Failure;
 import dev.carpool.planner.protocol.GetInventory;
 import dev.carpool.planner.protocol.Heartbeat;
 import dev.carpool.planner.protocol.HubMethods;
+import dev.carpool.planner.protocol.ProbeSite;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -29,6 +30,7 @@ final class HubMonitor {
     private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(200);
     private static final Duration INVENTORY_INTERVAL = Duration.ofMillis(500);
     private static final Duration INVENTORY_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(30);
     /** How long a new leader waits for the slowest hub's inventory before it plans with the others. */
     private static final Duration STARTUP_WAIT = Duration.ofMillis(750);
 
@@ -135,7 +137,9 @@ final class HubMonitor {
                         retained = null;
                     }
                     hub.isLive = true;
-                    hub.connectedSites = reply.connectedSites();
+                    IntRanges lostSites = hub.connectedSites.subtract(reply.connectedSites());
+                    hub.connectedSites = reply.connectedSites().subtract(hub.probedSites);
+                    streamLiveHubs().forEach(other -> probeSites(other, other.connectedSites.intersect(lostSites)));
                     status = createStatus();
                     listener.onHeartbeatReply(reply);
                 },
@@ -149,6 +153,25 @@ final class HubMonitor {
                         markFailed(hub, failure.message());
                     }
                 });
+    }
+
+    /**
+     * An idle connection to a silent site stays open for a long time. So when one hub loses a site, the others count as
+     * disconnected from it until they have checked. Otherwise a query would wait for each hub's timeout in turn.
+     */
+    private void probeSites(HubState hub, IntRanges sites) {
+        hub.probedSites = hub.probedSites.union(sites);
+        hub.connectedSites = hub.connectedSites.subtract(sites);
+        sites.stream().forEach(siteId -> {
+            Runnable endProbe = () -> hub.probedSites = hub.probedSites.subtract(IntRanges.of(siteId));
+            calls.send(
+                    hub.name,
+                    HubMethods.PROBE_SITE,
+                    new ProbeSite(siteId),
+                    PROBE_TIMEOUT,
+                    _ -> endProbe.run(),
+                    _ -> endProbe.run());
+        });
     }
 
     private void markFailed(HubState hub, String reason) {
@@ -208,6 +231,7 @@ final class HubMonitor {
         final String name;
         boolean isLive;
         IntRanges connectedSites = IntRanges.EMPTY;
+        IntRanges probedSites = IntRanges.EMPTY;
         long statisticsTag;
         long retainedTag;
         List<Slice> retained = List.of();

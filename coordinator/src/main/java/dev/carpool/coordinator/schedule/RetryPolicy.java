@@ -64,7 +64,7 @@ final class RetryPolicy {
         if (!hasRecentFallback
                 && connectedSites.containsAll(failure.unavailableSites())
                 && !query.hasRetriedUnavailableSites) {
-            // Another hub reaches the sites, or has not noticed their silence yet and will take as long to do so.
+            // Another hub reaches the sites, so a fresh answer is possible.
             query.hasRetriedUnavailableSites = true;
             return createRetry(query);
         }

@@ -12,6 +12,7 @@ import dev.carpool.planner.protocol.GetInventory;
 import dev.carpool.planner.protocol.Heartbeat;
 import dev.carpool.planner.protocol.HubCaller;
 import dev.carpool.planner.protocol.OpenWindow;
+import dev.carpool.planner.protocol.ProbeSite;
 import dev.carpool.planner.protocol.ReleaseWindow;
 import dev.carpool.planner.protocol.ResolveFilters;
 import dev.carpool.planner.protocol.RunQuery;
@@ -82,6 +83,9 @@ final class TestingHubs implements HubCaller {
         final Map<Long, OpenWindow> windows = new HashMap<>();
         final Map<Long, CompletableFuture<?>> calls = new TreeMap<>();
         final List<Runnable> deferred = new ArrayList<>();
+        /** The sites whose loss the hub notices only by a probe. */
+        IntRanges idleSites = IntRanges.EMPTY;
+
         long term;
         boolean isDown;
         boolean isPaused;
@@ -174,9 +178,16 @@ final class TestingHubs implements HubCaller {
                         .keySet()
                         .removeIf(id -> id < heartbeat.nextWindowId()
                                 && !heartbeat.openWindowIds().contains(id));
-                reply.accept(
-                        new Heartbeat.Reply(IntRanges.range(0, SITE_COUNT + 1).subtract(getOfflineSites()), 0));
+                reply.accept(new Heartbeat.Reply(
+                        IntRanges.range(0, SITE_COUNT + 1)
+                                .subtract(getOfflineSites().subtract(hub.idleSites)),
+                        0));
             }
+            case ProbeSite probe ->
+                loop.schedule(Duration.ofSeconds(offlineSites.contains(probe.siteId()) ? 10 : 0), () -> {
+                    hub.idleSites = hub.idleSites.subtract(IntRanges.of(probe.siteId()));
+                    reply.accept(Empty.INSTANCE);
+                });
             case GetInventory _ -> reply.accept(new GetInventory.Reply(1, STATISTICS, 1, List.of(), Map.of()));
             case ResolveFilters resolve -> reply.accept(resolveFilters(resolve));
             case OpenWindow open -> {

@@ -1,6 +1,7 @@
 package dev.carpool.coordinator.schedule;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.list;
 
 import dev.carpool.coordinator.schedule.QueryScheduler.ExplainMode;
 import dev.carpool.coordinator.schedule.QueryScheduler.QueryOutcome;
@@ -119,6 +120,21 @@ class WindowSchedulerTest {
         assertThat(outcome.stalenessMs()).isGreaterThan(90_000);
         assertThat(outcome.laggingSites()).isEqualTo(IntRanges.of(4));
         assertThat(unaffected.outcome.resultNow().stalenessMs()).isLessThan(1000);
+    }
+
+    @Test
+    void distrustsAnIdleConnectionToASiteThatAnotherHubHasLost() {
+        simulation.hubs.hubs.get("hub-2").idleSites = IntRanges.of(4);
+        simulation.hubs.setSiteOffline(4, true);
+        simulation.runFor(SECOND);
+        assertThat(simulation.scheduler.getStatus().get("sites"))
+                .asInstanceOf(list(ClusterStatus.SiteStatus.class))
+                .filteredOn(site -> !site.connected())
+                .extracting(ClusterStatus.SiteStatus::siteId)
+                .containsExactly(4);
+
+        simulation.runFor(Duration.ofSeconds(10));
+        assertThat(simulation.hubs.hubs.get("hub-2").idleSites).isEqualTo(IntRanges.EMPTY);
     }
 
     @Test

@@ -102,6 +102,9 @@ public final class HubExecutor implements AutoCloseable {
         forCoordinators.register(HubMethods.HEARTBEAT, (request, _) -> handleHeartbeat(request));
         forCoordinators.register(HubMethods.GET_INVENTORY, (request, _) -> inventory.getInventory(request));
         forCoordinators.registerAsync(HubMethods.RESOLVE_FILTERS, (request, _) -> filters.resolveFilters(request));
+        forCoordinators.registerAsync(
+                HubMethods.PROBE_SITE,
+                (request, _) -> gateway.probeSite(request.siteId()).handle((_, _) -> Empty.INSTANCE));
         forCoordinators.register(HubMethods.OPEN_WINDOW, (request, _) -> openWindow(request));
         forCoordinators.registerAsync(HubMethods.RUN_QUERY, (request, _) -> runQuery(request));
         forCoordinators.register(HubMethods.RELEASE_WINDOW, (request, _) -> releaseWindow(request));

@@ -59,6 +59,11 @@ public final class ObservedSiteGateway implements SiteGateway {
         return delegate.fetch(siteId, definition, dates, fromVersion, toVersion, queryIds);
     }
 
+    /** Closes the first version, which every site has closed already. */
+    CompletableFuture<?> probeSite(int siteId) {
+        return delegate.advance(siteId, 1, 1, Map.of(), List.of());
+    }
+
     long getLatestCommitVersion() {
         return latestCommitVersion.get();
     }

@@ -25,5 +25,8 @@ public final class HubMethods {
     public static final RpcMethod<ResultPage.Key, ResultPage> READ_PAGE =
             new RpcMethod<>(40, "read_page", ResultPage.Key.class, ResultPage.class, Priority.BULK);
 
+    public static final RpcMethod<ProbeSite, Empty> PROBE_SITE =
+            new RpcMethod<>(41, "probe_site", ProbeSite.class, Empty.class, Priority.CONTROL);
+
     private HubMethods() {}
 }
