@@ -3,6 +3,7 @@ package dev.carpool.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.carpool.core.ErrorCode;
 import dev.carpool.gateway.TestingCoordinators.Response;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -71,6 +72,19 @@ class HttpApiTest {
             assertThat(cluster.awaitQuery((round + 1) % 3, queryId).status()).isEqualTo(200);
             assertThat(cluster.submitQuery((round + 2) % 3, body)).isEqualTo(queryId);
         }
+    }
+
+    @Test
+    void pageReadSurvivesReconnectionAndReportsLostRows() {
+        String queryId = cluster.submitQuery(0, Map.of("sql", "SELECT 1"));
+        cluster.scheduler.pageReadFailures.addAll(List.of(ErrorCode.CONNECTION_FAILURE, ErrorCode.CONNECTION_FAILURE));
+        assertThat(cluster.awaitQuery(0, queryId).body().at("/rows/0/0").asText())
+                .isEqualTo("1");
+
+        cluster.scheduler.pageReadFailures.add(ErrorCode.UNDEFINED_OBJECT);
+        assertThat(cluster.awaitQuery(0, queryId))
+                .extracting(Response::status, Response::getErrorCode)
+                .containsExactly(410, "55000");
     }
 
     @Test

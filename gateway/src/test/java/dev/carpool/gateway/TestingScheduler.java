@@ -3,6 +3,8 @@ package dev.carpool.gateway;
 import dev.carpool.coordinator.schedule.QueryScheduler;
 import dev.carpool.coordinator.schedule.ResultHandle;
 import dev.carpool.coordinator.schedule.ResultReader;
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.ColumnSchema;
@@ -16,9 +18,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -39,6 +43,8 @@ final class TestingScheduler implements ResultReader, AutoCloseable {
             null)));
 
     final AtomicInteger pageReadCount = new AtomicInteger();
+    /** The errors of the next page reads. */
+    final Queue<ErrorCode> pageReadFailures = new ConcurrentLinkedQueue<>();
     /** The executions that started while isHolding was set. They never finish. */
     final List<CompletableFuture<?>> heldExecutions = new CopyOnWriteArrayList<>();
 
@@ -96,6 +102,10 @@ final class TestingScheduler implements ResultReader, AutoCloseable {
     @Override
     public CompletableFuture<List<List<String>>> readPage(ResultHandle result, int pageIndex) {
         pageReadCount.incrementAndGet();
+        ErrorCode failure = pageReadFailures.poll();
+        if (failure != null) {
+            return CompletableFuture.failedFuture(new CarpoolException(failure, "Injected failure"));
+        }
         List<List<String>> rows = rowsByResultId.get(result.resultId());
         return CompletableFuture.completedFuture(
                 rows.subList(pageIndex * PAGE_SIZE, Math.min(rows.size(), (pageIndex + 1) * PAGE_SIZE)));

@@ -8,6 +8,7 @@ import dev.carpool.coordinator.log.QueryRecord;
 import dev.carpool.coordinator.log.QueryTable;
 import dev.carpool.coordinator.log.Submission;
 import dev.carpool.coordinator.schedule.QueryScheduler;
+import dev.carpool.coordinator.schedule.ResultHandle;
 import dev.carpool.coordinator.schedule.ResultReader;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
@@ -40,6 +41,8 @@ import org.slf4j.LoggerFactory;
 public final class QueryService implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(QueryService.class);
     private static final Duration BACKLOG_POLL_INTERVAL = Duration.ofMillis(250);
+    private static final Duration PAGE_RETRY_PERIOD = Duration.ofSeconds(5);
+    private static final Duration PAGE_RETRY_INTERVAL = Duration.ofMillis(100);
 
     private final ScheduledExecutorService backlogPoller = Executors.newSingleThreadScheduledExecutor(
             Thread.ofVirtual().name("backlog-poller").factory());
@@ -145,7 +148,8 @@ public final class QueryService implements AutoCloseable {
     /** Returns one page in PostgreSQL's text format, or throws OBJECT_NOT_IN_PREREQUISITE_STATE if it is gone. */
     public List<List<@Nullable String>> readPage(Outcome.Succeeded outcome, int pageIndex) {
         try {
-            return join(resultReader.readPage(outcome.answer().result(), pageIndex));
+            long deadlineNanos = System.nanoTime() + PAGE_RETRY_PERIOD.toNanos();
+            return join(readPageWithRetries(outcome.answer().result(), pageIndex, deadlineNanos));
         } catch (CarpoolException e) {
             if (e.getCode() != ErrorCode.UNDEFINED_OBJECT) {
                 throw e;
@@ -171,6 +175,20 @@ public final class QueryService implements AutoCloseable {
         backlogPoller.shutdownNow();
         runner.close();
         compiler.close();
+    }
+
+    /** Retries while no hub is connected, because a PostgreSQL client cannot ask for a page again. */
+    private CompletableFuture<List<List<@Nullable String>>> readPageWithRetries(
+            ResultHandle result, int pageIndex, long deadlineNanos) {
+        return resultReader.readPage(result, pageIndex).exceptionallyCompose(error -> {
+            if (CarpoolException.from(error).getCode() != ErrorCode.CONNECTION_FAILURE
+                    || System.nanoTime() - deadlineNanos > 0) {
+                return CompletableFuture.failedFuture(error);
+            }
+            return new CompletableFuture<Boolean>()
+                    .completeOnTimeout(true, PAGE_RETRY_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)
+                    .thenComposeAsync(_ -> readPageWithRetries(result, pageIndex, deadlineNanos));
+        });
     }
 
     private long admitQuery(User user, QueryRequest request, String key) {
