@@ -2,6 +2,7 @@ package dev.carpool.storage;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.SqlText;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -73,6 +74,7 @@ public final class Database implements AutoCloseable {
         properties.setProperty("temp_directory", Objects.toString(options.tempDirectory(), ""));
         properties.setProperty("autoinstall_known_extensions", "false");
         properties.setProperty("autoload_known_extensions", "false");
+        properties.setProperty("enable_external_file_cache", "false");
         // The default format is that of DuckDB 1.0, which lacks the newer compression methods.
         properties.setProperty("storage_compatibility_version", "v1.5.0");
         try {
@@ -200,6 +202,24 @@ public final class Database implements AutoCloseable {
                 }
                 return rows;
             }
+        }
+    }
+
+    /**
+     * Returns cached blocks and freed memory to the operating system. DuckDB does that only when its limit is lowered, so
+     * call this only while no large query runs.
+     */
+    public void releaseCachedMemory() {
+        String limit = query("SELECT current_setting('memory_limit')", row -> row.getString(1))
+                .getFirst();
+        try {
+            execute("SET memory_limit = '32MiB'");
+        } catch (CarpoolException e) {
+            if (e.getCode() != ErrorCode.OUT_OF_MEMORY) {
+                throw e;
+            }
+        } finally {
+            execute("SET memory_limit = " + SqlText.quoteLiteral(limit));
         }
     }
 

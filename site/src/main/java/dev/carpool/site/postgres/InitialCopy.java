@@ -129,8 +129,8 @@ final class InitialCopy implements TableLoader {
                         throw ChangeDecoder.addRowKey(e, table.schema(), texts);
                     }
                     if (++rowCount % FETCH_ROW_COUNT == 0) {
-                        String message = "copied %d of about %d rows of %s"
-                                .formatted(rowCount, Math.max(rowCount, table.rowEstimate()), table.sqlName());
+                        String total = table.rowEstimate() >= rowCount ? " of about " + table.rowEstimate() : "";
+                        String message = "copied %d%s rows of %s".formatted(rowCount, total, table.sqlName());
                         progress.accept(message);
                         if (rowCount % LOG_INTERVAL_ROW_COUNT == 0) {
                             LOGGER.info(message);

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a CSV file with a header. As in PostgreSQL, an empty field is NULL unless it is quoted text. */
 final class CsvReader {
-    private static final String SEPARATORS = ",;\t|";
+    private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
     private static final int MAX_HEADER_LINE = 20;
 
     private final Path file;
@@ -83,7 +83,7 @@ final class CsvReader {
             for (int index = 0;
                     index < lines.size() && bestMatchCount < table.columns().size();
                     index++) {
-                for (char separator : SEPARATORS.toCharArray()) {
+                for (char separator : SEPARATORS) {
                     Header header = parseHeader(lines.get(index), separator);
                     long matchCount = header.countMatches(table);
                     if (matchCount > bestMatchCount) {

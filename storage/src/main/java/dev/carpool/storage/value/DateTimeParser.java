@@ -10,7 +10,6 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -53,7 +52,7 @@ final class DateTimeParser {
             if (isLossless
                     && ((kind != SqlType.Kind.TIMESTAMPTZ && offsetSeconds != 0)
                             || (kind == SqlType.Kind.DATE && micros != 0)
-                            || Objects.toString(fields.group("fraction"), "").matches(".{7,}[1-9]0*"))) {
+                            || hasSubMicroseconds(fields))) {
                 throw ValueParser.createLossError(text, type.getPostgresName());
             }
             if (kind == SqlType.Kind.TIME) {
@@ -114,6 +113,11 @@ final class DateTimeParser {
         } catch (ArithmeticException e) {
             throw createOverflowError(text, e);
         }
+    }
+
+    private static boolean hasSubMicroseconds(Matcher fields) {
+        String fraction = fields.group("fraction");
+        return fraction != null && fraction.chars().skip(".123456".length()).anyMatch(digit -> digit != '0');
     }
 
     private static LocalDate getDate(Matcher fields) {

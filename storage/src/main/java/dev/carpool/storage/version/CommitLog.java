@@ -87,7 +87,7 @@ final class CommitLog implements AutoCloseable {
                     .putInt(payload.length)
                     .putInt(segment.syncedLength)
                     .put(payload);
-            record.putInt(Integer.BYTES, computeChecksum(record.array(), 0, payload.length));
+            record.putInt(Integer.BYTES, computeChecksum(record, 0, payload.length));
             // A partial record of a failed write is overwritten by the next one, or ignored as a torn tail.
             segment.file.seek(segment.length);
             segment.file.write(record.array());
@@ -210,12 +210,12 @@ final class CommitLog implements AutoCloseable {
         int length = bytes.getInt(offset + CHECKED_OFFSET);
         return length >= 0
                 && length <= bytes.limit() - offset - HEADER_BYTES
-                && bytes.getInt(offset + Integer.BYTES) == computeChecksum(bytes.array(), offset, length);
+                && bytes.getInt(offset + Integer.BYTES) == computeChecksum(bytes, offset, length);
     }
 
-    private static int computeChecksum(byte[] bytes, int recordOffset, int payloadLength) {
+    private static int computeChecksum(ByteBuffer bytes, int recordOffset, int payloadLength) {
         CRC32C checksum = new CRC32C();
-        checksum.update(bytes, recordOffset + CHECKED_OFFSET, HEADER_BYTES - CHECKED_OFFSET + payloadLength);
+        checksum.update(bytes.slice(recordOffset + CHECKED_OFFSET, HEADER_BYTES - CHECKED_OFFSET + payloadLength));
         return (int) checksum.getValue();
     }
 }

@@ -2,13 +2,13 @@ package dev.carpool.storage.version;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Supplier;
 
 /** The open readers, which keep history from being purged and tables from being replaced. It is thread-safe. */
 final class ReaderRegistry {
-    private final Map<StoreReader, Long> pinnedVersions = new IdentityHashMap<>();
+    private final Map<StoreReader, Long> pinnedVersions = new HashMap<>();
     private long oldestVersion;
     private long closedVersion;
 

@@ -28,12 +28,16 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.duckdb.DuckDBAppender;
 import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The store's durable content in DuckDB: the versioned tables, the idempotency keys and the {@link StoreState}. Each
  * method that writes is one transaction. The caller serializes these methods; the others are thread-safe.
  */
 final class StoreTables {
+    private static final Logger LOGGER = LoggerFactory.getLogger(StoreTables.class);
+
     private final Database database;
     private final Map<String, VersionedTable> tables = new LinkedHashMap<>();
     private final Map<String, TableWriter> writers = new HashMap<>();
@@ -126,8 +130,12 @@ final class StoreTables {
             return newState;
         });
         writers.values().forEach(TableWriter::reset);
-        // A checkpoint compresses the rows. It is skipped while another transaction is open.
-        database.execute("CHECKPOINT");
+        try {
+            database.execute("CHECKPOINT");
+            database.releaseCachedMemory();
+        } catch (CarpoolException e) {
+            LOGGER.warn("The tables are loaded, but compacting them failed", e);
+        }
     }
 
     void saveState(StoreState newState) {

@@ -46,13 +46,15 @@ public final class VersionedTable {
         return schema;
     }
 
-    /** Inserts the rows of a relation with the table's columns, sorted by date and key so that zone maps prune both. */
+    /** Inserts the rows of a relation with the table's columns, sorted by date, or else by key, so that zone maps prune. */
     public void insertInitialRows(Connection connection, String relationSql) throws SQLException {
         List<ColumnSchema> order = Stream.concat(schema.findDateColumn().stream(), getKeyColumns().stream())
                 .filter(column -> !column.name().equals(schema.siteColumn()))
                 .distinct()
                 .toList();
-        String orderBy = order.isEmpty() ? "" : " ORDER BY " + joinSql(order, column -> quoteIdentifier(column.name()));
+        String orderBy = order.isEmpty() || isSorted(connection, relationSql, order.getFirst())
+                ? ""
+                : " ORDER BY " + joinSql(order, column -> quoteIdentifier(column.name()));
         Database.execute(
                 connection,
                 "INSERT INTO %s SELECT %s, %d FROM %s%s"
@@ -172,6 +174,14 @@ public final class VersionedTable {
 
     static String joinSql(List<ColumnSchema> columns, Function<ColumnSchema, String> toSql) {
         return columns.stream().map(toSql).collect(Collectors.joining(", "));
+    }
+
+    /** Checks in one streaming pass, which costs far less than a sort that spills. */
+    private static boolean isSorted(Connection connection, String relationSql, ColumnSchema column)
+            throws SQLException {
+        String sql = "SELECT 1 FROM %s QUALIFY %s < lag(%2$s) OVER () LIMIT 1"
+                .formatted(relationSql, quoteIdentifier(column.name()));
+        return Database.query(connection, sql, _ -> true).isEmpty();
     }
 
     /** Splits a large table into ranges of its leading key, so that each range is checked in memory. */
