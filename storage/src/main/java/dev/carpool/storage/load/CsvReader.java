@@ -36,8 +36,14 @@ final class CsvReader {
     private final TableSchema table;
     private final RegionalFormats regionalFormats = new RegionalFormats();
 
-    /** {@code line} counts from 1. */
-    private record HeaderLine(Header header, int line, char separator) {}
+    /**
+     * The header, and the dialect that it reveals.
+     *
+     * @param line counts from 1
+     * @param isPadded whether a space follows each separator
+     * @param isAllQuoted whether even numbers are quoted, so that quotes cannot tell empty text from NULL
+     */
+    private record HeaderLine(Header header, int line, char separator, boolean isPadded, boolean isAllQuoted) {}
 
     CsvReader(Path file, RowParser parser) {
         this.file = file;
@@ -55,10 +61,10 @@ final class CsvReader {
                 reader.readLine();
             }
             line++;
-            CSVParser records = createFormat(header.separator()).parse(reader);
+            CSVParser records = createFormat(header).parse(reader);
             for (CSVRecord record : records) {
                 if (!isBlankRow(record)) {
-                    staging.append(parser.parseRow(getValues(record, header.header(), fieldIndexes, line)), line);
+                    staging.append(parser.parseRow(getValues(record, header, fieldIndexes, line)), line);
                 }
                 line = header.line() + records.getCurrentLineNumber() + 1;
             }
@@ -87,7 +93,16 @@ final class CsvReader {
                     Header header = parseHeader(lines.get(index), separator);
                     long matchCount = header.countMatches(table);
                     if (matchCount > bestMatchCount) {
-                        best = new HeaderLine(header, index + 1, separator);
+                        int separatorCount = header.names().size() - 1;
+                        boolean isPadded = separatorCount > 0
+                                && countOccurrences(lines.get(index), separator + " ") == separatorCount;
+                        boolean isAllQuoted = separatorCount > 0
+                                && lines.stream()
+                                        .skip(index)
+                                        .limit(2)
+                                        .allMatch(text ->
+                                                countOccurrences(text, "\"" + separator + "\"") == separatorCount);
+                        best = new HeaderLine(header, index + 1, separator, isPadded, isAllQuoted);
                         bestMatchCount = matchCount;
                     }
                 }
@@ -124,7 +139,9 @@ final class CsvReader {
                         || table.columns().stream().anyMatch(column -> !column.isNullable()));
     }
 
-    private List<@Nullable String> getValues(CSVRecord record, Header header, List<Integer> fieldIndexes, long line) {
+    private List<@Nullable String> getValues(
+            CSVRecord record, HeaderLine headerLine, List<Integer> fieldIndexes, long line) {
+        Header header = headerLine.header();
         for (int index = 0; index < Math.max(record.size(), header.names().size()); index++) {
             boolean isNamed =
                     index < header.names().size() && !header.names().get(index).isBlank();
@@ -139,8 +156,9 @@ final class CsvReader {
         List<@Nullable String> values = new ArrayList<>(fieldIndexes.size());
         for (int index = 0; index < fieldIndexes.size(); index++) {
             String field = record.get(fieldIndexes.get(index));
-            values.add(
-                    field == null ? null : toPostgresText(field, table.columns().get(index), line));
+            ColumnSchema column = table.columns().get(index);
+            boolean isQuotedNull = headerLine.isAllQuoted() && "".equals(field) && column.isNullable();
+            values.add(field == null || isQuotedNull ? null : toPostgresText(field, column, line));
         }
         return values;
     }
@@ -158,11 +176,16 @@ final class CsvReader {
         return field.isBlank() ? null : regionalFormats.convert(field.strip(), column, line);
     }
 
-    private static CSVFormat createFormat(char separator) {
+    private static int countOccurrences(String text, String part) {
+        return (text.length() - text.replace(part, "").length()) / part.length();
+    }
+
+    private static CSVFormat createFormat(HeaderLine header) {
         // With this quote mode, only an unquoted empty field equals the null string.
         return CSVFormat.RFC4180
                 .builder()
-                .setDelimiter(separator)
+                .setDelimiter(header.separator())
+                .setIgnoreSurroundingSpaces(header.isPadded())
                 .setNullString("")
                 .setQuoteMode(QuoteMode.ALL_NON_NULL)
                 .get();

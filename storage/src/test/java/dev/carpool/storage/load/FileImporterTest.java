@@ -75,6 +75,17 @@ class FileImporterTest {
         assertThat(importRows()).containsExactly(EXPECTED_ROW);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "site_id, item_id, day, price, name\n7, 1, 2024-03-02, , ",
+                "'site_id','item_id','day','price','name'\n'7','1','2024-03-02','',''"
+            })
+    void readsNullsOfPaddedAndFullyQuotedFiles(String content) throws IOException {
+        Files.writeString(importDirectory.resolve("items.csv"), content.replace('\'', '"'));
+        assertThat(importRows()).containsExactly("7|1|2024-03-02");
+    }
+
     @Test
     void distinguishesNullFromEmptyText() throws IOException {
         Files.writeString(
