@@ -114,7 +114,8 @@ class CoordinatorFailureTest {
 
     @Test
     void finishedQueriesExpire() throws IOException {
-        try (TestingCoordinators cluster = new TestingCoordinators(directory, 1, Map.of("query.retention_s", "1"))) {
+        try (TestingCoordinators cluster =
+                new TestingCoordinators(directory, 1, Map.of("query.retention_ms", "1000"))) {
             String queryId = cluster.submitQuery(0, Map.of("sql", "SELECT 1"));
 
             TestingCoordinators.waitUntil(

@@ -72,7 +72,7 @@ public final class QueryService implements AutoCloseable {
         maxRetainedCount = settings.getLong("query.max_retained", 1_000_000);
         admission = new AdmissionController(settings, log.getTable()::getActiveSlotsByUser);
         compiler = new CompilerPool(config.catalog());
-        Duration retention = Duration.ofSeconds(settings.getLong("query.retention_s", 3600));
+        Duration retention = Duration.ofMillis(settings.getLong("query.retention_ms", 3_600_000));
         runner = new QueryRunner(log, compiler, schedulerFactory, clock, retention);
         reports = new SchedulerReports(config.name(), log, runner, peers);
         Metrics.gauge("carpool.queries.active", log.getTable(), QueryTable::getActiveCount);
