@@ -132,3 +132,11 @@ SELECT count(*) FROM sites t WHERE EXISTS (SELECT 1 FROM (SELECT count(*) AS pai
   FROM sales s FULL JOIN products p USING (product_id)) x WHERE pairs % t.site_id = 0);
 SELECT t.site_id, (SELECT count(*) FROM (SELECT * FROM stock WHERE site_id = t.site_id) k FULL JOIN products p USING
   (product_id)) FROM sites t;
+
+-- name: date_bound_follows_inequality
+-- fragment: shipments by[ship_date, shipment_id] dates[2026-06-01, 2026-07-01]
+-- fragment: deliveries by[delivery_date, shipment_id] dates[2026-06-01, *]
+SELECT count(*) FROM shipments h JOIN deliveries d ON d.shipment_id = h.shipment_id AND d.delivery_date >= h.ship_date
+  WHERE h.ship_date BETWEEN '2026-06-01' AND '2026-06-30';
+SELECT count(*) FROM shipments h LEFT JOIN deliveries d ON d.shipment_id = h.shipment_id AND h.ship_date < d.delivery_date
+  WHERE h.ship_date BETWEEN '2026-06-01' AND '2026-06-30';

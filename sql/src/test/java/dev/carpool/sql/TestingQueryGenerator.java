@@ -117,7 +117,13 @@ final class TestingQueryGenerator {
         boolean isSelective = equalities.size() > 1
                 || (equalities.size() == 1
                         && (inner.key().size() == 1 || !equalities.getFirst().contains("site_id")));
-        return isSelective ? Optional.of(String.join(" AND ", equalities)) : Optional.empty();
+        String range = chance(0.3)
+                ? findField(inner.fields(), Domain.DATE)
+                        .flatMap(date -> findField(outerFields, Domain.DATE)
+                                .map(outer -> " AND " + outer.sql() + choose(" < ", " >= ") + date.sql()))
+                        .orElse("")
+                : "";
+        return isSelective ? Optional.of(String.join(" AND ", equalities) + range) : Optional.empty();
     }
 
     private Input generateInput(int depth, boolean isSiteTable) {

@@ -24,7 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * Transfers predicates over equalities. A filter on a reference table transfers as lookups by its key, so {@code sites
+ * Transfers predicates over equalities, and bounds over inequalities. A filter on a reference table transfers as lookups by its key, so {@code sites
  * t LEFT JOIN sales s USING (site_id) WHERE t.region = 'North'} reads the northern sites only.
  */
 final class PredicateInference {
@@ -49,7 +49,44 @@ final class PredicateInference {
                         Substitution.of(Map.of(column, equality.right())).applyAll(conjuncts));
             }
         }
+        for (Expression conjunct : condition) {
+            inferred.addAll(inferBounds(conjunct, known, targetColumns));
+        }
         return inferred.isEmpty() ? List.of() : Predicates.subtract(inferred, findKnownConjuncts(target));
+    }
+
+    /** From {@code target >= source} and the known {@code source >= literal}, infers {@code target >= literal}. */
+    private static List<Expression> inferBounds(
+            Expression conjunct, List<Expression> known, Set<Column> targetColumns) {
+        int direction = getDirection(conjunct);
+        List<Expression> bounds = new ArrayList<>();
+        for (int index = 0; index < 2 && direction != 0; index++) {
+            Expression target = conjunct.getChildren().get(index);
+            Expression source = conjunct.getChildren().get(1 - index);
+            int targetDirection = index == 0 ? direction : -direction;
+            if (target instanceof Column column
+                    && targetColumns.contains(column)
+                    && source.type().equals(target.type())) {
+                known.stream()
+                        .filter(bound -> getDirection(bound) == targetDirection || Predicates.isCall(bound, "="))
+                        .filter(bound -> bound.getChildren().getFirst().equals(source)
+                                && bound.getChildren().getLast() instanceof Expression.Literal)
+                        .forEach(bound -> bounds.add(ExpressionFactory.compare(
+                                targetDirection > 0 ? ">=" : "<=",
+                                target,
+                                bound.getChildren().getLast())));
+            }
+        }
+        return bounds;
+    }
+
+    /** Returns 1 for {@code >} and {@code >=}, -1 for {@code <} and {@code <=}, and 0 for any other expression. */
+    private static int getDirection(Expression predicate) {
+        return switch (predicate instanceof Expression.Call call ? call.name() : "") {
+            case ">", ">=" -> 1;
+            case "<", "<=" -> -1;
+            default -> 0;
+        };
     }
 
     private boolean isTransferable(Expression term, Column column) {
