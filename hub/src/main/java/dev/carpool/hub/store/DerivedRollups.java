@@ -108,7 +108,7 @@ final class DerivedRollups {
             }
         }
         Metrics.counter("carpool.store.scanned.cells", "source", ancestor == null ? "cover" : "derived")
-                .increment(ancestor == null ? scan.estimateRows() : ancestor.rowCount());
+                .increment((double) (ancestor == null ? scan.estimateRows() : ancestor.rowCount()));
         if (ancestor == null) {
             return executor.apply(scan.toSql(store.catalog));
         }

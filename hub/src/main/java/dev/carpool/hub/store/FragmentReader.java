@@ -56,8 +56,9 @@ final class FragmentReader {
         Key key = new Key(fragment, scan.dates(), Segment.getIds(scan.segments()), scan.getReferenceVersion());
         while (true) {
             CompletableFuture<List<byte[]>> computation = new CompletableFuture<>();
-            CompletableFuture<List<byte[]>> result = cache.get(key, (_, _) -> computation);
-            if (result.equals(computation)) {
+            CompletableFuture<List<byte[]>> result = cache.asMap().putIfAbsent(key, computation);
+            if (result == null) {
+                result = computation;
                 try {
                     computation.complete(compute(cover, scan, isCancelled));
                 } catch (RuntimeException | Error e) {

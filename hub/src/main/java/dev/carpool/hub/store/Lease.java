@@ -65,7 +65,9 @@ final class Lease implements AggregateStore.CoverLease {
         var _ = startTask(() -> {
             try {
                 Slice slice = cover.slice();
-                slice.sites().stream().forEach(this::confirm);
+                slice.sites().stream().forEach(siteId -> {
+                    var _ = confirm(siteId);
+                });
                 if (aggregate.isMissing(slice.sites(), slice.dates())) {
                     copyFromPeers.run();
                 }

@@ -30,7 +30,7 @@ record StoreSettings(
                 settings.getLong("retention.budget_mib", 32_768) << 20,
                 settings.getLong(
                                 "retention.fragment_cache_mib",
-                                Runtime.getRuntime().maxMemory() / 8 >> 20)
+                                (Runtime.getRuntime().maxMemory() / 8) >> 20)
                         << 20,
                 Duration.ofSeconds(settings.getLong("retention.history_s", 3600)),
                 Duration.ofSeconds(settings.getLong("retention.subscription_timeout_s", 600)),

@@ -301,9 +301,9 @@ final class StoredAggregate {
     /** Moves a revision that is valid for all its dates to the version read, so that it stays within the history. */
     private void markUsed(Partition partition, Revision source, ReadContext context) {
         boolean isValidAtVersion = source.version() == context.version
-                || findRoute(partition, partition.dates, context.version, context.referenceVersion)
+                || (findRoute(partition, partition.dates, context.version, context.referenceVersion)
                                 instanceof Route.Held(Revision held)
-                        && held.version() == source.version();
+                        && held.version() == source.version());
         addRevision(
                 partition,
                 partition.incarnation,

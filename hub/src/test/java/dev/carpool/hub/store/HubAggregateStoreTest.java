@@ -98,9 +98,7 @@ class HubAggregateStoreTest {
         CompletableFuture<FragmentCells> read;
         try (CoverLease lease = hub.acquire(slice, 1)) {
             read = lease.read(slice);
-            while (hub.gateway.fetches.isEmpty()) {
-                Thread.yield();
-            }
+            hub.gateway.firstFetch.join();
         }
         assertThatThrownBy(() -> SqlWorkers.await(read))
                 .isInstanceOfSatisfying(

@@ -32,6 +32,7 @@ final class TestingGateway implements SiteGateway, ReferenceStore {
     final List<Fetch> fetches = new CopyOnWriteArrayList<>();
     final List<Map<String, List<String>>> advances = new CopyOnWriteArrayList<>();
     final Map<Integer, CompletableFuture<Boolean>> transferGates = new ConcurrentHashMap<>();
+    final CompletableFuture<Boolean> firstFetch = new CompletableFuture<>();
     volatile IntRanges connectedSites;
     volatile long oldestVersion;
     private final TestingSources sources;
@@ -106,6 +107,7 @@ final class TestingGateway implements SiteGateway, ReferenceStore {
                                     sources.aggregate(slice, toVersion))));
                 });
         fetches.add(new Fetch(siteId, dates, fromVersion != 0, result));
+        firstFetch.complete(true);
         return result;
     }
 

@@ -23,6 +23,7 @@ import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -38,7 +39,7 @@ final class TestingSources {
     final NavigableMap<Long, Map<Long, Long>> categories = new ConcurrentSkipListMap<>();
     final Map<Integer, Long> incarnations = new ConcurrentHashMap<>();
     private final Random random;
-    private volatile long version = 1;
+    private final AtomicLong version = new AtomicLong(1);
 
     record Row(int siteId, List<Long> values) {
         Long get(String column) {
@@ -55,7 +56,7 @@ final class TestingSources {
         for (long product = 0; product < PRODUCT_COUNT - 2; product++) {
             initialCategories.put(product, product % 3);
         }
-        categories.put(version, initialCategories);
+        categories.put(1L, initialCategories);
         sites.stream().forEach(siteId -> {
             incarnations.put(siteId, 1L);
             changes.addAll(Stream.generate(() -> new Change(1, 1, createRow(siteId, random.nextInt(DAY_COUNT))))
@@ -65,7 +66,7 @@ final class TestingSources {
     }
 
     long getVersion() {
-        return version;
+        return version.get();
     }
 
     long insert(int siteId, int day) {
@@ -73,32 +74,32 @@ final class TestingSources {
     }
 
     long insert(Row row) {
-        changes.add(new Change(version + 1, 1, row));
-        return ++version;
+        changes.add(new Change(version.get() + 1, 1, row));
+        return version.incrementAndGet();
     }
 
     /** Deletes a random row, or changes its amount. */
     long change(int siteId, boolean isDelete) {
-        List<Row> rows = getRows(IntRanges.of(siteId), version);
+        List<Row> rows = getRows(IntRanges.of(siteId), version.get());
         Row row = rows.get(random.nextInt(rows.size()));
-        changes.add(new Change(version + 1, -1, row));
+        changes.add(new Change(version.get() + 1, -1, row));
         List<Long> values = new ArrayList<>(row.values());
         values.set(values.size() - 1, random.nextLong(-500, 5000));
-        return isDelete ? ++version : insert(new Row(siteId, values));
+        return isDelete ? version.incrementAndGet() : insert(new Row(siteId, values));
     }
 
     long moveProduct() {
         Map<Long, Long> moved = new HashMap<>(categories.lastEntry().getValue());
         moved.put(random.nextLong(PRODUCT_COUNT), random.nextLong(4));
-        categories.put(version + 1, moved);
-        return ++version;
+        categories.put(version.get() + 1, moved);
+        return version.incrementAndGet();
     }
 
     /** Replaces a site's history, as a restore from an old backup does. */
     void restore(int siteId) {
         changes.removeIf(change -> change.row().siteId() == siteId && change.version() > 1);
         incarnations.merge(siteId, 1L, Long::sum);
-        version++;
+        version.incrementAndGet();
     }
 
     /** Returns the row count and the measures of each group. */

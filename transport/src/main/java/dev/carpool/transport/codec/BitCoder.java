@@ -15,7 +15,7 @@ abstract sealed class BitCoder {
 
     /** Writes {@code bit} and returns it, or ignores it and returns the bit read. The probability is that of a 1. */
     final int code(int bit, int probability) {
-        long middle = low + ((high - low) * probability >>> PROBABILITY_BITS);
+        long middle = low + (((high - low) * probability) >>> PROBABILITY_BITS);
         int result = selectBit(bit, middle);
         if (result == 1) {
             high = middle;

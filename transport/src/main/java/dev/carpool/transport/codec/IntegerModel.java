@@ -159,7 +159,7 @@ final class IntegerModel {
         int count = counter & COUNT_MASK;
         int offset = counter >> COUNT_BITS;
         int target = bit == 1 ? (1 << 21) - 1 : -(1 << 21);
-        offset += (int) ((long) (target - offset) * UPDATE_RATES[count] >> 16);
+        offset += (int) (((long) (target - offset) * UPDATE_RATES[count]) >> 16);
         counters[slot] = (offset << COUNT_BITS) | Math.min(count + 1, MAX_COUNT);
     }
 

@@ -170,7 +170,7 @@ final class PlanSearch {
             for (int from = keys.size(); from < end; from++) {
                 for (int to = keys.size(); to < end; to++) {
                     List<Integer> moved = new ArrayList<>(order);
-                    moved.add(to, moved.remove(from));
+                    moved.add(to, moved.remove(/* index */ from));
                     double movedBits = sumBits(moved);
                     if (movedBits < bits - 1) {
                         order = moved;
