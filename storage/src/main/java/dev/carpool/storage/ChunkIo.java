@@ -153,7 +153,7 @@ public final class ChunkIo {
     }
 
     /**
-     * Puts the key with the most values first and dates next, so that the history of one product or customer is a run
+     * Puts the key with the most values first, unless it is a date, so that the history of one product or customer is a run
      * of rows from which the codec learns its prices and its rate.
      */
     private static List<Integer> chooseKeyOrder(Connection connection, List<SqlType> keyTypes) throws SQLException {

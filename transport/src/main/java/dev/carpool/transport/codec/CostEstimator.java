@@ -82,10 +82,11 @@ final class CostEstimator {
         for (int row = 0; row < values.length; row++) {
             boolean isRestart = changedKeys[row] < position;
             long residual = values[row] - predictor.predict(row, isRestart);
+            long unit = predictor.getUnit();
             predictor.update(row);
             residual = isRepeat && residual != 0 ? values[row] - plan.origin() + 1 : residual;
-            boolean isDivisible = plan.unit() > 1 && residual != 0 && residual % plan.unit() == 0;
-            int length = IntegerModel.getLength(Math.abs(isDivisible ? residual / plan.unit() : residual));
+            boolean isDivisible = unit > 1 && residual != 0 && residual % unit == 0;
+            int length = IntegerModel.getLength(Math.abs(isDivisible ? residual / unit : residual));
             int symbol = 2 * (isDivisible ? 65 + Math.min(length, 14) : length) + (residual < 0 ? 1 : 0);
             int context = plan.contextColumn() != Predictor.NONE
                     ? RowCoder.toValueBucket(sample[plan.contextColumn()][row])

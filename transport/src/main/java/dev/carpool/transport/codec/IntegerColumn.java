@@ -77,15 +77,24 @@ final class IntegerColumn {
         return dictionary;
     }
 
+    /** Returns the greatest common divisor, which is 0 for two zeros, and 1 if a magnitude does not fit a long. */
+    static long findCommonDivisor(long left, long right) {
+        if (left == Long.MIN_VALUE || right == Long.MIN_VALUE) {
+            return 1;
+        }
+        long divisor = Math.abs(right);
+        for (long remainder = Math.abs(left); remainder != 0; ) {
+            long next = divisor % remainder;
+            divisor = remainder;
+            remainder = next;
+        }
+        return divisor;
+    }
+
     private static IntegerColumn divide(ColumnVector.Longs longs) {
         long divisor = 0;
         for (int row = 0; row < longs.size() && divisor != 1; row++) {
-            long remainder = longs.values[row] == Long.MIN_VALUE ? 1 : Math.abs(longs.values[row]);
-            while (remainder != 0 && divisor != remainder) {
-                long next = divisor % remainder;
-                divisor = remainder;
-                remainder = next;
-            }
+            divisor = findCommonDivisor(divisor, longs.values[row]);
         }
         if (divisor <= 1 || longs.size() == 1) {
             return new IntegerColumn(longs.values, longs.nulls, 1, null);

@@ -55,7 +55,7 @@ final class IntegerModel {
     private int hash3;
 
     IntegerModel(BitCoder coder, int expectedValueCount) {
-        int tableBits = Math.clamp(getLength(expectedValueCount) + 5L, 8, 15);
+        int tableBits = Math.clamp(getLength(expectedValueCount) + 5L, 8, 16);
         this.coder = coder;
         this.counters = new int[1 << tableBits];
         this.hashShift = Integer.SIZE - tableBits;

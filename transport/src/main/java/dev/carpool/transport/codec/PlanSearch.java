@@ -102,6 +102,8 @@ final class PlanSearch {
             }
             for (int base : inputs) {
                 trial.accept(combine(Kind.SCALED, base, NONE, 0, groups.getFirst()));
+                trial.accept(
+                        new Predictor(Kind.MULTIPLE, base, NONE, 0, keys.isEmpty() ? NONE : keys.getFirst(), NONE));
                 for (Predictor group : groups) {
                     Stream.of(Kind.RATIO, Kind.MEAN_RATIO)
                             .forEach(kind -> trial.accept(combine(kind, base, NONE, 0, group)));

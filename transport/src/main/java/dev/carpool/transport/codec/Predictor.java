@@ -25,7 +25,9 @@ record Predictor(Kind kind, int base, int offset, int offsetSign, int firstGroup
         /** The base times the group's last ratio: an amount from a quantity, at a price that changes rarely. */
         RATIO,
         /** The base times the group's moving average ratio: noisy totals. */
-        MEAN_RATIO
+        MEAN_RATIO,
+        /** The base times a divisor of the group's recent values, which is also the unit: an amount without its quantity. */
+        MULTIPLE
     }
 
     static Predictor of(Kind kind) {

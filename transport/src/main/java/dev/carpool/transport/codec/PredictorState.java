@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs a {@link Predictor} down a column. A group that loses its slot to another starts again from the last group. */
 final class PredictorState {
     private static final double MEAN_DECAY = 0.875;
+    private static final int MAX_ITEMS_PER_BASE = 8;
     private static final int LARGE_CHUNK_ROWS = 4096;
 
     private final ColumnPlan plan;
@@ -17,6 +18,7 @@ final class PredictorState {
     private final int hashShift;
     private final long[] groupHashes;
     private final long[] lastValues;
+    private final long[] divisors;
     private final double[] numerators;
     private final double[] denominators;
     private int slot;
@@ -38,6 +40,7 @@ final class PredictorState {
         this.hashShift = Long.SIZE - tableBits;
         this.groupHashes = new long[1 << tableBits];
         this.lastValues = new long[1 << tableBits];
+        this.divisors = new long[1 << tableBits];
         this.numerators = new double[1 << tableBits];
         this.denominators = new double[1 << tableBits];
     }
@@ -45,6 +48,11 @@ final class PredictorState {
     /** Returns whether the last prediction was for a group without earlier rows. */
     boolean isNewGroup() {
         return isNewGroup;
+    }
+
+    /** Returns a positive number that is likely to divide the residual of the last prediction. */
+    long getUnit() {
+        return predictor.kind() != Predictor.Kind.MULTIPLE ? plan.unit() : isNewGroup ? 1 : divisors[slot];
     }
 
     /** {@code isRestart} says that the column is a sort key and an earlier sort key has changed. */
@@ -63,6 +71,7 @@ final class PredictorState {
             case DELTA -> isRestart || row == 0 ? plan.origin() : lastValues[source];
             case REPEAT -> lastValues[source];
             case SCALED -> getValue(bases, row) * plan.unit();
+            case MULTIPLE -> getValue(bases, row) * getUnit();
             case RATIO, MEAN_RATIO ->
                 getOffset(row)
                         + (denominators[source] == 0
@@ -76,6 +85,9 @@ final class PredictorState {
     /** Learns from the value of the row that was predicted last. */
     void update(int row) {
         long value = values[row];
+        if (predictor.kind() == Predictor.Kind.MULTIPLE) {
+            divisors[slot] = findDivisor(value, getValue(bases, row));
+        }
         previousSlot = slot;
         lastValues[slot] = value;
         if (predictor.kind() == Predictor.Kind.RATIO || predictor.kind() == Predictor.Kind.MEAN_RATIO) {
@@ -84,6 +96,20 @@ final class PredictorState {
             numerators[slot] = decay * numerators[slot] + Math.signum(base) * (double) (value - getOffset(row));
             denominators[slot] = decay * denominators[slot] + Math.abs(base);
         }
+    }
+
+    /** Keeps or refines the divisor while it explains a value with few items per base, and survives one outlier. */
+    private long findDivisor(long value, long base) {
+        long perBase = Math.max(1, Math.abs(value / Math.max(1, base)));
+        if (isNewGroup) {
+            return perBase;
+        }
+        long refined = IntegerColumn.findCommonDivisor(divisors[slot], value);
+        if (refined > perBase / MAX_ITEMS_PER_BASE && refined > divisors[slot] / MAX_ITEMS_PER_BASE) {
+            return refined;
+        }
+        long recent = IntegerColumn.findCommonDivisor(lastValues[slot], value);
+        return recent > perBase / MAX_ITEMS_PER_BASE ? recent : divisors[slot];
     }
 
     /** A ratio grows more precise while errors stay within rounding, and is replaced after a larger one. */

@@ -98,9 +98,11 @@ final class RowCoder {
                 residual = codeResidual(row, prediction);
             }
             gate.update(residual == 0);
+            long unit = predictor.getUnit();
+            wasDivisible = unit > 1 && (residual == 0 || residual % unit == 0) ? 1 : 0;
             predictor.update(row);
             maximum = Math.max(maximum, values[row]);
-            learn(residual);
+            learn(wasDivisible == 1 && residual != 0 ? residual / unit : residual);
             if (position < changedKey && (row == 0 || values[row] != values[row - 1])) {
                 changedKey = position;
             }
@@ -109,7 +111,7 @@ final class RowCoder {
         /** Returns the residual, which for a category is only whether the prediction missed. */
         private long codeResidual(int row, long prediction) {
             if (plan.predictor().kind() != Predictor.Kind.REPEAT) {
-                values[row] = prediction + model.codeValue(values[row] - prediction, plan.unit());
+                values[row] = prediction + model.codeValue(values[row] - prediction, predictor.getUnit());
                 return values[row] - prediction;
             }
             boolean isMatch = model.codeMatch(values[row] == prediction);
@@ -147,7 +149,6 @@ final class RowCoder {
             fastMagnitude += (magnitude - fastMagnitude) >> Math.min(windowBits, FAST_WINDOW_BITS);
             lastResidual = toBucket(residual);
             recentResiduals = (recentResiduals << Byte.SIZE) | Math.min(lastResidual & 127, 12);
-            wasDivisible = plan.unit() > 1 && (residual == 0 || residual % plan.unit() == 0) ? 1 : 0;
         }
     }
 }
