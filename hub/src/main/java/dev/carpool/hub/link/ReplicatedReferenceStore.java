@@ -32,6 +32,7 @@ import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -53,6 +54,9 @@ final class ReplicatedReferenceStore implements ReferenceStore {
     private static final int MAX_CONFIRMATION_COUNT = 10_000;
     private static final int BOOTSTRAP_PEER_COUNT = 2;
     private static final long UNKNOWN_AGE = -1;
+
+    /** How long queries wait for changes before they fall back on the copy. The update itself continues. */
+    private static final Duration UPDATE_TIMEOUT = Duration.ofSeconds(5);
 
     /** The age reported for a version that site 0 did not confirm, and that omits a change. */
     private static final Duration UNCONFIRMED_AGE = Duration.ofDays(1);
@@ -180,7 +184,20 @@ final class ReplicatedReferenceStore implements ReferenceStore {
                             }
                         },
                         Thread::startVirtualThread));
-        return opened.copy();
+        if (copy == null) {
+            return opened.copy();
+        }
+        return opened.copy()
+                .orTimeout(UPDATE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .exceptionallyComposeAsync(
+                        error -> {
+                            if (!(error instanceof TimeoutException)) {
+                                return CompletableFuture.failedFuture(error);
+                            }
+                            isSiteUnreachable = true;
+                            return CompletableFuture.completedFuture(createSnapshot(version));
+                        },
+                        Thread::startVirtualThread);
     }
 
     private Snapshot createSnapshot(long version) {

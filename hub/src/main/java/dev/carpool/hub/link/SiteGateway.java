@@ -9,7 +9,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * A hub's access to the sites that are connected to it. Requests issued together travel together. A future fails with
- * CONNECTION_FAILURE when its site stays unreachable, and cancelling it releases the transfer.
+ * CONNECTION_FAILURE when its site stays unreachable, and with SNAPSHOT_TOO_OLD when the site or the reference copy no
+ * longer has one of its versions. Cancelling it releases the transfer.
  */
 public interface SiteGateway {
     IntRanges getConnectedSites();
@@ -27,7 +28,7 @@ public interface SiteGateway {
             int siteId, long fromVersion, long toVersion, Map<String, List<String>> changeColumns, List<Long> queryIds);
 
     /**
-     * Transfers an aggregate of one site. It sends the site the reference columns that the site lacks first. It fails
+     * Transfers an aggregate of one site. The site first reads the reference columns that it lacks. It fails
      * with CHECK_VIOLATION if the site's rows contradict the definition's determinedKeys at toVersion.
      *
      * <p>With a fromVersion of 0, the result has the cells at toVersion. Otherwise it has the cells that differ between
@@ -65,7 +66,7 @@ public interface SiteGateway {
      *
      * @param dates the dates of the changed rows; ALL if the table has no date column
      * @param chunks if the table was in changeColumns: signed rows of the commit version (bigint), the weight (bigint,
-     *     1 for an inserted image and -1 for a removed one), then the requested columns
+     *     the number of inserted images minus that of removed ones), then the requested columns
      */
     record TableChanges(IntRanges dates, List<byte[]> chunks) {}
 }

@@ -125,15 +125,33 @@ class ReferenceStoreTest {
     }
 
     @Test
+    void aStalledSourceLeavesTheCopyReadableAndCatchesUp() {
+        long version = cluster.commit(0, List.of(upsert("suppliers", 1, "NL")));
+        open(0, version);
+        long laterVersion = commitProducts();
+        cluster.getProxy(0, 0).stallAfter(1);
+
+        assertThatThrownBy(() -> open(0, laterVersion))
+                .cause()
+                .isInstanceOfSatisfying(
+                        SitesUnavailableException.class,
+                        error -> assertThat(error.getReadableVersion()).isEqualTo(version));
+
+        cluster.getProxy(0, 0).resume();
+        assertThat(readRows(0, "products", laterVersion)).hasSize(PRODUCT_COUNT);
+        assertThat(open(0, laterVersion).getFreshness().unreachableSites()).isEqualTo(IntRanges.EMPTY);
+    }
+
+    @Test
     void aNewIncarnationOfTheSourceReplacesEveryCopy() {
         cluster.commit(0, List.of(upsert("products", 1, "tea", 1, "a")));
         long before = cluster.commit(1, List.of(upsert("sales", 1, 1, 1, "2026-01-01", 1, "1.00")));
         assertThat(fetchCategories(1, before)).containsExactly(List.of("tea", "1"));
 
-        long statisticsBytes = cluster.getProxy(0, 0).getBytesToSite();
+        long bytesBeforeRedial = cluster.getProxy(0, 0).getBytesToSite();
         cluster.getSite(0).store().fence("test");
         cluster.getSite(0).store().recover(TableLoader.EMPTY);
-        waitUntil(() -> cluster.getProxy(0, 0).getBytesToSite() > statisticsBytes + 500
+        waitUntil(() -> cluster.getProxy(0, 0).getBytesToSite() > bytesBeforeRedial + 500
                 && cluster.getGateway(0).getConnectedSites().contains(0));
         long after = cluster.commit(0, List.of(upsert("products", 2, "milk", 1, "b")));
 

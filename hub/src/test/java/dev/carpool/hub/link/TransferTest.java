@@ -65,7 +65,7 @@ class TransferTest {
         proxy.stallAfter(getSize(expected) * 3 / 4);
         CompletableFuture<Transfer> resumed = fetch(0, LARGE, version);
         waitUntil(proxy::isStalled);
-        // Once a later request has been sent, the hub has had a turn to read what the proxy forwarded.
+        // The hub sends a ping once it has read everything that the proxy forwarded.
         long bytesToSite = proxy.getBytesToSite();
         waitUntil(() -> proxy.getBytesToSite() > bytesToSite);
         long bytesBeforeDisconnect = proxy.getBytesFromSite();

@@ -1,0 +1,45 @@
+# The site link protocol
+
+**Problem.** Once aggregates are retained, a site's traffic is mostly small: an advance and a few diffs for each version,
+and bursts of up to 2,000 requests. Requests count as much as replies.
+
+All figures are single runs on a shared, busy 32-core machine. Bytes are counted by a TCP proxy or the ledger.
+
+## Messages
+
+| Option | Result |
+| --- | --- |
+| One RPC call for each request | Not built: each would need its own frames in both directions, and a definition's full text. |
+| Batched calls with interned definitions | Built first. The acknowledgement of each batch is one more TLS record, so it was replaced before it was measured. |
+| Batched one-way packets, every subexpression interned (chosen) | 2,000 diffs with empty results: 61,469 bytes when each definition is new, 21,784 when repeated. |
+
+A single exchange costs about 60 bytes each way, of which 22 are the TLS record: an empty advance takes 57 up and 60 down.
+
+An idle site with two connections sent 312 bytes and received 312 in 184 s, which is 12.2 kB an hour.
+
+Wrong guess: that encoding decides the cost of a batch. The repeated batch first took 33,855 bytes with the same encoding.
+Each diff queried the changed dates again, so replies trickled out in many small packets. Caching the dates for each pair
+of versions gave 21,784, and cut the test from 14.2 s to 4.6 s.
+
+## Resuming
+
+The hub keeps 64 segment calls in flight. The first resume test cut the connection after 75% of 1.44 MB, and the site
+resent 1,445,751 bytes: the RPC layer sent messages of one priority round-robin by frame, so no segment was complete. A
+message now keeps its turn for its first 128 KiB, and the test's bound of half the payload holds.
+
+On a link shaped to 200 Mbit/s and 80 ms without loss, a 22.0 MB transfer ran at 148 Mbit/s including slow start, and at
+185 Mbit/s over its last 70% (socket bytes, sampled from the ledger every 20 ms; the socket asks for
+BBR). Scanning, sorting and encoding it took 26 s, against 1.2 s on the link, so the site's CPU limits cold bulk.
+
+## Reference data
+
+Pushing columns would make each hub track what a site holds, across two hubs, reconnects and restarts. Instead a fetch
+carries each column's last change version, interned to one byte, and the site pulls what it lacks. That costs one round
+trip after a change. With 5,000 products, a fetch sent the site 153 bytes after a change to a column that it does not
+read (including a new definition), and 204 after one product changed category.
+
+Copies between hubs first used the site link's codec: the second hub had its copy of 40,000 products 2.5 s after the
+first. They now use the fast codec.
+
+With site 0's process stopped, a query waited 18.8 s for the failure detectors before it fell back on the distributed
+version. A hub that has a copy now waits at most 5 s.

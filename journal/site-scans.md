@@ -1,0 +1,44 @@
+# Scans and cell diffs at a site
+
+Single runs on a shared, busy 32-core machine.
+
+## Diffs of MIN, MAX and distinct counts
+
+**Problem.** Signed rows cannot maintain these measures, so the site sends replacement cells for each version. The first
+implementation recomputed the affected dates at both versions, or everything if the date is not a key.
+
+10 million rows over 400 days, 40,000 products, one DuckDB thread. Milliseconds for one diff:
+
+| Definition | Change | Recompute both versions | Cached cells and affected rows |
+| --- | --- | --- | --- |
+| MAX by category | one new receipt | 1,520 | 40 |
+| MAX by category | one product moves | 1,593 | 154 |
+| Distinct receipts by category | one new receipt | 7,720 | 76 |
+| Distinct receipts by category | one product moves | 9,098 | 257 |
+
+The site now caches such cells (16 MiB in all). A distinct count changes only by the rows that share a counted value with
+an affected row, and an extremum needs a scan only when its row is removed. The first diff of a definition fills the
+cache, and took 528 and 3,077 ms. With the date as a key there is no cache: MAX by date and category takes 30 ms after a
+new receipt, and 540 to 980 ms after a product moves, since that affects many dates.
+
+Verifying that a receipt has one date adds about 400 ms to the first scan. A later diff takes 28 ms, including the check
+of the changed receipts.
+
+## Shared scans: not built
+
+**Idea.** When many requests read the same rows, aggregate them once by the columns that they use, and roll each request
+up from that.
+
+A synthetic batch made it look worthwhile: 40 similar definitions over all 10 million rows took 6.2 s. But the planner
+merges such definitions before they reach a site. In a burst of 500 random roll-ups with `sharing=window`, a site of 5
+million rows ran 327 scans in 19.5 s:
+
+| Scans | Count | Seconds | Could a shared pass help? |
+| --- | --- | --- | --- |
+| Distinct counts | 63 | 7.6 | No: the finest aggregate would include the receipt |
+| Others with results above 20 kB | 20 | 4.9 | Little: grouping and encoding the output remain |
+| Others, of fewer than 28 days | 107 | 1.7 | No: they take a query's fixed 14 ms |
+| Others, of 28 days or more | 137 | 5.3 | Down to 14 ms each, so by at most 3.4 s |
+
+That bounds the gain at 17%, before the cost of building the shared aggregates. Equal requests do share one computation.
+The balance changes on a site of billions of rows, where the fixed cost is negligible; that case is not measured.
