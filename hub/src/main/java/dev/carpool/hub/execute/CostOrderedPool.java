@@ -1,6 +1,8 @@
 package dev.carpool.hub.execute;
 
 import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -13,7 +15,12 @@ import java.util.concurrent.TimeUnit;
 final class CostOrderedPool implements AutoCloseable {
     private static final int DELAY_PER_COST = 20;
 
+    private static final int MAX_GROWTH_FACTOR = 4;
+    private static final Duration LONG_TASK_DURATION = Duration.ofSeconds(1);
+
+    private final int threadCount;
     private final ThreadPoolExecutor executor;
+    private final Map<Thread, Long> startedAtNanos = new ConcurrentHashMap<>();
 
     private record Task(long rankNanos, Runnable body) implements Runnable, Comparable<Task> {
         @Override
@@ -28,9 +35,10 @@ final class CostOrderedPool implements AutoCloseable {
     }
 
     CostOrderedPool(String name, int threadCount) {
+        this.threadCount = threadCount;
         executor = new ThreadPoolExecutor(
                 threadCount,
-                threadCount,
+                MAX_GROWTH_FACTOR * threadCount,
                 0,
                 TimeUnit.SECONDS,
                 new PriorityBlockingQueue<>(),
@@ -38,11 +46,30 @@ final class CostOrderedPool implements AutoCloseable {
     }
 
     Executor getExecutor(Duration estimatedCost) {
-        return body -> executor.execute(new Task(System.nanoTime() + DELAY_PER_COST * estimatedCost.toNanos(), body));
+        return body -> executor.execute(
+                new Task(System.nanoTime() + DELAY_PER_COST * estimatedCost.toNanos(), () -> runTracked(body)));
+    }
+
+    /** Adds a thread for each long task, since an estimate can be far too low. The owner calls it periodically. */
+    void adjustThreadCount() {
+        long now = System.nanoTime();
+        long longTaskCount = startedAtNanos.values().stream()
+                .filter(nanos -> now - nanos > LONG_TASK_DURATION.toNanos())
+                .count();
+        executor.setCorePoolSize((int) Math.min(threadCount + longTaskCount, executor.getMaximumPoolSize()));
     }
 
     @Override
     public void close() {
         executor.shutdownNow();
+    }
+
+    private void runTracked(Runnable body) {
+        startedAtNanos.put(Thread.currentThread(), System.nanoTime());
+        try {
+            body.run();
+        } finally {
+            startedAtNanos.remove(Thread.currentThread());
+        }
     }
 }

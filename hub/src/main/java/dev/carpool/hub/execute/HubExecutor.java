@@ -43,7 +43,7 @@ public final class HubExecutor implements AutoCloseable {
     private final FilterEvaluator filters;
     private final HubInventory inventory;
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().daemon().name("leader-timeout").factory());
+            Thread.ofPlatform().daemon().name("hub-executor-timer").factory());
 
     /** Where a hub's data comes from. */
     public record Sources(ObservedSiteGateway gateway, ReferenceStore references, AggregateStore store) {}
@@ -93,6 +93,7 @@ public final class HubExecutor implements AutoCloseable {
         inventory = new HubInventory(gateway, sources.store);
         Metrics.gauge("carpool.hub.open_windows", windows, WindowRegistry::getWindowCount);
         var _ = timer.scheduleWithFixedDelay(windows::expireLeader, 1, 1, TimeUnit.SECONDS);
+        var _ = timer.scheduleWithFixedDelay(pool::adjustThreadCount, 0, 250, TimeUnit.MILLISECONDS);
     }
 
     /** Registers the methods, each for the role that calls it. A site may call none of them. */

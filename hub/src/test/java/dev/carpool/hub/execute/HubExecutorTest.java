@@ -139,14 +139,15 @@ class HubExecutorTest {
     }
 
     @Test
-    void interruptsACancelledResidual() {
-        // The hub has one residual thread, so the last query runs only if the endless one is interrupted.
-        CompletableFuture<RunQuery.Reply> endless =
-                startQuery(1, "SELECT max(hash(n))::VARCHAR FROM range(1000000000000000) AS t(n)", null);
-        assertThatThrownBy(() -> endless.get(500, TimeUnit.MILLISECONDS)).isInstanceOf(TimeoutException.class);
-        endless.cancel(false);
-
-        assertThat(runForRows(SUM_SQL)).containsExactly(List.of("6"));
+    void runsQueriesBesideAnEndlessResidualAndInterruptsItWhenCancelled() {
+        // The pool of one thread grows to at most four, so the last round ends only if cancellation frees threads.
+        for (int round = 0; round < 4; round++) {
+            CompletableFuture<RunQuery.Reply> endless =
+                    startQuery(1, "SELECT max(hash(n))::VARCHAR FROM range(1000000000000000) AS t(n)", null);
+            assertThatThrownBy(() -> endless.get(200, TimeUnit.MILLISECONDS)).isInstanceOf(TimeoutException.class);
+            assertThat(runForRows(SUM_SQL)).containsExactly(List.of("6"));
+            endless.cancel(false);
+        }
     }
 
     @Test
