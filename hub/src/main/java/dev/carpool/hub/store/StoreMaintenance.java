@@ -1,5 +1,6 @@
 package dev.carpool.hub.store;
 
+import dev.carpool.core.CarpoolException;
 import dev.carpool.core.IntRanges;
 import dev.carpool.hub.store.AggregateRegistry.Entry;
 import dev.carpool.hub.store.Partition.Revision;
@@ -26,7 +27,7 @@ final class StoreMaintenance {
     private static final int MIN_GARBAGE_ROWS = 100_000;
     private static final int PARTITION_OVERHEAD_BYTES = 1024;
     private static final int TABLE_OVERHEAD_BYTES = 1 << 20;
-    private static final long CHECKPOINT_INTERVAL_NANOS = Duration.ofMinutes(1).toNanos();
+    private static final int MAX_SKIPPED_CHECKPOINTS = 10;
 
     private final StoreContext store;
     private final AggregateRegistry registry;
@@ -62,10 +63,27 @@ final class StoreMaintenance {
             }
         }
         evict(usages, connectedSites);
-        if (System.nanoTime() - checkpointNanos > CHECKPOINT_INTERVAL_NANOS) {
+        long sinceCheckpointNanos = System.nanoTime() - checkpointNanos;
+        long intervalNanos = store.settings.checkpointInterval().toNanos();
+        boolean isOverdue = sinceCheckpointNanos > MAX_SKIPPED_CHECKPOINTS * intervalNanos;
+        if (sinceCheckpointNanos > intervalNanos && store.workers.call(0, () -> tryCheckpoint(isOverdue))) {
             checkpointNanos = System.nanoTime();
-            // A checkpoint compresses small inserts and frees the blocks of dropped tables.
-            store.workers.run(0, () -> store.database.execute("CHECKPOINT " + StoreContext.SCHEMA));
+        }
+    }
+
+    /**
+     * Compresses small inserts and frees the blocks of dropped tables. DuckDB refuses while other statements need an
+     * older state, unless it is forced, which holds back new statements until those end.
+     */
+    private boolean tryCheckpoint(boolean isForced) {
+        try {
+            store.database.execute((isForced ? "FORCE CHECKPOINT " : "CHECKPOINT ") + StoreContext.SCHEMA);
+            return true;
+        } catch (CarpoolException e) {
+            if (!e.getMessage().startsWith("Cannot CHECKPOINT")) {
+                throw e;
+            }
+            return false;
         }
     }
 

@@ -20,7 +20,8 @@ record StoreSettings(
         long fragmentCacheBytes,
         Duration history,
         Duration subscriptionTimeout,
-        long minRollupCells) {
+        long minRollupCells,
+        Duration checkpointInterval) {
     static StoreSettings from(Settings settings) {
         return new StoreSettings(
                 settings.getSharingMode() == SharingMode.FULL,
@@ -34,6 +35,7 @@ record StoreSettings(
                         << 20,
                 Duration.ofSeconds(settings.getLong("retention.history_s", 3600)),
                 Duration.ofSeconds(settings.getLong("retention.subscription_timeout_s", 600)),
-                200_000);
+                200_000,
+                Duration.ofMinutes(1));
     }
 }
