@@ -88,7 +88,7 @@ public final class PostgresSource implements SiteSource {
     public Optional<String> findUnavailableReason() {
         String reason = Stream.of(
                         store.findUnavailableReason(),
-                        heartbeats.findOutageReason().map(outage -> "PostgreSQL at %s: %s.".formatted(address, outage)),
+                        heartbeats.findOutageReason().map(outage -> "PostgreSQL at %s: %s".formatted(address, outage)),
                         Optional.ofNullable(copyError).map(error -> "The last copy failed: " + error))
                 .flatMap(Optional::stream)
                 .collect(Collectors.joining(" "));

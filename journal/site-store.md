@@ -1,0 +1,44 @@
+# The site's versioned store
+
+## Problem
+
+A site serves any recent version of up to 2 billion rows in 4 GiB, while it commits hundreds of small transactions a second.
+A primary key index over the bulk does not fit. Without one, finding a row by key is a scan, so applying each transaction to DuckDB by itself is far too slow.
+
+## Layout
+
+Tried on 50 million rows, one thread, single runs of `sum(amount)`:
+
+| Option | Scan |
+| --- | --- |
+| No versions | 139 ms |
+| Immutable bulk, with an anti-join on the row ids of deleted rows | 493 ms |
+| Added and removed version columns in one table, updated in place | 125 ms, and 146 ms after 88 scattered updates |
+| An added version column, with removed rows deleted and moved elsewhere | 120 ms after the same 88 deletes |
+
+Zone maps skip the version filter for the bulk, so the last two are both free. We chose the last: purging history touches only the small history table, and that table is also the change log.
+One `UNION ALL` statement reads both tables in one MVCC snapshot, so readers take no lock.
+
+## Finding the rows that a batch replaces
+
+| Lookup on the same table | Time |
+| --- | --- |
+| Join with 88 scattered keys | 590 to 600 ms, a full scan of the key columns |
+| Join with 300 keys above the table's maximum | 1.7 ms |
+| Two `BETWEEN` ranges joined by `OR` | 378 ms |
+| `IN` with 7 scattered values of the leading key | 5.9 ms |
+
+We expected ranges joined by `OR` to prune, and they do not. `IN` lists do. The writer remembers the maximum of the leading key, skips the lookup for larger keys, and passes the others as an `IN` list.
+Beyond 1,024 distinct old values it falls back to one range, which can be a full scan of the key columns. So can a key that is not clustered with the date.
+
+## Commits
+
+Applying even one receipt costs about 28 ms on one core, which would cap a site at 35 transactions a second. A commit log with group fsync acknowledges instead, and commits reach DuckDB when a version closes or 8 MiB are pending: 1,100 to 2,800 transactions a second on that core.
+Each log record carries the length that was synchronized when it was written. That tells damage to an acknowledged record, which stops the site, from a torn tail, which is dropped.
+
+The marker file is overwritten after each commit's fsync, but synchronized itself only at the first commit and then at most every 5 s. A restored old directory is then detected at startup for one more system call per commit. After a power loss the marker can lag, and the hubs' mark covers that gap as far as they have seen it.
+
+## Import
+
+Sorting and checking 200 million rows took 127 s on 2 cores within a 2.5 GB resident set. The duplicate check runs in ranges of the leading key to stay in memory. A file that is already in date order now skips the sort.
+After copying a million rows, a site stayed at 588 MB resident, because DuckDB keeps cached blocks and freed memory. Lowering and restoring its memory limit after a load brings that to 238 MB.
