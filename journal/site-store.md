@@ -41,4 +41,10 @@ The marker file is overwritten after each commit's fsync, but synchronized itsel
 ## Import
 
 Sorting and checking 200 million rows took 127 s on 2 cores within a 2.5 GB resident set. The duplicate check runs in ranges of the leading key to stay in memory. A file that is already in date order now skips the sort.
-After copying a million rows, a site stayed at 588 MB resident, because DuckDB keeps cached blocks and freed memory. Lowering and restoring its memory limit after a load brings that to 238 MB.
+After copying a million rows, a site stayed at 588 MB resident, because DuckDB keeps cached blocks and freed memory. With the memory limit lowered and restored after a load, and the sort skipped, it stayed at 238 MB; we did not measure the two changes apart.
+
+## Resident memory
+
+After a burst of 600,000 replicated rows, a site stayed at 500 MB. We suspected DuckDB's allocator, but its background thread changed nothing (508 MB, then 502 MB after 15 s).
+The cause is the Java heap: the serial collector grew the old generation to 294 MB, of which 34 MB remained after a full collection, and an idle process never runs one.
+An idle site with little data takes 185 MB and is ready 3.2 s after its start. With only the C1 compiler and native heap trimming it takes 159 MB and 2.3 s.

@@ -61,8 +61,7 @@ public final class SiteNode implements AutoCloseable {
     private void openResources(NodeConfig config) {
         Routes routes = new Routes().addMetrics();
         Database database = register(Database.open(getDatabaseOptions(config)));
-        // Without this thread, DuckDB's allocator keeps freed memory resident while the site is idle.
-        database.execute("SET allocator_background_threads = true");
+
         database.run(PostgresFunctions::install);
         SiteSource source = register(config.settings()
                 .find("source." + config.siteId())
