@@ -40,7 +40,7 @@ The MULTIPLE predictor, a running divisor per key, came later. It took (date, pr
 
 ## Cost
 
-Encoding and decoding the first row take about 1.6 us a cell each, against about 0.1 us for planes. Skipping the mixer for near-certain matches costs 0.8% in bytes; with the smaller tables it took decoding from about 2.1 to 1.6 us. Loading 16 such sites (19.7 million cells) on a hub took 87 s of CPU, against 32 s from planes. So a cold transfer moves a quarter of the bytes for 2.7 times the hub CPU, and one core encodes about 8 Mbit/s: a one-core site cannot fill its link. Bytes are the main measure, so site links use it; everything else uses planes. A faster coder (static tables per context, no mixing) is the next step if cold waits matter more.
+Encoding and decoding the first row take about 1.6 us a cell each, against about 0.1 us for planes. Skipping the mixer for near-certain matches costs 0.8% in bytes; with the smaller tables it took decoding from about 2.1 to 1.6 us. Loading 16 such sites (19.7 million cells) on a hub took 87 s of CPU, against 32 s from planes. So a cold transfer moves a quarter of the bytes for 2.7 times the hub CPU, and one core encodes about 8 Mbit/s: a one-core site cannot fill its link. Bytes are the main measure, so site links use it unless `transfer.compression=fast`; everything else uses planes. A faster coder (static tables per context, no mixing) is the next step if cold waits matter more.
 
 ## DuckDB's driver
 

@@ -65,17 +65,17 @@ public final class ChunkIo {
 
     /** Exports a query with the columns of {@link Cells} in the row order that compresses best, for a site link. */
     public static long exportCells(
-            Connection connection, String selectSql, AggregateDefinition definition, Consumer<byte[]> consumer)
+            Connection connection,
+            String selectSql,
+            AggregateDefinition definition,
+            Compression compression,
+            Consumer<byte[]> consumer)
             throws SQLException {
         List<SqlType> types = Cells.getTypes(definition);
         int keyCount = definition.keys().size();
         if (keyCount < 2) {
             return export(
-                    connection,
-                    "FROM (%s) ORDER BY 1 NULLS FIRST".formatted(selectSql),
-                    types,
-                    Compression.COMPACT,
-                    consumer);
+                    connection, "FROM (%s) ORDER BY 1 NULLS FIRST".formatted(selectSql), types, compression, consumer);
         }
         Database.execute(
                 connection, "CREATE OR REPLACE TEMPORARY TABLE %s AS FROM (%s)".formatted(UNSORTED_CELLS, selectSql));
@@ -83,11 +83,7 @@ public final class ChunkIo {
                 .map(index -> (index + 1) + " NULLS FIRST")
                 .collect(Collectors.joining(", "));
         long rowCount = export(
-                connection,
-                "FROM %s ORDER BY %s".formatted(UNSORTED_CELLS, order),
-                types,
-                Compression.COMPACT,
-                consumer);
+                connection, "FROM %s ORDER BY %s".formatted(UNSORTED_CELLS, order), types, compression, consumer);
         Database.execute(connection, "DROP TABLE " + UNSORTED_CELLS);
         return rowCount;
     }

@@ -14,6 +14,7 @@ import dev.carpool.core.expression.Expressions;
 import dev.carpool.storage.ChunkIo;
 import dev.carpool.storage.ChunkScan;
 import dev.carpool.storage.version.StoreReader;
+import dev.carpool.transport.codec.Compression;
 import dev.carpool.transport.protocol.TransferKey;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -38,6 +39,7 @@ public final class CellScanner {
     private static final long CELL_CACHE_BYTES = 16 << 20;
     private static final int CACHE_ENTRY_OVERHEAD_BYTES = 1024;
 
+    private final Compression compression;
     private final Cache<VersionRange, Map<String, IntRanges>> changedDatesCache =
             Caffeine.newBuilder().maximumSize(256).executor(Runnable::run).build();
     private final Cache<SliceKey, CachedCells> cellCache = Caffeine.newBuilder()
@@ -58,6 +60,10 @@ public final class CellScanner {
             long incarnation, long referenceIncarnation, AggregateDefinition definition, IntRanges dates) {}
 
     private record CachedCells(long version, List<byte[]> chunks) {}
+
+    public CellScanner(Compression compression) {
+        this.compression = compression;
+    }
 
     /** Returns the changed tables with their changed dates. An advance and the diffs after it share the result. */
     public Map<String, IntRanges> getChangedDates(StoreReader reader, long earlierVersion, long laterVersion) {
@@ -169,15 +175,15 @@ public final class CellScanner {
         return inputs.call(connection -> ChunkIo.export(connection, sql, Cells.getTypes(inputs.definition())));
     }
 
-    private static void exportDiff(
+    private void exportDiff(
             ScanInputs inputs, TransferKey key, Function<Long, String> cellsSql, Consumer<byte[]> output) {
         String sql = new CellAlgebra(key.definition())
                 .getDiffSql(cellsSql.apply(key.fromVersion()), cellsSql.apply(key.toVersion()));
         exportCells(inputs, sql, output);
     }
 
-    private static void exportCells(ScanInputs inputs, String sql, Consumer<byte[]> output) {
-        inputs.call(connection -> ChunkIo.exportCells(connection, sql, inputs.definition(), output));
+    private void exportCells(ScanInputs inputs, String sql, Consumer<byte[]> output) {
+        inputs.call(connection -> ChunkIo.exportCells(connection, sql, inputs.definition(), compression, output));
     }
 
     private static SliceKey createSliceKey(ScanInputs inputs, TransferKey key) {

@@ -54,7 +54,7 @@ final class PayloadProducer {
     private final ReferenceReplica replica;
     private final DependencyVerifier verifier;
     private final AtomicLong closedVersion = new AtomicLong();
-    private final CellScanner scanner = new CellScanner();
+    private final CellScanner scanner;
     private final SharedComputations computations;
 
     /** The consumer of a payload. */
@@ -80,6 +80,7 @@ final class PayloadProducer {
         this.store = store;
         this.pools = pools;
         this.spool = spool;
+        this.scanner = new CellScanner(Compression.forTransfers(config.settings()));
         this.replica = new ReferenceReplica(catalog, database, pools.getChangeExecutor(), store::getOldestVersion);
         this.computations = new SharedComputations(database);
         this.verifier = new DependencyVerifier(store);

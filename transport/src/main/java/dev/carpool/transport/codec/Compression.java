@@ -1,9 +1,30 @@
 package dev.carpool.transport.codec;
 
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.config.Settings;
+
 /** The trade between bytes and CPU for one chunk. The decoder reads either. */
 public enum Compression {
     /** Byte planes and zstd, for the backbone and for disks. */
     FAST,
     /** Prediction and arithmetic coding, for site links. */
-    COMPACT
+    COMPACT;
+
+    /**
+     * Returns the compression of the cells that sites send. FAST is off by default since it sends up to three times the
+     * bytes. It encodes about ten times faster, so turn it on when cold waits matter more than bytes and sites have
+     * little CPU. See journal/chunk-codec.md.
+     */
+    public static Compression forTransfers(Settings settings) {
+        String value = settings.find("transfer.compression").orElse("compact");
+        return switch (value) {
+            case "compact" -> COMPACT;
+            case "fast" -> FAST;
+            default ->
+                throw new CarpoolException(
+                        ErrorCode.CONFIG_FILE_ERROR,
+                        "Setting transfer.compression=%s is not compact or fast".formatted(value));
+        };
+    }
 }

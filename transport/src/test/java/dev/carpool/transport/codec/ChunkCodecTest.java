@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.config.Settings;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
@@ -36,6 +38,17 @@ class ChunkCodecTest {
             assertThat(ChunkCodec.getRowCount(chunk)).isEqualTo(rowCount);
             assertThat(toLists(ChunkCodec.decode(chunk))).as("round %d", round).isEqualTo(expected);
         }
+    }
+
+    @Test
+    void settingSelectsTheCompressionOfTransfers() {
+        assertThat(Compression.forTransfers(Settings.EMPTY)).isEqualTo(Compression.COMPACT);
+        assertThat(Compression.forTransfers(new Settings(Map.of("transfer.compression", "fast"))))
+                .isEqualTo(Compression.FAST);
+        assertThatThrownBy(() -> Compression.forTransfers(new Settings(Map.of("transfer.compression", "zip"))))
+                .isInstanceOfSatisfying(
+                        CarpoolException.class,
+                        error -> assertThat(error.getCode()).isEqualTo(ErrorCode.CONFIG_FILE_ERROR));
     }
 
     @Test
