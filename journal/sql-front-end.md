@@ -66,4 +66,6 @@ sum plus a filtered count that decides the scale, and both are additive.
 - The scale of `power(x, y)` depends on PostgreSQL's 8-digit estimate of the logarithm. A more exact estimate gave
   `power(99999999.99, 0.5)` one digit too many.
 - A constant select item that is a key of `ROLLUP` is NULL in the subtotal rows. Folding it had kept the constant.
+- Keys of grouping sets cannot be identified by their simplified form: `CUBE (round(x, 2), x)` has two keys.
+- DuckDB folds `date_trunc('week', x) <> constant` to true, even for NULL, if the constant does not start a week.
 - DuckDB reports an overflow for the minimum integer modulo -1, where PostgreSQL returns 0.

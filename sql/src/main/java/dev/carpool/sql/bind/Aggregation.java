@@ -17,6 +17,7 @@ import dev.carpool.sql.parser.Node;
 import dev.carpool.sql.plan.Relation;
 import dev.carpool.sql.plan.Relation.AggregateCall;
 import dev.carpool.sql.plan.Relation.SortKey;
+import dev.carpool.sql.value.Types;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** The GROUP BY of one SELECT. It maps the expressions of later clauses to grouping keys and aggregates. */
 final class Aggregation {
@@ -35,9 +37,21 @@ final class Aggregation {
     private final Stage inputStage = new Stage(false);
     private final ExpressionBinder inputBinder;
     private final GroupBuilder builder;
-    private final Map<Node, Expression> inputValuesByNode = new HashMap<>();
-    private final Map<Expression, Integer> keyIndexes = new HashMap<>();
+    private final Map<Node, Key> keysByNode = new HashMap<>();
+    private final Map<Key, Integer> keyIndexes = new HashMap<>();
+    private final boolean hasSeveralSets;
     private final List<Set<Integer>> groupingSets = new ArrayList<>();
+
+    /**
+     * The identity of a grouping key.
+     *
+     * @param operations with several grouping sets, the operations as written: {@code round(x)} can simplify to {@code x}, but each is NULL in the sets that omit it
+     */
+    private record Key(Expression value, List<String> operations) {
+        Key(Expression value) {
+            this(value, List.of());
+        }
+    }
 
     Aggregation(
             QueryBinder queries,
@@ -47,6 +61,7 @@ final class Aggregation {
             boolean removesDuplicateSets) {
         this.inputOrder = inputOrder;
         this.queries = queries;
+        this.hasSeveralSets = sets.size() > 1;
         this.inputScope = inputScope;
         this.inputBinder =
                 new ExpressionBinder(queries, inputScope, inputStage, "GROUP BY or the arguments of an aggregate");
@@ -54,16 +69,41 @@ final class Aggregation {
         for (List<Node> set : sets) {
             Set<Integer> indexes = new TreeSet<>();
             queries.getContext().countSteps(set.size());
-            set.forEach(node -> indexes.add(addKey(
-                    inputValuesByNode.computeIfAbsent(node, _ -> Casts.resolveUnknown(inputBinder.bind(node))))));
+            set.forEach(node -> indexes.add(addKey(keysByNode.computeIfAbsent(node, this::bindKey))));
             if (!removesDuplicateSets || !groupingSets.contains(indexes)) {
                 groupingSets.add(indexes);
             }
         }
     }
 
-    private int addKey(Expression value) {
-        return keyIndexes.computeIfAbsent(value, builder::addKey);
+    private Key bindKey(Node node) {
+        return new Key(
+                Casts.resolveUnknown(inputBinder.bind(node)),
+                hasSeveralSets ? streamOperations(node).toList() : List.of());
+    }
+
+    private Stream<String> streamOperations(Node node) {
+        String operation = switch (node) {
+            case Node.FunctionCall call -> call.name();
+            case Node.Operator operator -> operator.symbol();
+            case Node.Construct construct -> construct.form().name();
+            case Node.Cast cast -> isRedundant(cast) ? null : cast.typeName() + cast.modifiers();
+            default -> null;
+        };
+        return Stream.concat(
+                Stream.ofNullable(operation), node.getChildren().stream().flatMap(this::streamOperations));
+    }
+
+    /** PostgreSQL's parser drops a cast of a column to its own type. */
+    private boolean isRedundant(Node.Cast cast) {
+        return cast.value() instanceof Node.Name
+                && cast.modifiers().isEmpty()
+                && Types.findByName(cast.typeName())
+                        .equals(Optional.of(inputBinder.bind(cast.value()).type()));
+    }
+
+    private int addKey(Key key) {
+        return keyIndexes.computeIfAbsent(key, _ -> builder.addKey(key.value()));
     }
 
     /** Returns a binder for a clause that is evaluated after grouping. */
@@ -84,25 +124,32 @@ final class Aggregation {
                         && !(node instanceof Node.Construct construct && construct.form() == Node.Form.ROW));
         if (!isCompound
                 || keyIndexes.keySet().stream()
-                        .allMatch(key -> key instanceof Column
+                        .allMatch(key -> key.value() instanceof Column
                                 && inputScope.getFields().stream()
-                                        .anyMatch(field -> field.value().equals(key)))) {
+                                        .anyMatch(field -> new Key(field.value()).equals(key)))) {
             return Optional.empty();
         }
-        return findInputValue(node).filter(value -> !(value instanceof Literal)).flatMap(this::findGroupedValue);
+        return findInputKey(node)
+                .filter(key -> !(key.value() instanceof Literal))
+                .flatMap(this::findGroupedValue);
     }
 
     /** Returns the grouped value of a whole select item. Even a constant is NULL in the grouping sets that omit it. */
     Optional<Expression> findItemKey(Node item) {
-        return Optional.ofNullable(groupingSets.size() > 1 ? inputValuesByNode.get(item) : null)
-                .flatMap(this::findGroupedValue);
+        return Optional.ofNullable(hasSeveralSets ? keysByNode.get(item) : null).flatMap(this::findGroupedValue);
+    }
+
+    /** PostgreSQL makes a second key of a select item that repeats an earlier one and that GROUP BY refers to. */
+    void checkNotRepeated(Node item, List<Node> earlierItems) {
+        if (hasSeveralSets && earlierItems.stream().map(this::findInputKey).anyMatch(findInputKey(item)::equals)) {
+            throw unsupported("a grouping set that refers to a repeated select item by position or alias");
+        }
     }
 
     /** Binds before grouping if that has no side effects. Aggregates and subqueries match only as written. */
-    private Optional<Expression> findInputValue(Node node) {
-        Expression value = inputValuesByNode.get(node);
-        return Optional.ofNullable(
-                value == null && isPlain(node) ? Casts.resolveUnknown(inputBinder.bind(node)) : value);
+    private Optional<Key> findInputKey(Node node) {
+        Key key = keysByNode.get(node);
+        return Optional.ofNullable(key == null && isPlain(node) ? bindKey(node) : key);
     }
 
     private boolean isPlain(Node node) {
@@ -121,13 +168,13 @@ final class Aggregation {
                         .runNested(() -> node.getChildren().stream().allMatch(this::isPlain));
     }
 
-    private Optional<Expression> findGroupedValue(Expression value) {
-        return Optional.ofNullable(keyIndexes.get(value)).map(index -> builder.restoreValue(value, index));
+    private Optional<Expression> findGroupedValue(Key key) {
+        return Optional.ofNullable(keyIndexes.get(key)).map(index -> builder.restoreValue(key.value(), index));
     }
 
     private Expression mapField(Field field) {
-        if (!keyIndexes.containsKey(field.value()) && isDeterminedByKeys(field)) {
-            int index = addKey(field.value());
+        if (!keyIndexes.containsKey(new Key(field.value())) && isDeterminedByKeys(field)) {
+            int index = addKey(new Key(field.value()));
             groupingSets.forEach(set -> set.add(index));
         }
         return mapValue(field.value(), field);
@@ -136,6 +183,7 @@ final class Aggregation {
     private boolean isDeterminedByKeys(Field field) {
         return !field.primaryKey().isEmpty()
                 && field.primaryKey().stream()
+                        .map(Key::new)
                         .map(keyIndexes::get)
                         .allMatch(
                                 index -> index != null && groupingSets.stream().allMatch(set -> set.contains(index)));
@@ -143,7 +191,7 @@ final class Aggregation {
 
     /** The value of a merged USING column can be an expression over other columns. */
     private Expression mapValue(Expression value, Field field) {
-        return findGroupedValue(value).orElseGet(() -> {
+        return findGroupedValue(new Key(value)).orElseGet(() -> {
             if (value instanceof Column) {
                 throw fail(
                         GROUPING_ERROR,
@@ -208,7 +256,7 @@ final class Aggregation {
             throw fail(SYNTAX_ERROR, "GROUPING must have 1 to %d arguments", MAX_GROUPING_ARGUMENTS);
         }
         List<Expression> keys = arguments.stream()
-                .<Expression>map(argument -> findInputValue(argument)
+                .<Expression>map(argument -> findInputKey(argument)
                         .map(keyIndexes::get)
                         .map(builder::getKeyColumn)
                         .orElseThrow(() -> fail(

@@ -15,12 +15,13 @@ import dev.carpool.sql.plan.Relation;
 import dev.carpool.sql.plan.Relation.AggregateCall;
 import dev.carpool.sql.plan.Relation.Assignment;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 
-/** Collects the keys and the primitive aggregates of one Aggregate operator, without duplicates. */
+/** Collects the keys and the distinct primitive aggregates of one Aggregate operator. */
 final class GroupBuilder {
     private final BindContext context;
     private final List<Assignment> keys = new ArrayList<>();
@@ -33,9 +34,10 @@ final class GroupBuilder {
     /** Implements SELECT DISTINCT. */
     static Plan removeDuplicates(BindContext context, Plan plan) {
         GroupBuilder builder = new GroupBuilder(context);
+        Map<Expression, Integer> keyIndexes = new HashMap<>();
         List<Expression> values = plan.values().stream()
                 .map(Casts::resolveUnknown)
-                .map(value -> builder.restoreValue(value, builder.addKey(value)))
+                .map(value -> builder.restoreValue(value, keyIndexes.computeIfAbsent(value, builder::addKey)))
                 .toList();
         return new Plan(
                 builder.build(
@@ -48,11 +50,7 @@ final class GroupBuilder {
     /** Groups by the value, and returns the index of its key. */
     int addKey(Expression value) {
         Expression key = Comparisons.toKey(value);
-        for (int index = 0; index < keys.size(); index++) {
-            if (keys.get(index).value().equals(key)) {
-                return index;
-            }
-        }
+
         keys.add(new Assignment(context.createColumn(key.type()), key));
         return keys.size() - 1;
     }

@@ -17,6 +17,8 @@ import dev.carpool.sql.plan.Relation.SortKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -137,17 +139,22 @@ final class SelectBinder {
 
     /** In GROUP BY, an input column takes precedence over an output column of the same name. */
     private Aggregation bindGroupBy(Scope scope, List<SortKey> inputOrder) {
-        UnaryOperator<Node> resolveKey =
-                key -> key instanceof Node.Name(List<String> parts) && scope.hasColumn(parts.getFirst())
-                        ? key
-                        : Ordering.findOutput(key, names, items, "GROUP BY")
-                                .map(items::get)
-                                .orElse(key);
+        Set<Integer> itemIndexes = new TreeSet<>();
+        UnaryOperator<Node> resolveKey = key -> {
+            if (key instanceof Node.Name(List<String> parts) && scope.hasColumn(parts.getFirst())) {
+                return key;
+            }
+            Optional<Integer> itemIndex = Ordering.findOutput(key, names, items, "GROUP BY");
+            itemIndex.ifPresent(itemIndexes::add);
+            return itemIndex.map(items::get).orElse(key);
+        };
         List<List<Node>> sets = select.groupingSets().stream()
                 .map(set -> set.stream().map(resolveKey).toList())
                 .toList();
-        return new Aggregation(
+        Aggregation aggregation = new Aggregation(
                 queries, scope, inputOrder, sets.isEmpty() ? List.of(List.of()) : sets, select.isGroupByDistinct());
+        itemIndexes.forEach(index -> aggregation.checkNotRepeated(items.get(index), items.subList(0, index)));
+        return aggregation;
     }
 
     private Expression bindKey(Node key, List<Expression> values, ExpressionBinder binder, String clause) {

@@ -208,6 +208,9 @@ public final class AggregateExpander {
         if (Types.isFloat(type)) {
             return add("sum", List.of(value), type);
         }
+        if (type.kind() == Kind.NUMERIC && !isDistinct) {
+            return call("$sum_numerics", add("$addends", List.of(value), SqlType.TEXT), literal(false));
+        }
         Expression list = restrict(ExpressionFactory.TRUE)
                 .add("string_agg", List.of(TextFormat.toText(value), literal(",")), SqlType.TEXT);
         return call(type.kind() == Kind.INTERVAL ? "$sum_intervals" : "$sum_numerics", list, literal(isDistinct));

@@ -62,6 +62,8 @@ public final class AggregateFunctions {
         String sql = switch (call.name()) {
             case "percentile_cont", "percentile_disc" ->
                 toPercentileSql(call, arguments.getFirst(), expressionSql, suffix);
+            // A list that is only summed, so the decomposition may multiply an addend instead of repeating it.
+            case "$addends" -> "string_agg(CAST(" + arguments.getFirst() + " AS VARCHAR), ',')" + suffix;
             default -> {
                 String list = String.join(", ", arguments);
                 if (call.name().equals("count") && arguments.size() != 1) {

@@ -227,7 +227,8 @@ final class DateTimeFunctions {
         if (unit == TimeUnit.DAY) {
             return cast(cast(value, SqlType.DATE), SqlType.TIMESTAMP);
         }
-        String template = "CAST(date_trunc('" + unit.getName() + "', {0}) AS TIMESTAMP)";
+        // Without least(), DuckDB folds an equality with an untruncated constant to a boolean, even for NULL.
+        String template = "least(CAST(date_trunc('" + unit.getName() + "', {0}) AS TIMESTAMP))";
         return new Call(
                 "date_trunc_" + unit.getName(),
                 template,

@@ -179,6 +179,7 @@ final class BinderTest {
             SELECT 1 INTO copy                                   | READ_ONLY_SQL_TRANSACTION
             SELECT * FROM shops FOR UPDATE                       | READ_ONLY_SQL_TRANSACTION
             SET threads = 1                                      | FEATURE_NOT_SUPPORTED
+            SELECT name, name FROM shops GROUP BY CUBE (1, 2)    | FEATURE_NOT_SUPPORTED
             SELECT 'NaN'::numeric                                | FEATURE_NOT_SUPPORTED
             SELECT DATE 'infinity'                               | FEATURE_NOT_SUPPORTED
             SELECT 1e999999999                                   | NUMERIC_VALUE_OUT_OF_RANGE
