@@ -20,6 +20,7 @@ import picocli.CommandLine.ScopeType;
             GenerateCommand.class,
             NodeCommand.class,
             WanCommand.class,
+            WorkloadCommand.class,
         })
 public final class Main {
     private Main() {}

@@ -1,0 +1,66 @@
+package dev.carpool.bench.workload;
+
+import dev.carpool.bench.data.Randomness;
+import dev.carpool.bench.data.WeightedSampler;
+import java.time.DayOfWeek;
+import java.time.LocalDate;
+import java.util.SplittableRandom;
+
+/** An inclusive date range. The factories draw the ranges that people ask for, recent ones more often. */
+record Period(LocalDate first, LocalDate last) {
+    private static final WeightedSampler SHORT_KINDS = new WeightedSampler(14, 14, 20, 8, 14, 12, 8, 4, 6);
+    private static final WeightedSampler LONG_KINDS = new WeightedSampler(30, 30, 15, 12, 8, 5);
+
+    /** Draws a range of at most 31 days. */
+    static Period drawShort(LocalDate today, SplittableRandom random) {
+        LocalDate yesterday = today.minusDays(1);
+        LocalDate monday = today.with(DayOfWeek.MONDAY);
+        return switch (SHORT_KINDS.sampleIndex(random)) {
+            case 0 -> new Period(today, today);
+            case 1 -> endOn(yesterday, 1);
+            case 2 -> endOn(yesterday, 7);
+            case 3 -> new Period(monday, today);
+            case 4 -> endOn(monday.minusWeeks(drawAge(random, 52)).minusDays(1), 7);
+            case 5 -> endOn(yesterday, 28);
+            case 6 -> new Period(today.withDayOfMonth(1), today);
+            case 7 -> {
+                LocalDate last =
+                        today.withDayOfMonth(1).minusMonths(drawAge(random, 12)).minusDays(1);
+                yield new Period(last.withDayOfMonth(1), last);
+            }
+            default -> endOn(today.minusDays(Randomness.nextZipfIndex(random, 365)), random.nextInt(1, 22));
+        };
+    }
+
+    /** Draws a range of several weeks, up to a year. */
+    static Period drawLong(LocalDate today, SplittableRandom random) {
+        LocalDate sunday = today.with(DayOfWeek.MONDAY).minusDays(1);
+        return switch (LONG_KINDS.sampleIndex(random)) {
+            case 0 -> endOn(sunday, 8 * 7);
+            case 1 -> endOn(sunday, 13 * 7);
+            case 2 -> new Period(today.withDayOfMonth(1).minusMonths(2), today);
+            case 3 -> endOn(today.minusDays(Randomness.nextZipfIndex(random, 180)), random.nextInt(35, 183));
+            case 4 -> new Period(today.withDayOfYear(1), today);
+            default -> endOn(sunday, 52 * 7);
+        };
+    }
+
+    static Period endOn(LocalDate last, int dayCount) {
+        return new Period(last.minusDays(dayCount - 1), last);
+    }
+
+    /** The same weekdays one year earlier. */
+    Period getLastYear() {
+        return new Period(first.minusWeeks(52), last.minusWeeks(52));
+    }
+
+    String toSql() {
+        return first.equals(last)
+                ? "= DATE '%s'".formatted(first)
+                : "BETWEEN DATE '%s' AND DATE '%s'".formatted(first, last);
+    }
+
+    private static int drawAge(SplittableRandom random, int count) {
+        return random.nextBoolean() ? 0 : Randomness.nextZipfIndex(random, count);
+    }
+}

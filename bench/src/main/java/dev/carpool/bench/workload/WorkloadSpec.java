@@ -1,0 +1,40 @@
+package dev.carpool.bench.workload;
+
+import dev.carpool.bench.Arguments;
+import java.util.Locale;
+
+/**
+ * The parameters of a trace.
+ *
+ * @param queriesPerHour the mean rate; the numbers of dashboards and analysts scale with it
+ * @param burstSize the number of queries of a cold burst
+ */
+public record WorkloadSpec(
+        Kind kind, QueryTemplate.Group templates, int durationSeconds, int queriesPerHour, int burstSize, long seed) {
+    public static final int PEAK_QUERIES_PER_HOUR = 25_000;
+    private static final int MAX_QUERY_COUNT = 5_000_000;
+
+    /** The shapes of traffic. */
+    public enum Kind {
+        /** Scheduled dashboards, many of them aligned to the clock, and analysts. */
+        MIXED,
+        /** Distinct queries that all arrive at once. */
+        COLD_BURST,
+        /** Like MIXED, but the hot templates and dates change every 15 minutes. */
+        DRIFT,
+        /** Queries that each read their own small slice of sales. */
+        LOW_OVERLAP;
+
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT).replace('_', '-');
+        }
+    }
+
+    public WorkloadSpec {
+        Arguments.checkRange("--duration", durationSeconds, 1, 7 * 86_400);
+        Arguments.checkRange(
+                "--rate", queriesPerHour, 1, Math.min(MAX_QUERY_COUNT, MAX_QUERY_COUNT * 3600L / durationSeconds));
+        Arguments.checkRange("--burst-size", burstSize, 1, 20_000);
+    }
+}

@@ -1,0 +1,40 @@
+package dev.carpool.cli;
+
+import dev.carpool.bench.data.Chain;
+import dev.carpool.bench.data.ChainSpec;
+import dev.carpool.bench.workload.TraceQuery;
+import dev.carpool.bench.workload.WorkloadGenerator;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Writes a query trace. */
+@Command(
+        name = "workload",
+        description = "Writes a seeded query trace for a generated chain, as JSON lines.",
+        showDefaultValues = true)
+final class WorkloadCommand implements Callable<Integer> {
+    @Option(names = "--data", required = true, paramLabel = "DATA_DIR", description = "Only its chain.json is read.")
+    private Path dataDirectory = Path.of("");
+
+    @Option(names = "--output", required = true, paramLabel = "FILE")
+    private Path outputFile = Path.of("");
+
+    @Mixin
+    private WorkloadOptions workload = new WorkloadOptions();
+
+    @Override
+    public Integer call() throws IOException {
+        List<TraceQuery> queries =
+                WorkloadGenerator.generate(new Chain(ChainSpec.read(dataDirectory)), workload.toSpec());
+        TraceQuery.FILE_FORMAT.write(outputFile, queries);
+        System.out.printf(
+                "Wrote %,d queries (%,d distinct) to %s%n",
+                queries.size(), queries.stream().map(TraceQuery::sql).distinct().count(), outputFile);
+        return 0;
+    }
+}
