@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -16,11 +17,15 @@ import java.util.function.Consumer;
 public record JsonLinesFormat<T>(String name, int version, Class<T> type) {
     private record Header(String format, int formatVersion) {}
 
-    /** Creates or truncates the file and writes the header. */
-    public Writer openWriter(Path file) throws IOException {
-        Writer writer = Files.newBufferedWriter(file);
-        writer.write(getHeaderLine() + "\n");
-        return writer;
+    /** Opens the file for appending. A new file gets the header, and an existing one must have it. */
+    public Writer openAppender(Path file) throws IOException {
+        if (!Files.exists(file)) {
+            write(file, List.of());
+        }
+        try (BufferedReader reader = Files.newBufferedReader(file)) {
+            checkHeader(file, reader);
+        }
+        return Files.newBufferedWriter(file, StandardOpenOption.APPEND);
     }
 
     public String toLine(T value) throws IOException {
@@ -28,7 +33,8 @@ public record JsonLinesFormat<T>(String name, int version, Class<T> type) {
     }
 
     public void write(Path file, List<? extends T> values) throws IOException {
-        try (Writer writer = openWriter(file)) {
+        try (Writer writer = Files.newBufferedWriter(file)) {
+            writer.write(getHeaderLine() + "\n");
             for (T value : values) {
                 writer.write(toLine(value));
             }
@@ -44,17 +50,20 @@ public record JsonLinesFormat<T>(String name, int version, Class<T> type) {
     public void read(Path file, Consumer<? super T> consumer) throws IOException {
         int lineNumber = 1;
         try (BufferedReader reader = Files.newBufferedReader(file)) {
-            if (!Json.MAPPER
-                    .readTree(getHeaderLine())
-                    .equals(Json.MAPPER.readTree(Objects.requireNonNullElse(reader.readLine(), "")))) {
-                throw Arguments.createError(file + " must start with the line " + getHeaderLine());
-            }
+            checkHeader(file, reader);
             for (String line = reader.readLine(); line != null; line = reader.readLine()) {
                 lineNumber++;
                 consumer.accept(Json.MAPPER.readValue(line, type));
             }
         } catch (JacksonException e) {
             throw Arguments.createError("%s, line %d: %s".formatted(file, lineNumber, e.getOriginalMessage()));
+        }
+    }
+
+    private void checkHeader(Path file, BufferedReader reader) throws IOException {
+        if (!getHeaderLine()
+                .equals(Objects.requireNonNullElse(reader.readLine(), "").replace(" ", ""))) {
+            throw Arguments.createError(file + " must start with the line " + getHeaderLine());
         }
     }
 

@@ -16,9 +16,11 @@ import picocli.CommandLine.ScopeType;
         mixinStandardHelpOptions = true,
         scope = ScopeType.INHERIT,
         subcommands = {
+            CheckHistoryCommand.class,
             ClusterCommand.class,
             GenerateCommand.class,
             NodeCommand.class,
+            ReplayCommand.class,
             WanCommand.class,
             WorkloadCommand.class,
         })

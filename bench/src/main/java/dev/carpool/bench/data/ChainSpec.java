@@ -59,7 +59,10 @@ public record ChainSpec(
     /** Stores the parameters, unless dataDirectory already holds parts of a different chain. */
     void write(Path dataDirectory) throws IOException {
         Path file = dataDirectory.resolve(FILE_NAME);
-        if (Files.exists(file) && !read(dataDirectory).equals(this)) {
+        if (Files.exists(file)) {
+            if (read(dataDirectory).equals(this)) {
+                return;
+            }
             throw Arguments.createError(
                     "%s holds data for %s; choose another directory".formatted(dataDirectory, read(dataDirectory)));
         }

@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Writes a chain's data directory. A site's files depend only on the spec and its id. */
@@ -60,14 +61,35 @@ public final class DataGenerator {
                 .sum();
     }
 
-    private long generateSite(int siteId, int threadCount) throws IOException {
-        List<String> tables = siteId == 0
+    /** Completes a directory that is new or holds only some sites. */
+    public void generateMissingSites() throws IOException, InterruptedException {
+        spec.write(Files.createDirectories(directory));
+        Set<Integer> siteIds = IntStream.rangeClosed(0, spec.getLastSiteId())
+                .filter(siteId -> getTables(siteId).stream()
+                        .anyMatch(
+                                table -> !Files.exists(getSiteDirectory(siteId).resolve(table + ".parquet"))))
+                .boxed()
+                .collect(Collectors.toSet());
+        if (!siteIds.isEmpty()) {
+            generateSites(siteIds, _ -> {});
+        }
+    }
+
+    private Path getSiteDirectory(int siteId) {
+        return directory.resolve("site_" + siteId);
+    }
+
+    private List<String> getTables(int siteId) {
+        return siteId == 0
                 ? List.of("sites", "suppliers", "products", "promotions", "calendar")
                 : siteId <= spec.storeCount()
                         ? List.of("sales", "stock", "stock_daily", "deliveries")
                         : List.of("stock", "stock_daily", "shipments");
-        Path siteDirectory = directory.resolve("site_" + siteId);
-        try (ParquetWriter writer = new ParquetWriter(siteDirectory, tables, threadCount)) {
+    }
+
+    private long generateSite(int siteId, int threadCount) throws IOException {
+        Path siteDirectory = getSiteDirectory(siteId);
+        try (ParquetWriter writer = new ParquetWriter(siteDirectory, getTables(siteId), threadCount)) {
             if (siteId == 0) {
                 for (Row row : chain.getReferenceRows().toList()) {
                     writer.append(row);

@@ -1,0 +1,81 @@
+package dev.carpool.bench.check;
+
+import dev.carpool.bench.history.HistoryEvent.Answer;
+import dev.carpool.bench.history.HistoryEvent.Submission;
+import dev.carpool.bench.oracle.Oracle;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The answers to compare with the oracle. Equal answers to one text at one version are kept once. */
+final class AnswerSample {
+    /** The first submission of a text at one version, and the different rows that all its submissions got. */
+    private record Entry(Submission submission, Set<List<List<@Nullable String>>> answers) {}
+
+    private final double fraction;
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final SortedMap<Long, Map<String, Entry>> entriesByVersion = new TreeMap<>();
+    private int answerCount;
+
+    AnswerSample(double fraction) {
+        this.fraction = fraction;
+    }
+
+    void offerAnswer(Submission submission, Answer answer) {
+        if (random.nextDouble() < fraction) {
+            answerCount++;
+            entriesByVersion
+                    .computeIfAbsent(answer.snapshotVersion(), _ -> new LinkedHashMap<>())
+                    .computeIfAbsent(submission.query().sql(), _ -> new Entry(submission, new HashSet<>()))
+                    .answers()
+                    .add(answer.rows());
+        }
+    }
+
+    int getAnswerCount() {
+        return answerCount;
+    }
+
+    int getVersionCount() {
+        return entriesByVersion.size();
+    }
+
+    /** Moves the oracle through the versions, and runs each version's queries once. */
+    List<Violation> compareAnswers(Oracle oracle, CommitLog commits) throws SQLException, InterruptedException {
+        List<Violation> violations = new ArrayList<>();
+        long appliedVersion = Long.MIN_VALUE;
+        for (var versionEntries : entriesByVersion.entrySet()) {
+            long version = versionEntries.getKey();
+            oracle.applyChanges(commits.getChanges(appliedVersion, version));
+            appliedVersion = version;
+            List<Entry> entries = List.copyOf(versionEntries.getValue().values());
+            List<Optional<String>> differences = oracle.findDifferences(entries.stream()
+                    .map(entry -> new Oracle.Check(entry.submission().query().sql(), List.copyOf(entry.answers())))
+                    .toList());
+            for (int index = 0; index < entries.size(); index++) {
+                Submission submission = entries.get(index).submission();
+                differences
+                        .get(index)
+                        .ifPresent(difference -> violations.add(new Violation(
+                                Violation.Kind.WRONG_ANSWER,
+                                "query %s (%s) at version %d: %s; %s"
+                                        .formatted(
+                                                submission.key(),
+                                                submission.query().template(),
+                                                version,
+                                                difference,
+                                                submission.query().sql()))));
+            }
+        }
+        return violations;
+    }
+}

@@ -1,0 +1,248 @@
+package dev.carpool.bench.check;
+
+import dev.carpool.bench.Arguments;
+import dev.carpool.bench.data.BodegaSchema;
+import dev.carpool.bench.data.ChainSpec;
+import dev.carpool.bench.data.DataGenerator;
+import dev.carpool.bench.history.HistoryEvent;
+import dev.carpool.bench.history.HistoryEvent.Acknowledgement;
+import dev.carpool.bench.history.HistoryEvent.Answer;
+import dev.carpool.bench.history.HistoryEvent.Commit;
+import dev.carpool.bench.history.HistoryEvent.QueryError;
+import dev.carpool.bench.history.HistoryEvent.RequestFailure;
+import dev.carpool.bench.history.HistoryEvent.RunStart;
+import dev.carpool.bench.history.HistoryEvent.Submission;
+import dev.carpool.bench.history.HistoryEvent.Write;
+import dev.carpool.bench.oracle.Oracle;
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Checks a recorded history against Carpool's promises. It needs no running cluster. */
+public final class HistoryChecker {
+    private static final long STALE_AFTER_MS = 60_000;
+
+    /**
+     * What to check.
+     *
+     * @param sampleFraction the share of answers to compare with the oracle
+     * @param clockToleranceMs the largest difference between the clocks of the client and the coordinators
+     * @param isLastRunOnly whether to skip the queries of earlier replays; their commits always count
+     */
+    public record Options(double sampleFraction, long clockToleranceMs, boolean isLastRunOnly) {
+        public static final int DEFAULT_CLOCK_TOLERANCE_MS = 100;
+
+        public Options {
+            Arguments.checkRange("--sample", sampleFraction, 0, 1);
+            Arguments.checkRange("--clock-tolerance-ms", (double) clockToleranceMs, 0, 86_400_000);
+        }
+    }
+
+    /** An answer without its rows, which only the sample keeps. */
+    private record AnswerSummary(long version, long completedAtMs, long stalenessMs, boolean isStale, int rowsHash) {}
+
+    private static final class QueryState {
+        final Submission submission;
+        boolean isAcknowledged;
+        String lastFailure = "the history ends";
+
+        @Nullable
+        AnswerSummary answer;
+
+        @Nullable
+        String errorCode;
+
+        QueryState(Submission submission) {
+            this.submission = submission;
+        }
+    }
+
+    private final Options options;
+    private final Map<String, QueryState> queries = new LinkedHashMap<>();
+    private final Map<String, String> keysByQueryId = new HashMap<>();
+    private final Map<String, Write> writes = new HashMap<>();
+    private final List<Commit> commits = new ArrayList<>();
+    private final List<Violation> violations = new ArrayList<>();
+    private AnswerSample sample;
+    private @Nullable ChainSpec chain;
+
+    private HistoryChecker(Options options) {
+        this.options = options;
+        sample = new AnswerSample(options.sampleFraction());
+    }
+
+    /** Checks historyFile. The sites that dataDirectory lacks are first generated into it from the history's chain. */
+    public static CheckResult checkHistory(Path historyFile, Path dataDirectory, Options options)
+            throws IOException, InterruptedException {
+        HistoryChecker checker = new HistoryChecker(options);
+        HistoryEvent.FILE_FORMAT.read(historyFile, checker::addEvent);
+        ChainSpec chain = checker.chain;
+        if (chain == null) {
+            throw Arguments.createError(historyFile + " has no RunStart event");
+        }
+        CommitLog commitLog = new CommitLog(checker.writes, checker.commits);
+        checker.checkPromises(commitLog);
+        if (checker.sample.getAnswerCount() > 0) {
+            new DataGenerator(chain, dataDirectory).generateMissingSites();
+            try (Oracle oracle = new Oracle(
+                    BodegaSchema.SQL,
+                    dataDirectory,
+                    historyFile.toAbsolutePath().getParent())) {
+                checker.violations.addAll(checker.sample.compareAnswers(oracle, commitLog));
+            } catch (SQLException e) {
+                throw new CarpoolException(ErrorCode.DATA_EXCEPTION, "The oracle failed: " + e.getMessage(), e);
+            }
+        }
+        int answerCount = (int) checker.queries.values().stream()
+                .filter(query -> query.answer != null)
+                .count();
+        return new CheckResult(
+                answerCount,
+                checker.sample.getAnswerCount(),
+                checker.sample.getVersionCount(),
+                checker.commits.size(),
+                checker.violations);
+    }
+
+    private void addEvent(HistoryEvent event) {
+        switch (event) {
+            case RunStart start -> startRun(start);
+            case Submission submission -> queries.put(submission.key(), new QueryState(submission));
+            case Acknowledgement acknowledgement -> addAcknowledgement(acknowledgement);
+            case RequestFailure failure -> getQuery(failure.key()).lastFailure = failure.message();
+            case QueryError error -> addError(error);
+            case Answer answer -> addAnswer(answer);
+            case Write write -> writes.put(write.key(), write);
+            case Commit commit -> commits.add(commit);
+        }
+    }
+
+    private void startRun(RunStart start) {
+        if (chain != null && !chain.equals(start.chain())) {
+            throw Arguments.createError("The history mixes runs on %s and %s".formatted(chain, start.chain()));
+        }
+        chain = start.chain();
+        if (options.isLastRunOnly()) {
+            queries.clear();
+            violations.clear();
+            sample = new AnswerSample(options.sampleFraction());
+        }
+    }
+
+    private void addAcknowledgement(Acknowledgement acknowledgement) {
+        QueryState query = getQuery(acknowledgement.key());
+        query.isAcknowledged = true;
+        String otherKey = keysByQueryId.put(acknowledgement.queryId(), acknowledgement.key());
+        if (otherKey != null && !otherKey.equals(acknowledgement.key())) {
+            addViolation(
+                    Violation.Kind.CONFLICTING_OUTCOMES,
+                    query,
+                    "query_id=%s also belongs to %s".formatted(acknowledgement.queryId(), otherKey));
+        }
+    }
+
+    private void addError(QueryError error) {
+        QueryState query = getQuery(error.key());
+        if (query.answer != null || (query.errorCode != null && !query.errorCode.equals(error.code()))) {
+            addViolation(Violation.Kind.CONFLICTING_OUTCOMES, query, "a later read gave the error " + error.code());
+        }
+        query.errorCode = error.code();
+    }
+
+    private void addAnswer(Answer answer) {
+        QueryState query = getQuery(answer.key());
+        AnswerSummary summary = new AnswerSummary(
+                answer.snapshotVersion(),
+                answer.completedAtMs(),
+                answer.stalenessMs(),
+                answer.stale(),
+                answer.rows().hashCode());
+        if (query.errorCode != null || (query.answer != null && !query.answer.equals(summary))) {
+            addViolation(
+                    Violation.Kind.CONFLICTING_OUTCOMES,
+                    query,
+                    "a later read gave another answer, at version " + answer.snapshotVersion());
+        }
+        if (answer.rowCount() != answer.rows().size()) {
+            addViolation(
+                    Violation.Kind.INCOMPLETE_ANSWER,
+                    query,
+                    "row_count=%d, but the pages have %d rows"
+                            .formatted(answer.rowCount(), answer.rows().size()));
+        }
+        if (query.answer == null) {
+            query.answer = summary;
+            sample.offerAnswer(query.submission, answer);
+        }
+    }
+
+    private void checkPromises(CommitLog commitLog) {
+        violations.addAll(commitLog.checkOrder());
+        commitLog.findUnresolvedWrite().ifPresent(write -> {
+            if (queries.values().stream()
+                    .anyMatch(query -> query.answer != null
+                            && query.answer.completedAtMs() + options.clockToleranceMs() >= write.submittedAtMs())) {
+                violations.add(new Violation(
+                        Violation.Kind.UNRESOLVED_WRITE,
+                        "transaction %s at site %d was never acknowledged".formatted(write.key(), write.siteId())));
+            }
+        });
+        for (QueryState query : queries.values()) {
+            if (query.answer != null) {
+                checkFreshness(query, query.answer, commitLog);
+            } else if (query.isAcknowledged && query.errorCode == null) {
+                addViolation(
+                        Violation.Kind.LOST_QUERY, query, "acknowledged, but without an outcome: " + query.lastFailure);
+            }
+        }
+    }
+
+    private void checkFreshness(QueryState query, AnswerSummary answer, CommitLog commitLog) {
+        if (answer.version() < query.submission.minVersion()) {
+            addViolation(
+                    Violation.Kind.MIN_VERSION,
+                    query,
+                    "snapshot_version=%d, min_version=%d".formatted(answer.version(), query.submission.minVersion()));
+        }
+        if (answer.isStale() != (answer.stalenessMs() > STALE_AFTER_MS)) {
+            addViolation(
+                    Violation.Kind.STALENESS,
+                    query,
+                    "stale=%s, staleness_ms=%d".formatted(answer.isStale(), answer.stalenessMs()));
+        }
+        long completedAtMs = Math.max(answer.completedAtMs(), query.submission.scheduledAtMs());
+        commitLog
+                .findOldestOmissionMs(answer.version())
+                .map(acknowledgedAtMs -> completedAtMs - acknowledgedAtMs)
+                .filter(ageMs -> ageMs > answer.stalenessMs() + options.clockToleranceMs())
+                .ifPresent(ageMs -> addViolation(
+                        Violation.Kind.STALENESS,
+                        query,
+                        "staleness_ms=%d, but version %d omits a commit that was acknowledged %d ms earlier"
+                                .formatted(answer.stalenessMs(), answer.version(), ageMs)));
+    }
+
+    private QueryState getQuery(String key) {
+        QueryState query = queries.get(key);
+        if (query == null) {
+            throw Arguments.createError("The history has no Submission event for key=" + key);
+        }
+        return query;
+    }
+
+    private void addViolation(Violation.Kind kind, QueryState query, String description) {
+        violations.add(new Violation(
+                kind,
+                "query %s (%s): %s"
+                        .formatted(
+                                query.submission.key(), query.submission.query().template(), description)));
+    }
+}

@@ -1,0 +1,195 @@
+package dev.carpool.bench.oracle;
+
+import dev.carpool.bench.Directories;
+import dev.carpool.bench.Parallel;
+import dev.carpool.bench.TableDefinition;
+import dev.carpool.bench.history.Change;
+import dev.carpool.core.SqlText;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.sql.Types;
+import java.time.LocalDateTime;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.duckdb.DuckDBAppender;
+import org.duckdb.DuckDBConnection;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The expected answers: one plain DuckDB database with the union of all sites' files, which moves forward through the
+ * recorded commits. It runs each query's original text.
+ */
+public final class Oracle implements AutoCloseable {
+    /**
+     * PostgreSQL's integer division, NULL order and rounding. A quotient that is exactly halfway can be a few units in
+     * the last place too small as a double, so round() first moves it away from zero by more than that.
+     */
+    private static final String SETUP_SQL = """
+            SET GLOBAL integer_division = true;
+            SET GLOBAL default_null_order = 'nulls_last_on_asc_first_on_desc';
+            SET checkpoint_threshold = '16GiB';
+            CREATE MACRO round(number, digits) AS system.main.round(CAST(number AS DOUBLE) * (1 + 2e-15), digits);
+            """;
+    /** Below this many rows, parallelism within a query costs more than it gains. */
+    private static final long MIN_PARALLEL_ROW_COUNT = 5_000_000;
+
+    private final Map<String, TableDefinition> tables;
+    private final Path temporaryDirectory;
+    private final DuckDBConnection connection;
+
+    /** A query, and the different answers that the cluster gave for it at one version. */
+    public record Check(String sql, List<List<List<@Nullable String>>> answers) {}
+
+    /** Loads the Parquet files of dataDirectory into a database file in a new directory under scratchDirectory. */
+    public Oracle(String schemaSql, Path dataDirectory, Path scratchDirectory) throws IOException, SQLException {
+        tables = TableDefinition.parseAll(schemaSql);
+        temporaryDirectory = Files.createTempDirectory(scratchDirectory, "oracle");
+        connection = DriverManager.getConnection("jdbc:duckdb:" + temporaryDirectory.resolve("oracle.duckdb"))
+                .unwrap(DuckDBConnection.class);
+        try {
+            loadFiles(dataDirectory);
+        } catch (IOException | SQLException e) {
+            close();
+            throw e;
+        }
+    }
+
+    /** Applies the changes as if one by one, in list order. */
+    public void applyChanges(List<Change> changes) throws SQLException {
+        Map<TableDefinition, Map<List<@Nullable String>, Change>> lastChanges = new LinkedHashMap<>();
+        for (Change change : changes) {
+            TableDefinition table = Objects.requireNonNull(tables.get(change.table()), change.table());
+            List<@Nullable String> key = new ArrayList<>();
+            table.primaryKey().forEach(column -> key.add(change.row().get(column)));
+            lastChanges.computeIfAbsent(table, _ -> new LinkedHashMap<>()).put(key, change);
+        }
+        execute("BEGIN");
+        for (var entry : lastChanges.entrySet()) {
+            applyTableChanges(entry.getKey(), entry.getValue().values());
+        }
+        execute("COMMIT");
+    }
+
+    /** Runs the queries in parallel, and returns for each a description of its first wrong row, if there is one. */
+    public List<Optional<String>> findDifferences(List<Check> checks) throws InterruptedException {
+        return Parallel.runAll(
+                Runtime.getRuntime().availableProcessors(),
+                checks.stream()
+                        .<Callable<Optional<String>>>map(check -> () -> findDifference(check))
+                        .toList());
+    }
+
+    /** Returns the query's rows after the changes that were applied so far. */
+    public List<List<@Nullable Object>> queryRows(String sql) throws SQLException {
+        try (Connection reader = connection.duplicate();
+                Statement statement = reader.createStatement();
+                ResultSet result = statement.executeQuery(sql)) {
+            List<List<@Nullable Object>> rows = new ArrayList<>();
+            while (result.next()) {
+                List<@Nullable Object> row = new ArrayList<>();
+                for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
+                    row.add(
+                            result.getMetaData().getColumnType(column) == Types.TIMESTAMP
+                                    ? result.getObject(column, LocalDateTime.class)
+                                    : result.getObject(column));
+                }
+                rows.add(row);
+            }
+            return rows;
+        }
+    }
+
+    @Override
+    public void close() throws IOException, SQLException {
+        try {
+            execute("PRAGMA disable_checkpoint_on_shutdown");
+        } finally {
+            connection.close();
+            Directories.deleteRecursively(temporaryDirectory);
+        }
+    }
+
+    private Optional<String> findDifference(Check check) {
+        try {
+            List<List<@Nullable Object>> expectedRows = queryRows(check.sql());
+            return check.answers().stream()
+                    .flatMap(rows -> RowComparator.findDifference(expectedRows, rows).stream())
+                    .findFirst();
+        } catch (SQLException e) {
+            return Optional.of("the oracle cannot run the query: " + e.getMessage());
+        }
+    }
+
+    private void loadFiles(Path dataDirectory) throws IOException, SQLException {
+        long rowCount = 0;
+        for (TableDefinition table : tables.values()) {
+            execute(table.toCreateSql());
+            List<String> files;
+            try (Stream<Path> sites = Files.list(dataDirectory)) {
+                files = sites.map(site -> site.resolve(table.name() + ".parquet"))
+                        .filter(Files::exists)
+                        .map(file -> SqlText.quoteLiteral(file.toString()))
+                        .sorted()
+                        .toList();
+            }
+            if (!files.isEmpty()) {
+                try (Statement statement = connection.createStatement()) {
+                    rowCount += statement.executeLargeUpdate("INSERT INTO %s BY NAME FROM read_parquet([%s])"
+                            .formatted(SqlText.quoteIdentifier(table.name()), String.join(", ", files)));
+                }
+            }
+        }
+        execute(SETUP_SQL);
+        if (rowCount < MIN_PARALLEL_ROW_COUNT) {
+            execute("SET threads = 1");
+        }
+        // The SQL in a history is input, and must not read or write files.
+        execute("SET enable_external_access = false");
+    }
+
+    private void applyTableChanges(TableDefinition table, Collection<Change> changes) throws SQLException {
+        String tableSql = SqlText.quoteIdentifier(table.name());
+        execute(table.columnNames().stream()
+                .map(column -> SqlText.quoteIdentifier(column) + " VARCHAR")
+                .collect(Collectors.joining(", ", "CREATE TEMP TABLE changes (", ", change_operation VARCHAR)")));
+        try (DuckDBAppender appender = connection.createAppender("temp", "main", "changes")) {
+            for (Change change : changes) {
+                appender.beginRow();
+                for (String column : table.columnNames()) {
+                    appender.append(change.row().get(column));
+                }
+                appender.append(change.operation()).endRow();
+            }
+        }
+        String keyMatch = table.primaryKey().stream()
+                .map(column -> "t.%1$s = CAST(c.%1$s AS %2$s)"
+                        .formatted(
+                                SqlText.quoteIdentifier(column),
+                                table.columnTypes().get(table.columnNames().indexOf(column))))
+                .collect(Collectors.joining(" AND "));
+        execute("DELETE FROM %s t USING changes c WHERE %s".formatted(tableSql, keyMatch));
+        execute("INSERT INTO %s SELECT * EXCLUDE (change_operation) FROM changes WHERE change_operation = '%s'"
+                .formatted(tableSql, Change.UPSERT));
+        execute("DROP TABLE changes");
+    }
+
+    private void execute(String sql) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            statement.execute(sql);
+        }
+    }
+}

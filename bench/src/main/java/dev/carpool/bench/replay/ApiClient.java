@@ -1,0 +1,72 @@
+package dev.carpool.bench.replay;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import dev.carpool.core.Json;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+
+/** JSON requests to the nodes of a cluster. */
+final class ApiClient implements AutoCloseable {
+    /** HttpClient's default executor starts a thread for each concurrent response, which is several times slower. */
+    private static final int THREAD_COUNT = 4;
+
+    /** A response. The status is 0 when none arrived, and the description names the node and the error. */
+    record Response(int status, JsonNode body, String description) {
+        boolean isOutcomeUnknown() {
+            return status == 0 || status >= 500;
+        }
+    }
+
+    private final ExecutorService executor = Executors.newFixedThreadPool(
+            THREAD_COUNT, Thread.ofPlatform().name("http-client-", 0).daemon().factory());
+    private final HttpClient client;
+    private final String token;
+
+    ApiClient(ClusterEndpoints cluster) {
+        HttpClient.Builder builder =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).executor(executor);
+        Optional.ofNullable(cluster.sslContext()).ifPresent(builder::sslContext);
+        client = builder.build();
+        token = cluster.token();
+    }
+
+    /** Sends a POST with body as JSON, or a GET if body is null. */
+    Response sendRequest(URI node, String path, @Nullable Object body, Duration timeout) throws InterruptedException {
+        URI uri = URI.create(node + path);
+        try {
+            HttpRequest.Builder request =
+                    HttpRequest.newBuilder(uri).timeout(timeout).header("Authorization", "Bearer " + token);
+            if (body != null) {
+                request.header("Content-Type", "application/json")
+                        .POST(HttpRequest.BodyPublishers.ofByteArray(Json.MAPPER.writeValueAsBytes(body)));
+            }
+            HttpResponse<byte[]> response = client.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+            JsonNode json = Json.MAPPER.readTree(response.body());
+            return new Response(
+                    response.statusCode(),
+                    json,
+                    "%s answered %d %s"
+                            .formatted(
+                                    uri,
+                                    response.statusCode(),
+                                    json.path("error").path("message").asText()));
+        } catch (IOException e) {
+            return new Response(0, MissingNode.getInstance(), uri + ": " + e);
+        }
+    }
+
+    @Override
+    public void close() {
+        client.shutdownNow();
+        executor.shutdownNow();
+    }
+}

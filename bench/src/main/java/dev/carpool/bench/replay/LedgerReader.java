@@ -1,0 +1,81 @@
+package dev.carpool.bench.replay;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.carpool.bench.Parallel;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
+
+/** Reads the byte ledgers of all sites. */
+final class LedgerReader {
+    private static final int THREAD_COUNT = 16;
+    private static final Duration TOTALS_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration LIST_TIMEOUT = Duration.ofSeconds(60);
+
+    private final ApiClient client;
+    private final Map<Integer, URI> sites;
+    private final Map<Integer, LinkBytes> latestTotals = new ConcurrentHashMap<>();
+    private final Set<Integer> unreadSiteIds = ConcurrentHashMap.newKeySet();
+
+    LedgerReader(ApiClient client, Map<Integer, URI> sites) {
+        this.client = client;
+        this.sites = sites;
+    }
+
+    /** Returns the sum over the sites. A site that does not respond counts with its previous totals. */
+    LinkBytes readTotals() throws InterruptedException {
+        unreadSiteIds.clear();
+        readAllSites(
+                "/v1/bytes",
+                TOTALS_TIMEOUT,
+                (siteId, body) -> latestTotals.put(
+                        siteId,
+                        new LinkBytes(
+                                body.path("transfer_bytes_sent").asLong(),
+                                body.path("control_bytes_sent").asLong(),
+                                body.path("bytes_received").asLong())));
+        return latestTotals.values().stream().reduce(LinkBytes.ZERO, LinkBytes::plus);
+    }
+
+    /** Returns the transfer bytes by query id, summed over the sites. */
+    Map<String, Long> readQueryBytes() throws InterruptedException {
+        Map<String, Long> bytes = new ConcurrentHashMap<>();
+        readAllSites(
+                "/v1/bytes/queries",
+                LIST_TIMEOUT,
+                (_, body) -> body.valueStream()
+                        .filter(entry -> entry.hasNonNull("query_id"))
+                        .forEach(entry -> bytes.merge(
+                                entry.path("query_id").asText(),
+                                entry.path("bytes_sent").asLong(),
+                                Long::sum)));
+        return bytes;
+    }
+
+    /** The sites that failed a read since the start of the last readTotals. */
+    List<Integer> getUnreadSiteIds() {
+        return unreadSiteIds.stream().sorted().toList();
+    }
+
+    private void readAllSites(String path, Duration timeout, BiConsumer<Integer, JsonNode> consumer)
+            throws InterruptedException {
+        Parallel.runAll(
+                THREAD_COUNT,
+                sites.entrySet().stream()
+                        .<Callable<Integer>>map(site -> () -> {
+                            ApiClient.Response response = client.sendRequest(site.getValue(), path, null, timeout);
+                            if (response.status() == 200) {
+                                consumer.accept(site.getKey(), response.body());
+                            } else {
+                                unreadSiteIds.add(site.getKey());
+                            }
+                            return response.status();
+                        })
+                        .toList());
+    }
+}

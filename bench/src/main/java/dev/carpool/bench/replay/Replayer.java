@@ -1,0 +1,168 @@
+package dev.carpool.bench.replay;
+
+import dev.carpool.bench.Arguments;
+import dev.carpool.bench.data.Chain;
+import dev.carpool.bench.history.HistoryEvent;
+import dev.carpool.bench.history.HistoryWriter;
+import dev.carpool.bench.workload.TraceQuery;
+import dev.carpool.bench.writer.WriteSource;
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Replays a trace in an open loop while the sites commit: a query is sent when it is due, whatever is still running. */
+public final class Replayer {
+    /** Each query in flight holds a socket. A query past this bound is sent late, and the delay counts as its wait. */
+    private static final int MAX_IN_FLIGHT = 15_000;
+
+    private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(5);
+    private static final long SAMPLE_INTERVAL_MS = 60_000;
+    private static final int MIN_REAL_SAMPLE_INTERVAL_MS = 1000;
+
+    private final ClusterEndpoints cluster;
+    private final Chain chain;
+    private final ReplayOptions options;
+    private final Consumer<String> progress;
+
+    public Replayer(ClusterEndpoints cluster, Chain chain, ReplayOptions options, Consumer<String> progress) {
+        Set<Integer> chainSiteIds = IntStream.rangeClosed(0, chain.getSpec().getLastSiteId())
+                .boxed()
+                .collect(Collectors.toSet());
+        if (cluster.coordinators().isEmpty() || !cluster.sites().keySet().equals(chainSiteIds)) {
+            throw Arguments.createError(
+                    "The cluster has %d coordinators and the sites %s, but the chain needs a coordinator and the sites 0 to %d"
+                            .formatted(
+                                    cluster.coordinators().size(),
+                                    new TreeSet<>(cluster.sites().keySet()),
+                                    chain.getSpec().getLastSiteId()));
+        }
+        this.cluster = cluster;
+        this.chain = chain;
+        this.options = options;
+        this.progress = progress;
+    }
+
+    /** Replays the trace, and appends all that is sent and received to historyFile. */
+    public ReplayReport replayTrace(List<TraceQuery> trace, Path historyFile) throws IOException, InterruptedException {
+        try (ApiClient client = new ApiClient(cluster)) {
+            LedgerReader ledgers = new LedgerReader(client, cluster.sites());
+            ReplayStatistics statistics = new ReplayStatistics(ledgers.readTotals());
+            if (!ledgers.getUnreadSiteIds().isEmpty()) {
+                throw new CarpoolException(
+                        ErrorCode.CONNECTION_FAILURE,
+                        "Cannot read /v1/bytes at the sites %s; check that the cluster is running"
+                                .formatted(ledgers.getUnreadSiteIds()));
+            }
+            // Ids and keys follow the wall clock, so that they differ from those of earlier runs.
+            long runId = System.currentTimeMillis();
+            List<WriteSource> sources =
+                    options.writeMultiplier() == 0 ? List.of() : WriteSource.createAll(chain, runId);
+            TraceClock clock = new TraceClock(options.speed());
+            try (HistoryWriter history = new HistoryWriter(historyFile, statistics::addEvent);
+                    LiveWriter writer = new LiveWriter(client, cluster.sites(), history, clock, Long.toString(runId))) {
+                history.append(new HistoryEvent.RunStart(chain.getSpec(), clock.toUnixTimeMs(0), options.speed()));
+                writer.startSources(sources, options.writeMultiplier(), options.seed());
+                Thread monitor = Thread.ofVirtual().start(() -> monitorRun(clock, ledgers, statistics, trace.size()));
+                try {
+                    submitQueries(trace, Long.toString(runId), client, clock, history, writer);
+                } finally {
+                    monitor.interrupt();
+                    monitor.join();
+                }
+                writer.stopSources();
+            }
+            statistics.addByteSample(clock.getTraceTimeMs(), ledgers.readTotals());
+            return statistics.createReport(ledgers.readQueryBytes(), ledgers.getUnreadSiteIds());
+        }
+    }
+
+    private void submitQueries(
+            List<TraceQuery> trace,
+            String keyPrefix,
+            ApiClient client,
+            TraceClock clock,
+            HistoryWriter history,
+            LiveWriter writer)
+            throws InterruptedException {
+        SplittableRandom random = new SplittableRandom(options.seed());
+        Semaphore slots = new Semaphore(MAX_IN_FLIGHT);
+        AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            try {
+                int index = 0;
+                for (TraceQuery query : trace.stream()
+                        .sorted(Comparator.comparingLong(TraceQuery::timeMs))
+                        .toList()) {
+                    Thread.sleep(clock.getDelay((double) query.timeMs()));
+                    slots.acquire();
+                    long minVersion =
+                            random.nextDouble() < options.minVersionFraction() ? writer.getLatestVersion() : 0;
+                    boolean isReread = random.nextDouble() < options.rereadFraction();
+                    var submission = new HistoryEvent.Submission(
+                            keyPrefix + "-q" + index, query, minVersion, clock.toUnixTimeMs(query.timeMs()));
+                    QueryClient queryClient = new QueryClient(
+                            client, cluster.coordinators(), index++, history, submission, options.queryTimeout());
+                    threads.execute(() -> {
+                        try {
+                            queryClient.runQuery(isReread);
+                        } catch (InterruptedException _) {
+                            Thread.currentThread().interrupt();
+                        } catch (RuntimeException e) {
+                            failure.compareAndSet(null, e);
+                        } finally {
+                            slots.release();
+                        }
+                    });
+                }
+                slots.acquire(MAX_IN_FLIGHT);
+            } finally {
+                threads.shutdownNow();
+            }
+        }
+        RuntimeException firstFailure = failure.get();
+        if (firstFailure != null) {
+            throw firstFailure;
+        }
+    }
+
+    /** Samples the ledgers at whole minutes of the trace and reports progress, until it is interrupted. */
+    private void monitorRun(TraceClock clock, LedgerReader ledgers, ReplayStatistics statistics, int queryCount) {
+        long intervalMs = SAMPLE_INTERVAL_MS
+                * (long) Math.ceil(MIN_REAL_SAMPLE_INTERVAL_MS * options.speed() / SAMPLE_INTERVAL_MS);
+        long nextSampleMs = intervalMs;
+        long nextProgressNanos = System.nanoTime() + PROGRESS_INTERVAL.toNanos();
+        try {
+            while (true) {
+                Thread.sleep(Collections.min(List.of(
+                        clock.getDelay((double) nextSampleMs),
+                        Duration.ofNanos(nextProgressNanos - System.nanoTime()))));
+                long traceTimeMs = clock.getTraceTimeMs();
+                statistics.addByteSample(traceTimeMs, ledgers.readTotals());
+                nextSampleMs = (traceTimeMs / intervalMs + 1) * intervalMs;
+                if (System.nanoTime() - nextProgressNanos >= 0) {
+                    nextProgressNanos = System.nanoTime() + PROGRESS_INTERVAL.toNanos();
+                    progress.accept(
+                            "%,6d s: %s".formatted(traceTimeMs / 1000, statistics.describeProgress(queryCount)));
+                }
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
+}

@@ -1,0 +1,23 @@
+package dev.carpool.cli;
+
+import dev.carpool.bench.check.HistoryChecker;
+import picocli.CommandLine.Option;
+
+/** The options of the history check. */
+final class CheckOptions {
+    @Option(
+            names = "--sample",
+            paramLabel = "FRACTION",
+            description = "The share of answers to compare with the oracle. The other checks cover every answer.")
+    private double sampleFraction = 1;
+
+    @Option(
+            names = "--clock-tolerance-ms",
+            paramLabel = "N",
+            description = "The largest difference between the clocks of the replay and the coordinators.")
+    private long clockToleranceMs = HistoryChecker.Options.DEFAULT_CLOCK_TOLERANCE_MS;
+
+    HistoryChecker.Options toCheckerOptions(boolean isLastRunOnly) {
+        return new HistoryChecker.Options(sampleFraction, clockToleranceMs, isLastRunOnly);
+    }
+}
