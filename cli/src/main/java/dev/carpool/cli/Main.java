@@ -18,6 +18,7 @@ import picocli.CommandLine.ScopeType;
         subcommands = {
             CheckHistoryCommand.class,
             ClusterCommand.class,
+            DemoCommand.class,
             GenerateCommand.class,
             NodeCommand.class,
             ReplayCommand.class,

@@ -95,7 +95,7 @@ public final class HistoryChecker {
             try (Oracle oracle = new Oracle(
                     BodegaSchema.SQL,
                     dataDirectory,
-                    historyFile.toAbsolutePath().getParent())) {
+                    historyFile.toAbsolutePath().resolveSibling("."))) {
                 checker.violations.addAll(checker.sample.compareAnswers(oracle, commitLog));
             } catch (SQLException e) {
                 throw new CarpoolException(ErrorCode.DATA_EXCEPTION, "The oracle failed: " + e.getMessage(), e);

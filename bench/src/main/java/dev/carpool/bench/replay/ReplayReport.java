@@ -3,6 +3,7 @@ package dev.carpool.bench.replay;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * The figures of one replay. Waits run from the scheduled submission to the last row, in real milliseconds.
@@ -41,6 +42,10 @@ public record ReplayReport(
 
     /** The transfer bytes that the ledgers attribute to a template's queries. */
     public record TemplateUsage(String template, int queryCount, long transferBytes, Percentiles waitMs) {}
+
+    public Percentiles getOverallWaitsMs() {
+        return Objects.requireNonNull(waitsMs.get(ALL_CLASSES));
+    }
 
     public int getFailedCount() {
         return queryCount - answerCount - refusedCount;

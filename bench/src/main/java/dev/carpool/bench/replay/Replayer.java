@@ -157,8 +157,8 @@ public final class Replayer {
                 nextSampleMs = (traceTimeMs / intervalMs + 1) * intervalMs;
                 if (System.nanoTime() - nextProgressNanos >= 0) {
                     nextProgressNanos = System.nanoTime() + PROGRESS_INTERVAL.toNanos();
-                    progress.accept(
-                            "%,6d s: %s".formatted(traceTimeMs / 1000, statistics.describeProgress(queryCount)));
+                    progress.accept("  trace time %,d s: %s"
+                            .formatted(traceTimeMs / 1000, statistics.describeProgress(queryCount)));
                 }
             }
         } catch (InterruptedException _) {
