@@ -66,10 +66,13 @@ public final class Planner {
             queryPlans.add(new QueryPlan(
                     query.queryId(),
                     indexes,
-                    placement.placeMerge(query.queryId(), query.fragments(), costModel::getBytes)));
+                    placement.placeMerge(query.queryId(), query.fragments(), costModel::getBytes),
+                    Math.round(indexes.stream()
+                            .mapToDouble(index -> requests.get(index).getOwnBytes())
+                            .sum())));
         }
 
-        List<Group> groups = search.search(requests, view.topology(), () -> System.nanoTime() - deadlineNanos > 0);
+        List<Group> groups = search.search(requests, view, () -> System.nanoTime() - deadlineNanos > 0);
         List<Cover> covers = new ArrayList<>();
         Map<Request, Integer> coverIndexes = new HashMap<>();
         for (List<Group> sameCover : collectByCover(groups)) {

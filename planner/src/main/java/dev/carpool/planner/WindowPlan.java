@@ -29,6 +29,10 @@ public record WindowPlan(
     /** A distinct fragment. Lookups that are not keys of its cover are joined at the hubs. */
     public record FragmentPlan(Slice slice, int coverIndex) {}
 
-    /** A query's fragments, in the order of its compiled form, and the hub that runs its residual. */
-    public record QueryPlan(long queryId, List<Integer> fragmentIndexes, String mergeHub) {}
+    /**
+     * A query's fragments, in the order of its compiled form, and the hub that runs its residual.
+     *
+     * @param unsharedBytes the estimated bytes that the query would transfer if it were planned alone
+     */
+    public record QueryPlan(long queryId, List<Integer> fragmentIndexes, String mergeHub, long unsharedBytes) {}
 }

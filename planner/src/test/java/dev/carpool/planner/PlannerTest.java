@@ -160,6 +160,16 @@ class PlannerTest {
     }
 
     @Test
+    void fragmentWithoutLookupsAvoidsThemWhileSiteZeroIsOffline() {
+        Planner planner = new Planner(CATALOG, SharingMode.FULL);
+        plan(planner, VIEW, sumBy(SITES, 28, List.of(), CATEGORY));
+        Slice total = sumBy(SITES, 28, List.of());
+        assertThat(getCoverKeys(plan(planner, VIEW, total))).containsExactly(CATEGORY);
+        ClusterView offline = new ClusterView(VIEW.topology(), Map.of("hub-1", SITES), VIEW.statistics());
+        assertThat(getCoverKeys(plan(planner, offline, total))).isEmpty();
+    }
+
+    @Test
     void recurringDemandIsBoughtOnce() {
         ClusterView smallStores = createView(16, 2, 500, 20, 10_000);
         long noneBytes = 0;

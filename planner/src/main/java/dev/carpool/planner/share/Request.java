@@ -32,6 +32,10 @@ public final class Request {
         return fragment;
     }
 
+    public double getOwnBytes() {
+        return ownBytes;
+    }
+
     public List<Long> getQueryIds() {
         return queryIds;
     }

@@ -1,10 +1,13 @@
 package dev.carpool.planner.share;
 
 import dev.carpool.core.SharingMode;
+import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
-import dev.carpool.core.config.Topology;
+import dev.carpool.core.config.SiteLink;
+import dev.carpool.core.expression.Expressions;
+import dev.carpool.planner.ClusterView;
 import dev.carpool.planner.cost.CostModel;
 import dev.carpool.planner.share.Need.Family;
 import dev.carpool.planner.share.RetainedIndex.Holding;
@@ -75,8 +78,38 @@ public final class SharingSearch {
     }
 
     /** Returns a partition of the requests into groups. Once isExpired holds, the remaining requests stay unshared. */
-    public List<Group> search(List<Request> requests, Topology topology, BooleanSupplier isExpired) {
-        WaitLimit waitLimit = WaitLimit.forTopology(topology);
+    public List<Group> search(List<Request> requests, ClusterView view, BooleanSupplier isExpired) {
+        WaitLimit waitLimit = WaitLimit.forTopology(view.topology());
+        if (view.connectedSites().values().stream().anyMatch(sites -> sites.contains(SiteLink.REFERENCE_SITE_ID))) {
+            return share(requests, waitLimit, isExpired);
+        }
+        // While site 0 is offline, a cover with a lookup would make a fragment without one stale.
+        List<Group> groups = new ArrayList<>();
+        List<Request> withLookups = new ArrayList<>();
+        for (Request request : requests) {
+            if (hasLookup(request.fragment.definition())) {
+                withLookups.add(request);
+            } else {
+                groups.add(findCheapest(
+                        request,
+                        retained.findCovering(request.fragment).stream()
+                                .filter(holding -> !hasLookup(holding.definition))
+                                .toList()));
+            }
+        }
+        groups.addAll(share(withLookups, waitLimit, isExpired));
+        return groups;
+    }
+
+    private static boolean hasLookup(AggregateDefinition definition) {
+        return definition
+                .streamExpressions()
+                .flatMap(Expressions::streamLookups)
+                .findAny()
+                .isPresent();
+    }
+
+    private List<Group> share(List<Request> requests, WaitLimit waitLimit, BooleanSupplier isExpired) {
         return switch (mode) {
             case NONE -> requests.stream().map(Group::ofOwnCover).toList();
             case WINDOW -> shareWithinWindow(requests, waitLimit, isExpired);
