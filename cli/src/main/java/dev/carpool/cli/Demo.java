@@ -27,7 +27,7 @@ import java.util.function.ToLongFunction;
 final class Demo {
     private static final int TRACE_SECONDS = 3600;
     private static final int SPEED = 180;
-    private static final int WRITE_MULTIPLIER = 20;
+    private static final int WRITE_MULTIPLIER = 3;
     private static final int SNAPSHOT_INTERVAL_MS = 2000;
     /** With fewer cores, the demo has fewer nodes and queries, since every node is a JVM of its own. */
     private static final int FULL_SIZE_CORE_COUNT = 8;
@@ -44,7 +44,7 @@ final class Demo {
     private final int coreCount = Runtime.getRuntime().availableProcessors();
     private final boolean isFullSize = coreCount >= FULL_SIZE_CORE_COUNT;
     private final Chain chain = new Chain(
-            new ChainSpec(isFullSize ? 6 : 3, 1, 400, 1000, isFullSize ? 500 : 300, ChainSpec.DEFAULT_END_DATE, 1));
+            new ChainSpec(isFullSize ? 4 : 2, 1, 400, 1000, isFullSize ? 1500 : 800, ChainSpec.DEFAULT_END_DATE, 1));
     private final long startNanos = System.nanoTime();
 
     Demo(Path directory, Consumer<String> output) {
@@ -58,7 +58,7 @@ final class Demo {
         printProgress("Generating %d stores and a warehouse with %d days of sales"
                 .formatted(chain.getSpec().storeCount(), chain.getSpec().dayCount()));
         long rowCount = new DataGenerator(chain.getSpec(), dataDirectory).generateSites(Set.of(), _ -> {});
-        int queriesPerHour = Math.clamp(250L * coreCount, 300, 3000);
+        int queriesPerHour = Math.clamp(60L * coreCount, 200, 1000);
         List<TraceQuery> trace = WorkloadGenerator.generate(
                 chain,
                 new WorkloadSpec(
@@ -79,7 +79,7 @@ final class Demo {
 
     private Run runCluster(String sharing, List<TraceQuery> trace) throws IOException, InterruptedException {
         int coordinatorCount = isFullSize ? 3 : 1;
-        int hubCount = 2;
+        int hubCount = isFullSize ? 2 : 1;
         printProgress("sharing=%s: starting %d processes (coordinators: %d, hubs: %d, sites: %d)"
                 .formatted(
                         sharing,

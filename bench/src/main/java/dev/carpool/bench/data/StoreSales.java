@@ -107,7 +107,7 @@ public final class StoreSales {
         double customerCount = 20
                 + chain.getSpec().linesPerDay() * chain.getSite(homeIndex + 1).size();
         double uniform = random.nextDouble();
-        long customerIndex = (long) (customerCount * uniform * uniform) * storeCount + homeIndex;
+        long customerIndex = ((long) (customerCount * uniform * uniform)) * storeCount + homeIndex;
         return 6_000_000_000L + customerIndex % CARD_NUMBER_MODULUS * 387_420_489 % CARD_NUMBER_MODULUS;
     }
 

@@ -34,7 +34,7 @@ public record WorkloadSpec(
     public WorkloadSpec {
         Arguments.checkRange("--duration", durationSeconds, 1, 7 * 86_400);
         Arguments.checkRange(
-                "--rate", queriesPerHour, 1, Math.min(MAX_QUERY_COUNT, MAX_QUERY_COUNT * 3600L / durationSeconds));
+                "--rate", queriesPerHour, 1, Math.min(MAX_QUERY_COUNT, MAX_QUERY_COUNT * 3600.0 / durationSeconds));
         Arguments.checkRange("--burst-size", burstSize, 1, 20_000);
     }
 }
