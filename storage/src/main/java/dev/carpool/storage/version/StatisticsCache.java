@@ -132,7 +132,8 @@ final class StatisticsCache {
     private static ColumnStatistics estimateColumn(Connection connection, ColumnSchema column, long rowCount)
             throws SQLException {
         String sql = """
-                SELECT sum(n), count(*), count(*) FILTER (n = 1), sum(n * log2(n)), sum(n) FILTER (v IS NULL)
+                SELECT sum(n), count(*), count(*) FILTER (n = 1), sum(n * log2(n)),
+                    coalesce(sum(n) FILTER (v IS NULL), 0)
                 FROM (SELECT %s AS v, count(*) AS n FROM temp.sampled_rows GROUP BY 1)""".formatted(quoteIdentifier(column.name()));
         return Database.query(connection, sql, row -> {
                     double sampleCount = Math.max(1, row.getDouble(1));
