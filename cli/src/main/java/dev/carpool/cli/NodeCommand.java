@@ -1,40 +1,61 @@
 package dev.carpool.cli;
 
 import dev.carpool.cli.cluster.NodeFile;
+import dev.carpool.core.Node;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.gateway.CoordinatorNode;
 import dev.carpool.hub.HubNode;
 import dev.carpool.site.SiteNode;
+import dev.carpool.transport.http.HttpServer;
+import dev.carpool.transport.http.Routes;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.Metrics;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.Callable;
-import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** Runs one node until the process is told to stop. */
 @Command(name = "node", description = "Runs one node in the foreground.")
 final class NodeCommand implements Callable<Integer> {
+    private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
+    private static final long MIN_FREE_MIB = 32;
+
     @Option(names = "--config", required = true, paramLabel = "FILE", description = "The node's node.json.")
     private Path configFile = Path.of("");
 
     @Override
     public Integer call() throws Exception {
         NodeConfig config = NodeFile.read(configFile);
-        AutoCloseable node = switch (config.role()) {
+        NodeSupervisor supervisor = new NodeSupervisor(
+                () -> startNode(config),
+                reason -> startFailureServer(config, reason),
+                () -> config.dataDirectory().toFile().getUsableSpace() >= MIN_FREE_MIB << 20,
+                System.nanoTime());
+        Runtime.getRuntime().addShutdownHook(new Thread(supervisor::close));
+        while (true) {
+            Thread.sleep(CHECK_INTERVAL);
+            supervisor.checkNode(System.nanoTime());
+        }
+    }
+
+    private static Node startNode(NodeConfig config) {
+        // A gauge stays bound to the first object that registers its name.
+        Metrics.globalRegistry.getMeters().stream()
+                .filter(meter ->
+                        meter instanceof Gauge && meter.getId().getName().startsWith("carpool."))
+                .forEach(Metrics.globalRegistry::remove);
+        return switch (config.role()) {
             case COORDINATOR -> CoordinatorNode.start(config);
             case HUB -> HubNode.start(config);
             case SITE -> SiteNode.start(config);
         };
-        Runtime.getRuntime().addShutdownHook(new Thread(() -> closeNode(node)));
-        Thread.currentThread().join();
-        return 0;
     }
 
-    private static void closeNode(AutoCloseable node) {
-        try {
-            node.close();
-        } catch (Exception e) {
-            LoggerFactory.getLogger(NodeCommand.class).warn("The node did not close cleanly", e);
-        }
+    private static Runnable startFailureServer(NodeConfig config, String reason) {
+        String message = "%s stopped after a disk error, and restarts once its data directory has %d MiB free: %s"
+                .formatted(config.name(), MIN_FREE_MIB, reason);
+        return HttpServer.start(config, Routes.createUnavailable(message))::close;
     }
 }

@@ -6,6 +6,7 @@ import dev.carpool.coordinator.query.QueryService;
 import dev.carpool.coordinator.schedule.HubCluster;
 import dev.carpool.coordinator.schedule.QueryScheduler;
 import dev.carpool.coordinator.schedule.ResultReader;
+import dev.carpool.core.Node;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.gateway.http.QueryRoutes;
@@ -16,19 +17,23 @@ import dev.carpool.transport.http.Routes;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A running coordinator: the query log, the scheduler while it leads, and the client protocols. */
-public final class CoordinatorNode implements AutoCloseable {
+public final class CoordinatorNode implements Node {
     private static final Logger LOG = LoggerFactory.getLogger(CoordinatorNode.class);
 
     private final Deque<AutoCloseable> components = new ArrayDeque<>();
 
     /** Created first, because addMetrics installs the registry in which the components record. */
     private final Routes routes = new Routes().addMetrics();
+
+    private Supplier<Optional<String>> failureCheck = Optional::empty;
 
     private CoordinatorNode() {}
 
@@ -44,6 +49,11 @@ public final class CoordinatorNode implements AutoCloseable {
     static CoordinatorNode start(
             NodeConfig config, LongFunction<QueryScheduler> schedulerFactory, ResultReader resultReader) {
         return create(node -> node.startServices(config, schedulerFactory, resultReader));
+    }
+
+    @Override
+    public Optional<String> findStorageFailure() {
+        return failureCheck.get();
     }
 
     /** Stops the components in the reverse order of their start. */
@@ -77,6 +87,7 @@ public final class CoordinatorNode implements AutoCloseable {
         QueryService service = addComponent(
                 new QueryService(config, log, peers, schedulerFactory, resultReader, InstantSource.system()));
         addComponent(PostgresServer.start(config, service, peers));
+        failureCheck = log::findFailure;
         routes.addHealth(log::findUnavailableReason);
         new QueryRoutes(service, log).addTo(routes);
         new StatusRoutes(config.name(), log, service.getReports()).addTo(routes);

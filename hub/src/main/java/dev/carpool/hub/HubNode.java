@@ -2,6 +2,7 @@ package dev.carpool.hub;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.Node;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.Settings;
@@ -18,15 +19,19 @@ import dev.carpool.transport.http.Routes;
 import dev.carpool.transport.rpc.RpcHandlers;
 import dev.carpool.transport.rpc.RpcOptions;
 import dev.carpool.transport.rpc.RpcServer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A running hub: it receives transfers from sites, retains them, runs residual queries and stores their results. */
-public final class HubNode implements AutoCloseable {
+public final class HubNode implements Node {
     private static final Logger LOG = LoggerFactory.getLogger(HubNode.class);
 
     /** DuckDB's cost for each statement grows with its threads, and a hub runs many statements at once anyway. */
@@ -34,6 +39,8 @@ public final class HubNode implements AutoCloseable {
 
     /** In the order in which they close. */
     private final Deque<AutoCloseable> components = new ArrayDeque<>();
+
+    private final List<Supplier<Optional<String>>> failureChecks = new ArrayList<>();
 
     private HubNode() {}
 
@@ -47,6 +54,11 @@ public final class HubNode implements AutoCloseable {
             throw e;
         }
         return node;
+    }
+
+    @Override
+    public Optional<String> findStorageFailure() {
+        return failureChecks.stream().flatMap(check -> check.get().stream()).findFirst();
     }
 
     @Override
@@ -68,6 +80,8 @@ public final class HubNode implements AutoCloseable {
                         ErrorCode.CONFIG_FILE_ERROR, "The topology does not list this hub: name=" + config.name()));
         // The registry that serves the metrics must exist before any component registers one.
         Routes routes = new Routes().addHealth(Optional::empty).addMetrics();
+        // Closed after the databases. The cells may be what fills the disk.
+        addComponent(() -> Files.deleteIfExists(config.dataDirectory().resolve(HubAggregateStore.CELL_FILE_NAME)));
         Settings settings = config.settings();
         long threadCount = settings.getLong(
                 "hub.threads",
@@ -84,12 +98,13 @@ public final class HubNode implements AutoCloseable {
         ReferenceStore references = links.getReferenceStore();
         HubAggregateStore store =
                 addComponent(new HubAggregateStore(config, database, gateway, references, handlers, peers::getClient));
-        addComponent(new HubExecutor(
-                        config,
-                        new HubExecutor.Databases(database, serialDatabase),
-                        new HubExecutor.Sources(gateway, references, store),
-                        peers))
-                .registerMethods(handlers);
+        HubExecutor executor = addComponent(new HubExecutor(
+                config,
+                new HubExecutor.Databases(database, serialDatabase),
+                new HubExecutor.Sources(gateway, references, store),
+                peers));
+        executor.registerMethods(handlers);
+        failureChecks.add(executor::findStorageFailure);
         addComponent(RpcServer.start(config.listenHost(), address.rpcPort(), RpcOptions.of(config), handlers));
         addComponent(HttpServer.start(config, routes));
     }
@@ -99,6 +114,7 @@ public final class HubNode implements AutoCloseable {
         Database database = addComponent(
                 Database.open(new Database.Options(null, Math.toIntExact(threadCount), memoryMib, spillDirectory)));
         database.run(PostgresFunctions::install);
+        failureChecks.add(() -> database.findStorageFailure().map(CarpoolException::getMessage));
         return database;
     }
 

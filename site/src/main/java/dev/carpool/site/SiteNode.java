@@ -1,5 +1,8 @@
 package dev.carpool.site;
 
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.Node;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.Settings;
 import dev.carpool.site.postgres.PostgresSource;
@@ -13,20 +16,23 @@ import dev.carpool.transport.http.HttpServer;
 import dev.carpool.transport.http.Routes;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A site process: its source, its versioned store, its links to the hubs, and its HTTP API. */
-public final class SiteNode implements AutoCloseable {
+public final class SiteNode implements Node {
     private static final Logger LOGGER = LoggerFactory.getLogger(SiteNode.class);
     private static final long PURGE_INTERVAL_MINUTES = 10;
 
     /** Closed from first to last, the reverse of the order in which they were opened. */
     private final Deque<AutoCloseable> resources = new ArrayDeque<>();
 
+    private Supplier<Optional<String>> failureCheck = Optional::empty;
     private int httpPort;
 
     private SiteNode() {}
@@ -45,6 +51,11 @@ public final class SiteNode implements AutoCloseable {
 
     public int getHttpPort() {
         return httpPort;
+    }
+
+    @Override
+    public Optional<String> findStorageFailure() {
+        return failureCheck.get();
     }
 
     @Override
@@ -71,7 +82,15 @@ public final class SiteNode implements AutoCloseable {
         source.addRoutes(routes);
         HubLinks links = register(HubLinks.start(config, database, store));
         links.addRoutes(routes);
-        routes.addHealth(() -> source.findUnavailableReason().or(links::findUnavailableReason));
+        failureCheck = () -> database.findStorageFailure()
+                .filter(error -> !isCorruption(error))
+                .map(CarpoolException::getMessage)
+                .or(store::findLogFailure);
+        routes.addHealth(() -> database.findStorageFailure()
+                .filter(SiteNode::isCorruption)
+                .map(error -> "Restore this site's data directory: " + error.getMessage())
+                .or(source::findUnavailableReason)
+                .or(links::findUnavailableReason));
 
         ScheduledExecutorService purger = Executors.newSingleThreadScheduledExecutor(
                 Thread.ofPlatform().name("history-purge").daemon().factory());
@@ -79,6 +98,11 @@ public final class SiteNode implements AutoCloseable {
         var _ = purger.scheduleWithFixedDelay(
                 () -> purgeHistory(store), PURGE_INTERVAL_MINUTES, PURGE_INTERVAL_MINUTES, TimeUnit.MINUTES);
         httpPort = register(HttpServer.start(config, routes)).getPort();
+    }
+
+    /** A restart does not repair a corrupt block, and the site can still serve the others. */
+    private static boolean isCorruption(CarpoolException error) {
+        return error.getCode() == ErrorCode.DATA_CORRUPTED;
     }
 
     private <T extends AutoCloseable> T register(T resource) {

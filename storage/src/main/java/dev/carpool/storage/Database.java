@@ -13,6 +13,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -33,6 +34,7 @@ public final class Database implements AutoCloseable {
     private final BlockingQueue<PooledConnection> idleConnections = new ArrayBlockingQueue<>(MAX_IDLE_CONNECTIONS);
     private final Set<DuckDBConnection> pooledConnections = ConcurrentHashMap.newKeySet();
     private final List<ConnectionTask> initializers = new CopyOnWriteArrayList<>();
+    private volatile @Nullable CarpoolException storageFailure;
 
     /**
      * The location and resource limits of a database.
@@ -145,8 +147,15 @@ public final class Database implements AutoCloseable {
                 }
             }
         } catch (SQLException e) {
-            throw DuckDbErrors.translate(e);
+            throw recordFailure(DuckDbErrors.translate(e));
+        } catch (CarpoolException e) {
+            throw recordFailure(e);
         }
+    }
+
+    /** Returns the latest error of a pooled connection that showed a full or damaged disk, or an invalidated database. */
+    public Optional<CarpoolException> findStorageFailure() {
+        return Optional.ofNullable(storageFailure);
     }
 
     /** Like {@link #call}, without a result. */
@@ -244,6 +253,13 @@ public final class Database implements AutoCloseable {
         } catch (SQLException e) {
             throw DuckDbErrors.translate(e);
         }
+    }
+
+    private CarpoolException recordFailure(CarpoolException error) {
+        if (DuckDbErrors.isStorageFailure(error)) {
+            storageFailure = error;
+        }
+        return error;
     }
 
     private void initialize(PooledConnection pooled) throws SQLException {

@@ -4,8 +4,10 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Gives DuckDB's errors, which carry only a message, the SQLSTATE that PostgreSQL reports for the same cause. */
 public final class DuckDbErrors {
@@ -59,6 +61,12 @@ public final class DuckDbErrors {
             new Rule("^Not implemented:", ErrorCode.FEATURE_NOT_SUPPORTED),
             new Rule("^Permission:", ErrorCode.INSUFFICIENT_PRIVILEGE));
 
+    /** Anchored, because the rest of a message can quote a user's text. */
+    private static final Pattern STORAGE_FAILURE = Pattern.compile(
+            "(Invalid Input Error: Attempting to execute an unsuccessful or closed pending query result\\s+Error: )?"
+                    + "(FATAL Error: |(IO|TransactionContext) Error: .*(No space left on device|Input/output error"
+                    + "|Corrupt database file|Could not read enough bytes))");
+
     private record Rule(Pattern pattern, ErrorCode code) {
         Rule(String regex, ErrorCode code) {
             this(Pattern.compile(regex), code);
@@ -66,6 +74,15 @@ public final class DuckDbErrors {
     }
 
     private DuckDbErrors() {}
+
+    /** Returns whether an error or its cause shows a full or damaged disk, or that DuckDB has invalidated a database. */
+    static boolean isStorageFailure(Throwable error) {
+        return Stream.iterate(error, Objects::nonNull, Throwable::getCause)
+                .anyMatch(cause -> cause instanceof SQLException
+                        && STORAGE_FAILURE
+                                .matcher(String.valueOf(cause.getMessage()))
+                                .lookingAt());
+    }
 
     /** Translates an error. The message omits the excerpt of generated SQL, which stays in the cause. */
     public static CarpoolException translate(SQLException exception) {

@@ -144,9 +144,16 @@ public final class QueryLog implements AutoCloseable {
         return hasCaughtUp;
     }
 
+    /** Returns the error after which this replica takes no part in the group until it is started again. */
+    public Optional<String> findFailure() {
+        return raft.isAlive()
+                ? Optional.empty()
+                : Optional.of("The query log has stopped after an error; see this node's log");
+    }
+
     public Optional<String> findUnavailableReason() {
         if (!raft.isAlive()) {
-            return Optional.of("The query log has stopped after an error. See this node's log, and restart it");
+            return findFailure();
         }
         if (!hasCaughtUp) {
             return Optional.of(

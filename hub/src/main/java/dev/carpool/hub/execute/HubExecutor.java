@@ -21,6 +21,7 @@ import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -114,6 +115,10 @@ public final class HubExecutor implements AutoCloseable {
         forHubs.registerAsync(HubMethods.FETCH_FRAGMENT, (request, _) -> fetchFragment(request));
         forHubs.registerAsync(
                 HubMethods.STORE_PAGE, (page, _) -> resultLog.appendPage(page).thenApply(_ -> Empty.INSTANCE));
+    }
+
+    public Optional<String> findStorageFailure() {
+        return resultLog.findWriteFailure();
     }
 
     @Override

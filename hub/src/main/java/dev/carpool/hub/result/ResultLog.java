@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -50,6 +51,7 @@ public final class ResultLog implements AutoCloseable {
     private long nextSegmentNumber;
     private long totalBytes;
     private volatile boolean isClosed;
+    private volatile @Nullable String writeFailure;
 
     /** Pages stay readable for at least {@code retention}. */
     public record Options(Path directory, Duration retention, long maxBytes) {}
@@ -116,6 +118,11 @@ public final class ResultLog implements AutoCloseable {
         }
     }
 
+    /** Returns the latest error of the disk. */
+    public Optional<String> findWriteFailure() {
+        return Optional.ofNullable(writeFailure);
+    }
+
     @Override
     public void close() {
         isClosed = true;
@@ -155,6 +162,7 @@ public final class ResultLog implements AutoCloseable {
                 // After a failed write or fsync the file's tail is unknown, so later pages go to a new segment.
                 closeChannel();
                 CarpoolException error = new CarpoolException(ErrorCode.IO_ERROR, "Cannot store result: " + e, e);
+                writeFailure = error.getMessage();
                 batch.forEach(append -> append.durable.completeExceptionally(error));
             }
         }

@@ -30,6 +30,8 @@ import org.slf4j.LoggerFactory;
 
 /** The aggregate store of a hub. docs/retention.md describes how it works. */
 public final class HubAggregateStore implements AggregateStore, AutoCloseable {
+    public static final String CELL_FILE_NAME = "cells.duckdb";
+
     private static final Logger LOG = LoggerFactory.getLogger(HubAggregateStore.class);
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(5);
 

@@ -48,7 +48,7 @@ final class StoreContext implements AutoCloseable {
         this.database = database;
         this.gateway = gateway;
         this.references = references;
-        Path file = directory.resolve("cells.duckdb");
+        Path file = directory.resolve(HubAggregateStore.CELL_FILE_NAME);
         try {
             Files.createDirectories(directory);
             Files.deleteIfExists(file);

@@ -131,8 +131,7 @@ final class CommitLog implements AutoCloseable {
     }
 
     Optional<String> findFailure() {
-        return Optional.ofNullable(failure)
-                .map(error -> "The commit log failed; repair the disk and restart the site: " + error.getMessage());
+        return Optional.ofNullable(failure).map(error -> "The commit log failed:  " + error.getMessage());
     }
 
     @Override

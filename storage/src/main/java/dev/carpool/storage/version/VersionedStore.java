@@ -214,6 +214,11 @@ public final class VersionedStore implements AutoCloseable {
                 .or(log::findFailure);
     }
 
+    /** Returns the error after which the commit log accepts no commit until the store is opened again. */
+    public Optional<String> findLogFailure() {
+        return log.findFailure();
+    }
+
     /** Fences the store if it lacks a commit that another node has seen, in the given incarnation. */
     public void verifyHighWaterMark(long seenIncarnation, long seenCommitVersion) {
         highestSeenIncarnation.accumulateAndGet(seenIncarnation, Math::max);

@@ -17,6 +17,8 @@ import java.util.stream.Stream;
 
 /** The route table of an {@link HttpServer}. The first matching route applies. */
 public final class Routes {
+    private static final int MAX_SEGMENT_COUNT = 4;
+
     /** Runs on a virtual thread and may block. A thrown exception becomes an error response. */
     @FunctionalInterface
     public interface Handler {
@@ -39,6 +41,21 @@ public final class Routes {
     }
 
     private final List<Route> routes = new CopyOnWriteArrayList<>();
+
+    /** Returns routes that answer every request with 503 and the reason, since 404 would deny that a query exists. */
+    public static Routes createUnavailable(String reason) {
+        Routes routes = new Routes();
+        for (int segmentCount = 1; segmentCount <= MAX_SEGMENT_COUNT; segmentCount++) {
+            for (String method : List.of("GET", "POST", "DELETE")) {
+                routes.add(
+                        method,
+                        "/{segment}".repeat(segmentCount),
+                        Access.PUBLIC,
+                        _ -> HttpResponse.error(new CarpoolException(ErrorCode.CANNOT_CONNECT_NOW, reason)));
+            }
+        }
+        return routes;
+    }
 
     /** Adds a route. A segment of pattern in braces, such as {@code {query_id}}, is a path parameter. */
     public Routes add(String method, String pattern, Access access, Handler handler) {
