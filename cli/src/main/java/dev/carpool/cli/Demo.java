@@ -100,7 +100,7 @@ final class Demo {
         try {
             cluster.start();
             printProgress("sharing=%s: replaying while every site commits".formatted(sharing));
-            ReplayOptions options = new ReplayOptions(SPEED, WRITE_MULTIPLIER, 0, 0.01, Duration.ofSeconds(120), 1);
+            ReplayOptions options = new ReplayOptions(SPEED, WRITE_MULTIPLIER, 0, 0.01, Duration.ofMinutes(2), 1);
             report = new Replayer(
                             ClusterFiles.readEndpoints(cluster.getClusterFile()), chain, options, this::printProgress)
                     .replayTrace(trace, historyFile);

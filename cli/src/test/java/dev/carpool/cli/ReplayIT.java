@@ -59,7 +59,7 @@ class ReplayIT {
             Replayer replayer = new Replayer(
                     ClusterFiles.readEndpoints(cluster.getClusterFile()),
                     chain,
-                    new ReplayOptions(900, 30, 0.1, 0.1, Duration.ofSeconds(180), 7),
+                    new ReplayOptions(900, 30, 0.1, 0.1, Duration.ofMinutes(3), 7),
                     _ -> {});
             // The second run reads what the first one left on the hubs, after more commits.
             for (int runIndex = 0; runIndex < 2; runIndex++) {
