@@ -120,6 +120,7 @@ public final class ClusterDirectory {
                 throws IOException {
             Path nodeDirectory = getNodeDirectory(name);
             TlsFiles tls = authority.issue(name, List.of(host), nodeDirectory.resolve("tls"));
+            Path caCopy = Files.write(nodeDirectory.resolve("tls/ca.pem"), Files.readAllBytes(tls.caFile()));
             boolean isLoopback = host.equals(LOOPBACK);
             int postgresPort = role == Role.COORDINATOR ? port + 3 : 0;
             // A source URL holds a password, so only its own site receives it.
@@ -141,7 +142,7 @@ public final class ClusterDirectory {
                             site == null ? null : site.importDirectory(),
                             Path.of("bootstrap.marker"),
                             new TlsFiles(
-                                    nodeDirectory.relativize(tls.caFile()),
+                                    nodeDirectory.relativize(caCopy),
                                     nodeDirectory.relativize(tls.certificateFile()),
                                     nodeDirectory.relativize(tls.keyFile())),
                             users,
