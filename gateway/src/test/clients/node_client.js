@@ -11,7 +11,10 @@ async function main() {
     assert.deepStrictEqual(rows, [{ id, name: `item ${id}`, price: (id * 1.25).toFixed(2) }]);
   }
   const results = await client.query("SELECT 1 AS a; SELECT 2 AS b");
-  assert.deepStrictEqual(results.map((result) => result.rows), [[{ a: 1 }], [{ b: 2 }]]);
+  assert.deepStrictEqual(
+    results.map((result) => result.rows),
+    [[{ a: 1 }], [{ b: 2 }]],
+  );
   await assert.rejects(client.query("SELECT missing FROM items WHERE id = $1", [1]), { code: "42703" });
   const { rows } = await client.query("SELECT id FROM items WHERE id = ANY($1) ORDER BY id", [[3, 4]]);
   assert.deepStrictEqual(rows, [{ id: 3 }, { id: 4 }]);

@@ -22,6 +22,9 @@ public final class TestingPostgres implements AutoCloseable {
     public static final String USER = "postgres";
 
     private static final Path DEBIAN_INSTALL_DIRECTORY = Path.of("/usr/lib/postgresql");
+    /** The version whose behavior Carpool follows. Without it, the tests use the newest installed version. */
+    private static final Path PREFERRED_BINARY_DIRECTORY = DEBIAN_INSTALL_DIRECTORY.resolve("15/bin");
+
     private static final boolean IS_ROOT = "root".equals(System.getProperty("user.name"));
 
     private final Path binaryDirectory;
@@ -134,6 +137,9 @@ public final class TestingPostgres implements AutoCloseable {
     }
 
     private static Path findBinaryDirectory() throws IOException {
+        if (Files.exists(PREFERRED_BINARY_DIRECTORY.resolve("initdb"))) {
+            return PREFERRED_BINARY_DIRECTORY;
+        }
         if (Files.isDirectory(DEBIAN_INSTALL_DIRECTORY)) {
             try (Stream<Path> versions = Files.list(DEBIAN_INSTALL_DIRECTORY)) {
                 Optional<Path> newest = versions.map(version -> version.resolve("bin"))

@@ -20,8 +20,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
@@ -37,7 +35,6 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.postgresql.PGConnection;
 
 /** The same fixture in PostgreSQL and in DuckDB, where bound queries run without being decomposed. */
 final class TestingEngines implements AutoCloseable {
@@ -98,19 +95,6 @@ final class TestingEngines implements AutoCloseable {
                         expandAlternatives(text.substring(0, matcher.start()) + choice + text.substring(matcher.end()))
                                 .stream())
                 .toList();
-    }
-
-    /** Loads a file of rows with fields separated by a vertical bar. */
-    void loadTable(String table, Path file) throws SQLException, IOException {
-        try (InputStream input = Files.newInputStream(file)) {
-            connection
-                    .unwrap(PGConnection.class)
-                    .getCopyAPI()
-                    .copyIn("COPY " + table + " FROM STDIN (DELIMITER '|')", input);
-        }
-        Database.execute(connection, "ANALYZE " + table);
-        database.execute(
-                "COPY " + table + " FROM " + SqlText.quoteLiteral(file.toString()) + " (DELIMITER '|', HEADER false)");
     }
 
     Catalog getCatalog() {
