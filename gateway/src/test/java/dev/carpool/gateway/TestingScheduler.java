@@ -80,7 +80,12 @@ final class TestingScheduler implements ResultReader, AutoCloseable {
             }
 
             @Override
-            public List<?> getWindows() {
+            public List<?> getSavings() {
+                return List.of();
+            }
+
+            @Override
+            public List<?> getWindows(long queryId) {
                 return List.of(Map.of("window_id", 1));
             }
 

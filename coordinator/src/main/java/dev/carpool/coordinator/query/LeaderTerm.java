@@ -86,7 +86,13 @@ final class LeaderTerm implements AutoCloseable {
                     }
                     return new Outcome.Failed(clock.millis(), failure.getCode(), failure.getMessage());
                 })
-                .thenAccept(outcome -> commitOutcome(new Command.Finish(query.queryId(), term, outcome), watch));
+                .thenAccept(outcome -> {
+                    if (isRunning(watch)) {
+                        QueryMetrics.recordOutcome(
+                                outcome, Duration.ofNanos(System.nanoTime() - watch.appliedAtNanos()));
+                    }
+                    commitOutcome(new Command.Finish(query.queryId(), term, outcome), watch);
+                });
     }
 
     private CompletableFuture<Outcome> executeQuery(

@@ -9,6 +9,7 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Json;
 import dev.carpool.transport.rpc.Priority;
 import dev.carpool.transport.rpc.RpcMethod;
+import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
@@ -18,6 +19,8 @@ public final class SchedulerReports {
     private static final RpcMethod<Request, Report> GET_REPORT =
             new RpcMethod<>(72, "get_scheduler_report", Request.class, Report.class, Priority.DELTA);
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
+    /** The plan of a large window has several megabytes. */
+    private static final Duration WINDOW_PLAN_TIMEOUT = Duration.ofSeconds(15);
 
     private final String nodeName;
     private final QueryLog log;
@@ -28,12 +31,14 @@ public final class SchedulerReports {
     public enum Topic {
         BACKLOG_MS,
         STATUS,
+        /** Takes a query id, or 0 for all windows. */
         WINDOWS,
-        /** A JSON null if the window is unknown. */
+        SAVINGS,
+        /** Takes a window id. A JSON null if the window is unknown. */
         WINDOW_PLAN
     }
 
-    record Request(Topic topic, long windowId) {}
+    record Request(Topic topic, long id) {}
 
     record Report(JsonNode value) {}
 
@@ -42,19 +47,23 @@ public final class SchedulerReports {
         this.log = log;
         this.runner = runner;
         this.peers = peers;
+        Metrics.gauge(
+                "carpool.leader", runner, current -> current.findScheduler().isPresent() ? 1 : 0);
         peers.getHandlers().register(GET_REPORT, (request, call) -> createReport(request));
     }
 
-    /** Returns a report as JSON, or throws CANNOT_CONNECT_NOW. windowId applies to WINDOW_PLAN only. */
-    public JsonNode getReport(Topic topic, long windowId) {
+    /** Returns a report as JSON, or throws CANNOT_CONNECT_NOW. id is 0 for a topic that takes none. */
+    public JsonNode getReport(Topic topic, long id) {
         String leader = log.findLeader()
                 .orElseThrow(() -> new CarpoolException(ErrorCode.CANNOT_CONNECT_NOW, "No leader is known"));
-        Request request = new Request(topic, windowId);
+        Request request = new Request(topic, id);
         if (leader.equals(nodeName)) {
             return createReport(request).value();
         }
         try {
-            return peers.call(leader, GET_REPORT, request, TIMEOUT).join().value();
+            return peers.call(leader, GET_REPORT, request, topic == Topic.WINDOW_PLAN ? WINDOW_PLAN_TIMEOUT : TIMEOUT)
+                    .join()
+                    .value();
         } catch (CompletionException e) {
             throw new CarpoolException(
                     ErrorCode.CANNOT_CONNECT_NOW,
@@ -70,8 +79,9 @@ public final class SchedulerReports {
         Optional<?> value = switch (request.topic()) {
             case BACKLOG_MS -> Optional.of(scheduler.getBacklog().toMillis());
             case STATUS -> Optional.of(scheduler.getStatus());
-            case WINDOWS -> Optional.of(scheduler.getWindows());
-            case WINDOW_PLAN -> scheduler.findWindowPlan(request.windowId());
+            case WINDOWS -> Optional.of(scheduler.getWindows(request.id()));
+            case SAVINGS -> Optional.of(scheduler.getSavings());
+            case WINDOW_PLAN -> scheduler.findWindowPlan(request.id());
         };
         return new Report(value.<JsonNode>map(Json.MAPPER::valueToTree).orElse(Json.MAPPER.nullNode()));
     }

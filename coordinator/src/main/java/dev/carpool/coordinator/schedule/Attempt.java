@@ -32,6 +32,8 @@ final class Attempt {
     ResultHandle result;
 
     boolean isFinished;
+    /** The planner's estimate of the bytes that one member would transfer alone. */
+    long unsharedBytes;
 
     /** Queries with equal keys have the same answer. {@code allowsRerun} lets an outdated attempt give up. */
     record Key(CompiledQuery compiled, ExplainMode explainMode, long version, boolean allowsRerun) {}

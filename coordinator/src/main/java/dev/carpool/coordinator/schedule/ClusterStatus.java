@@ -27,7 +27,11 @@ record ClusterStatus(Topology topology, List<HubSnapshot> hubs) {
             double bandwidthMbit,
             boolean connected,
             List<String> hubs,
-            @Nullable Long lagMs) {}
+            @Nullable Long lagMs,
+            long bytesSent,
+            long bytesReceived,
+            long bytesSentPerSecond,
+            long bytesReceivedPerSecond) {}
 
     List<HubStatus> describeHubs() {
         return hubs.stream()
@@ -35,11 +39,24 @@ record ClusterStatus(Topology topology, List<HubSnapshot> hubs) {
                 .toList();
     }
 
-    List<SiteStatus> describeSites() {
-        return topology.sites().stream().map(this::describeSite).toList();
+    List<SiteStatus> describeSites(TrafficMonitor traffic, long nanos) {
+        return topology.sites().stream()
+                .map(site -> describeSite(site, traffic.getSiteTraffic(site.siteId(), nanos)))
+                .toList();
     }
 
-    private SiteStatus describeSite(SiteLink site) {
+    long countLiveHubs() {
+        return hubs.stream().filter(HubSnapshot::isLive).count();
+    }
+
+    long countDisconnectedSites() {
+        IntRanges connected = hubs.stream().map(HubSnapshot::connectedSites).reduce(IntRanges.EMPTY, IntRanges::union);
+        return topology.sites().stream()
+                .filter(site -> !connected.contains(site.siteId()))
+                .count();
+    }
+
+    private SiteStatus describeSite(SiteLink site, TrafficMonitor.SiteTraffic traffic) {
         List<String> connectedHubs = hubs.stream()
                 .filter(hub -> hub.connectedSites.contains(site.siteId()))
                 .map(HubSnapshot::name)
@@ -50,6 +67,15 @@ record ClusterStatus(Topology topology, List<HubSnapshot> hubs) {
                 .min(Comparator.naturalOrder())
                 .orElse(null);
         return new SiteStatus(
-                site.siteId(), site.region(), site.bandwidthMbit(), !connectedHubs.isEmpty(), connectedHubs, lagMs);
+                site.siteId(),
+                site.region(),
+                site.bandwidthMbit(),
+                !connectedHubs.isEmpty(),
+                connectedHubs,
+                lagMs,
+                traffic.total().fromSite(),
+                traffic.total().toSite(),
+                traffic.perSecond().fromSite(),
+                traffic.perSecond().toSite());
     }
 }

@@ -186,6 +186,7 @@ final class DispatchedWindow {
         }
         runs.put(attempt, run);
         attempt.window = this;
+        attempt.unsharedBytes = run.plan.unsharedBytes();
     }
 
     /** Checks that each site is read exactly once, and that no hub failed while the window was being planned. */

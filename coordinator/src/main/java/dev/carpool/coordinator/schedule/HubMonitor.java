@@ -40,6 +40,7 @@ final class HubMonitor {
     private final Duration hubTimeout;
     private final Listener listener;
     private final Map<String, HubState> hubs = new LinkedHashMap<>();
+    private final TrafficMonitor traffic = new TrafficMonitor();
     private Map<Integer, Map<String, TableStatistics>> statistics = Map.of();
     private @Nullable List<Slice> retained;
     private boolean hasStartupWaitEnded;
@@ -117,6 +118,10 @@ final class HubMonitor {
     /** Returns the latest status. Any thread may call it. */
     ClusterStatus getStatus() {
         return status;
+    }
+
+    TrafficMonitor getTraffic() {
+        return traffic;
     }
 
     private Stream<HubState> streamLiveHubs() {
@@ -204,6 +209,7 @@ final class HubMonitor {
         hub.statisticsTag = reply.statisticsTag();
         hub.retainedTag = reply.retainedTag();
         hub.confirmationAgesMs = reply.confirmationAgesMs();
+        traffic.addReport(hub.name, reply.traffic(), loop.getNanos());
         if (reply.retained() != null) {
             hub.retained = reply.retained();
             retained = null;

@@ -36,6 +36,7 @@ final class PlacedWindow {
      * An entry of {@code GET /v1/windows}.
      *
      * @param transferCount the covers that cross site links; the hubs already hold the others
+     * @param estimatedUnsharedBytes the transfers if each planned query ran alone, without queries that reused a result
      */
     record Summary(
             long windowId,
@@ -48,7 +49,8 @@ final class PlacedWindow {
             long transferCount,
             double planningMs,
             long estimatedBytes,
-            long actualBytes) {}
+            long actualBytes,
+            long estimatedUnsharedBytes) {}
 
     PlacedWindow(long windowId, Window window, WindowPlan plan, EventLoop loop) {
         this.windowId = windowId;
@@ -154,7 +156,15 @@ final class PlacedWindow {
                 plan.covers().stream().mapToLong(Cover::estimatedBytes).sum(),
                 IntStream.range(0, actualBytes.length())
                         .mapToLong(actualBytes::get)
+                        .sum(),
+                plan.queries().stream()
+                        .mapToLong(query -> query.unsharedBytes()
+                                * expandQueryIds(List.of(query.queryId())).size())
                         .sum());
+    }
+
+    boolean containsQuery(long queryId) {
+        return memberIds.values().stream().anyMatch(ids -> ids.contains(queryId));
     }
 
     private static Slice restrictSites(Slice slice, IntRanges sites) {

@@ -19,8 +19,11 @@ public interface QueryScheduler extends AutoCloseable {
     /** Returns the estimated time for which the work already accepted will occupy the cluster, for admission. */
     Duration getBacklog();
 
-    /** Returns the recent windows, as the JSON of {@code GET /v1/windows}. */
-    List<?> getWindows();
+    /** Returns the recent windows that planned a query, or all if queryId is 0, as the JSON of {@code GET /v1/windows}. */
+    List<?> getWindows(long queryId);
+
+    /** Returns the measured and the estimated unshared bytes over time, as the JSON of {@code GET /v1/savings}. */
+    List<?> getSavings();
 
     /** Returns the plan of a recent window, as JSON: its transfers, fragments and queries, and their hubs. */
     Optional<?> findWindowPlan(long windowId);

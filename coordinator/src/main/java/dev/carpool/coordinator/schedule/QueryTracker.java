@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +42,9 @@ final class QueryTracker {
     private final WindowGatherer gatherer;
     /** The attempts that an identical query may join: those running, and those completed at the current version. */
     private final Map<Attempt.Key, Attempt> sharedAttempts = new HashMap<>();
+
+    private final AtomicLong answerCount = new AtomicLong();
+    private final AtomicLong unsharedBytes = new AtomicLong();
 
     private long sharedVersion;
     private long sharedAtNanos;
@@ -72,6 +76,16 @@ final class QueryTracker {
 
     int getRunningAttemptCount() {
         return runningAttemptCount;
+    }
+
+    /** Any thread may call it. */
+    long getAnswerCount() {
+        return answerCount.get();
+    }
+
+    /** Returns the estimated bytes that the answered queries would have transferred alone. Any thread may call it. */
+    long getUnsharedBytes() {
+        return unsharedBytes.get();
     }
 
     /** Gives each query an attempt, and returns the new attempts: one window for each version, and EXPLAIN apart. */
@@ -209,6 +223,9 @@ final class QueryTracker {
     }
 
     private void completeQuery(PendingQuery query, Attempt attempt, ResultHandle result) {
+        answerCount.incrementAndGet();
+        unsharedBytes.addAndGet(attempt.unsharedBytes);
+        Metrics.counter("carpool.links.estimated_unshared.bytes").increment((double) attempt.unsharedBytes);
         IntRanges laggingSites = query.fallbackVersion == 0 ? IntRanges.EMPTY : query.laggingSites;
         query.outcome.complete(new QueryOutcome(
                 attempt.key.version(),

@@ -23,7 +23,7 @@ record WindowDetail(
     record RollUp(int index, int transferIndex, String definition, String sites, String dates, List<String> hubs) {}
 
     /** Identical queries, whose residual runs once on {@code mergeHub}. */
-    record Query(List<String> queryIds, List<Integer> fragmentIndexes, String mergeHub) {}
+    record Query(List<String> queryIds, List<Integer> fragmentIndexes, String mergeHub, long estimatedUnsharedBytes) {}
 
     static WindowDetail from(PlacedWindow window) {
         WindowPlan plan = window.plan;
@@ -39,7 +39,8 @@ record WindowDetail(
                         .map(query -> new Query(
                                 formatQueryIds(window, List.of(query.queryId())),
                                 query.fragmentIndexes(),
-                                query.mergeHub()))
+                                query.mergeHub(),
+                                query.unsharedBytes()))
                         .toList());
     }
 

@@ -1,8 +1,10 @@
 package dev.carpool.coordinator.schedule;
 
+import io.micrometer.core.instrument.Metrics;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /** The most recent windows, bounded in their number and in the queries that their plans hold. Thread-safe. */
 final class WindowHistory {
@@ -16,6 +18,9 @@ final class WindowHistory {
         while (windows.size() >= MAX_WINDOW_COUNT || queryCount > MAX_QUERY_COUNT) {
             queryCount -= windows.removeFirst().plan.queries().size();
         }
+        PlacedWindow.Summary summary = window.summarize();
+        Metrics.summary("carpool.window.queries").record(summary.queryCount());
+        Metrics.timer("carpool.window.planning").record(Math.round(summary.planningMs() * 1000), TimeUnit.MICROSECONDS);
         windows.addLast(window);
         queryCount += window.plan.queries().size();
     }

@@ -11,6 +11,8 @@ import dev.carpool.planner.protocol.Failure;
 import dev.carpool.planner.protocol.Heartbeat;
 import dev.carpool.planner.protocol.HubCaller;
 import dev.carpool.planner.protocol.RunQuery;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -24,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,6 +52,8 @@ final class WindowScheduler implements QueryScheduler {
     private final BacklogEstimator backlog;
     private final DispatchedWindow.Context dispatchContext;
     private final WindowHistory history = new WindowHistory();
+    private final SavingsHistory savings = new SavingsHistory();
+    private final List<Gauge> gauges;
     private final Map<Long, DispatchedWindow> openWindows = new LinkedHashMap<>();
     private final Set<PendingQuery> pendingQueries = ConcurrentHashMap.newKeySet();
     private long nextWindowId;
@@ -80,6 +85,7 @@ final class WindowScheduler implements QueryScheduler {
         backlog = new BacklogEstimator(topology, loop.getNanos());
         dispatchContext = new DispatchedWindow.Context(
                 term, options, loop, environment.random, calls, monitor, this.planner, events);
+        gauges = registerGauges();
         // Ids that start from the clock do not repeat those of an earlier scheduler.
         nextWindowId = loop.getEpochMicros();
         loop.execute(() -> {
@@ -107,8 +113,16 @@ final class WindowScheduler implements QueryScheduler {
     }
 
     @Override
-    public List<PlacedWindow.Summary> getWindows() {
-        return history.getWindows().stream().map(PlacedWindow::summarize).toList();
+    public List<PlacedWindow.Summary> getWindows(long queryId) {
+        return history.getWindows().stream()
+                .filter(window -> queryId == 0 || window.containsQuery(queryId))
+                .map(PlacedWindow::summarize)
+                .toList();
+    }
+
+    @Override
+    public List<SavingsHistory.Sample> getSavings() {
+        return savings.getSamples(sampleSavings());
     }
 
     @Override
@@ -127,13 +141,14 @@ final class WindowScheduler implements QueryScheduler {
         status.put("snapshot_version", currentVersion);
         status.put("backlog_ms", getBacklog().toMillis());
         status.put("hubs", cluster.describeHubs());
-        status.put("sites", cluster.describeSites());
+        status.put("sites", cluster.describeSites(monitor.getTraffic(), loop.getNanos()));
         return status;
     }
 
     @Override
     public void close() {
         isClosed = true;
+        gauges.forEach(Metrics.globalRegistry::remove);
         pendingQueries.forEach(query -> query.outcome.cancel(false));
         loop.execute(() -> {
             calls.cancelAll();
@@ -141,8 +156,32 @@ final class WindowScheduler implements QueryScheduler {
         });
     }
 
+    /** Only the leader has these gauges. */
+    private List<Gauge> registerGauges() {
+        return Stream.of(
+                        Gauge.builder(
+                                "carpool.hubs.live", () -> monitor.getStatus().countLiveHubs()),
+                        Gauge.builder(
+                                "carpool.sites.disconnected",
+                                () -> monitor.getStatus().countDisconnectedSites()),
+                        Gauge.builder(
+                                "carpool.backlog.seconds",
+                                () -> (double) getBacklog().toMillis() / 1000))
+                .map(builder -> builder.register(Metrics.globalRegistry))
+                .toList();
+    }
+
+    private SavingsHistory.Sample sampleSavings() {
+        return new SavingsHistory.Sample(
+                loop.getEpochMicros() / 1000,
+                tracker.getAnswerCount(),
+                monitor.getTraffic().getObservedByteCount(),
+                tracker.getUnsharedBytes());
+    }
+
     private void runTick() {
         loop.schedule(TICK_INTERVAL, this::runTick);
+        savings.addIfDue(loop.getNanos(), sampleSavings());
         closeWindowIfDue();
         backlog.update(
                 loop.getNanos(),

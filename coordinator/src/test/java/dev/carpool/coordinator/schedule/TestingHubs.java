@@ -11,6 +11,7 @@ import dev.carpool.planner.protocol.Failure;
 import dev.carpool.planner.protocol.GetInventory;
 import dev.carpool.planner.protocol.Heartbeat;
 import dev.carpool.planner.protocol.HubCaller;
+import dev.carpool.planner.protocol.LinkTraffic;
 import dev.carpool.planner.protocol.OpenWindow;
 import dev.carpool.planner.protocol.ProbeSite;
 import dev.carpool.planner.protocol.ReleaseWindow;
@@ -188,7 +189,9 @@ final class TestingHubs implements HubCaller {
                     hub.idleSites = hub.idleSites.subtract(IntRanges.of(probe.siteId()));
                     reply.accept(Empty.INSTANCE);
                 });
-            case GetInventory _ -> reply.accept(new GetInventory.Reply(1, STATISTICS, 1, List.of(), Map.of()));
+            case GetInventory _ ->
+                reply.accept(
+                        new GetInventory.Reply(1, STATISTICS, 1, List.of(), Map.of(), new LinkTraffic(1, Map.of())));
             case ResolveFilters resolve -> reply.accept(resolveFilters(resolve));
             case OpenWindow open -> {
                 checkTerm(hub, open.term());

@@ -34,7 +34,7 @@ class WindowSchedulerTest {
         simulation.submit("SELECT 1", Sites.ALL);
         simulation.runFor(Duration.ofMillis(5));
 
-        assertThat(simulation.scheduler.getWindows()).hasSize(1);
+        assertThat(simulation.scheduler.getWindows(0)).hasSize(1);
     }
 
     @Test
@@ -47,7 +47,7 @@ class WindowSchedulerTest {
         }
         simulation.runFor(SECOND);
 
-        assertThat(simulation.scheduler.getWindows()).singleElement().satisfies(window -> {
+        assertThat(simulation.scheduler.getWindows(0)).singleElement().satisfies(window -> {
             assertThat(window.queryCount()).isEqualTo(1000);
             assertThat(window.transferCount()).isEqualTo(1);
             WindowDetail detail =

@@ -1,6 +1,7 @@
 package dev.carpool.core.config;
 
 import java.util.List;
+import java.util.OptionalInt;
 
 /**
  * A site and its link. Site 0 is the head office, which holds the reference tables.
@@ -15,6 +16,13 @@ public record SiteLink(int siteId, String region, double bandwidthMbit, double r
     }
 
     /** Returns the node name of a site, which is also the common name of its certificate. */
+    /** The inverse of {@link #getNodeName}. Returns an empty value for the name of a hub or a coordinator. */
+    public static OptionalInt findSiteId(String nodeName) {
+        return nodeName.matches("site-[0-9]{1,10}")
+                ? OptionalInt.of(Integer.parseInt(nodeName.substring("site-".length())))
+                : OptionalInt.empty();
+    }
+
     public static String getNodeName(int siteId) {
         return "site-" + siteId;
     }

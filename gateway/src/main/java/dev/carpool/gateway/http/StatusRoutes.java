@@ -12,7 +12,7 @@ import dev.carpool.transport.http.Access;
 import dev.carpool.transport.http.HttpResponse;
 import dev.carpool.transport.http.Routes;
 
-/** The {@code /v1/status} and {@code /v1/windows} resources. */
+/** The {@code /v1/status}, {@code /v1/savings} and {@code /v1/windows} resources. */
 public final class StatusRoutes {
     private final String nodeName;
     private final QueryLog log;
@@ -30,7 +30,13 @@ public final class StatusRoutes {
                         "GET",
                         "/v1/windows",
                         Access.QUERY,
-                        _ -> HttpResponse.json(200, reports.getReport(Topic.WINDOWS, 0)))
+                        request -> HttpResponse.json(
+                                200, reports.getReport(Topic.WINDOWS, request.getLongParameter("query_id", 0))))
+                .add(
+                        "GET",
+                        "/v1/savings",
+                        Access.QUERY,
+                        _ -> HttpResponse.json(200, reports.getReport(Topic.SAVINGS, 0)))
                 // A window's plan shows the predicates of every user's queries.
                 .add(
                         "GET",

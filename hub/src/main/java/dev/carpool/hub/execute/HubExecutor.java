@@ -42,6 +42,7 @@ public final class HubExecutor implements AutoCloseable {
     private final HubWindow.Services windowServices;
     private final QueryExecution.Services services;
     private final FilterEvaluator filters;
+    private final SiteTrafficCounter traffic = new SiteTrafficCounter();
     private final HubInventory inventory;
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("hub-executor-timer").factory());
@@ -91,7 +92,9 @@ public final class HubExecutor implements AutoCloseable {
                 databases.parallel,
                 sources.references,
                 pool.getExecutor(Duration.ofMinutes(-1)));
-        inventory = new HubInventory(gateway, sources.store);
+        inventory = new HubInventory(gateway, sources.store, traffic);
+        Metrics.gauge("carpool.hub.connected_sites", gateway, sites ->
+                (double) sites.getConnectedSites().getSize());
         Metrics.gauge("carpool.hub.open_windows", windows, WindowRegistry::getWindowCount);
         var _ = timer.scheduleWithFixedDelay(windows::expireLeader, 1, 1, TimeUnit.SECONDS);
         var _ = timer.scheduleWithFixedDelay(pool::adjustThreadCount, 0, 250, TimeUnit.MILLISECONDS);
@@ -99,6 +102,7 @@ public final class HubExecutor implements AutoCloseable {
 
     /** Registers the methods, each for the role that calls it. A site may call none of them. */
     public void registerMethods(RpcHandlers handlers) {
+        handlers.addListener(traffic);
         RpcHandlers forCoordinators =
                 handlers.restrictTo(toNames(config.topology().coordinators())::contains);
         forCoordinators.register(HubMethods.HEARTBEAT, (request, _) -> handleHeartbeat(request));

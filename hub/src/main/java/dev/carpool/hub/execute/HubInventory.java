@@ -12,13 +12,15 @@ import java.util.concurrent.ThreadLocalRandom;
 final class HubInventory {
     private final ObservedSiteGateway gateway;
     private final AggregateStore store;
+    private final SiteTrafficCounter traffic;
     private Map<Integer, Map<String, TableStatistics>> statistics = Map.of();
     private List<Slice> retained = List.of();
     // A random start keeps the tags of a restarted hub apart from those that a coordinator remembers.
     private long statisticsTag = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE / 2);
     private long retainedTag = statisticsTag;
 
-    HubInventory(ObservedSiteGateway gateway, AggregateStore store) {
+    HubInventory(ObservedSiteGateway gateway, AggregateStore store, SiteTrafficCounter traffic) {
+        this.traffic = traffic;
         this.gateway = gateway;
         this.store = store;
     }
@@ -39,6 +41,7 @@ final class HubInventory {
                 request.statisticsTag() == statisticsTag ? null : statistics,
                 retainedTag,
                 request.retainedTag() == retainedTag ? null : retained,
-                gateway.getConfirmationAgesMs());
+                gateway.getConfirmationAgesMs(),
+                traffic.getTraffic());
     }
 }

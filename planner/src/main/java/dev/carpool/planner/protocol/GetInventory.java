@@ -18,5 +18,6 @@ public record GetInventory(long statisticsTag, long retainedTag) {
             @Nullable Map<Integer, Map<String, TableStatistics>> statistics,
             long retainedTag,
             @Nullable List<Slice> retained,
-            Map<Integer, Long> confirmationAgesMs) {}
+            Map<Integer, Long> confirmationAgesMs,
+            LinkTraffic traffic) {}
 }

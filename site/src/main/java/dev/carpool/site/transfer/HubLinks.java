@@ -22,6 +22,8 @@ import dev.carpool.transport.rpc.RpcClient;
 import dev.carpool.transport.rpc.RpcConnection;
 import dev.carpool.transport.rpc.RpcHandlers;
 import dev.carpool.transport.rpc.RpcOptions;
+import io.micrometer.core.instrument.Metrics;
+import io.micrometer.core.instrument.Tags;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Map;
@@ -78,6 +80,7 @@ public final class HubLinks implements AutoCloseable {
     public static HubLinks start(NodeConfig config, Database database, VersionedStore store) {
         HubLinks links = new HubLinks(config, database, store);
         store.addIncarnationListener(() -> links.sessions.keySet().forEach(RpcConnection::close));
+        links.registerMetrics();
         var _ = links.timer.scheduleWithFixedDelay(
                 links::runMaintenance, 0, MAINTENANCE_INTERVAL_MS, TimeUnit.MILLISECONDS);
         return links;
@@ -112,6 +115,18 @@ public final class HubLinks implements AutoCloseable {
         dialer.close();
         pools.close();
         ledger.flush();
+    }
+
+    private void registerMetrics() {
+        Metrics.gauge("carpool.site.connected_hubs", sessions, Map::size);
+        Metrics.gauge(
+                "carpool.site.last_commit.seconds", store, current -> (double) current.getLatestCommitVersion() / 1e6);
+        Metrics.more().counter("carpool.site.sent.bytes", Tags.of("kind", "transfer"), ledger, bytes ->
+                (double) bytes.getTotals().transferBytesSent());
+        Metrics.more().counter("carpool.site.sent.bytes", Tags.of("kind", "control"), ledger, bytes ->
+                (double) bytes.getTotals().controlBytesSent());
+        Metrics.more().counter("carpool.site.received.bytes", Tags.empty(), ledger, bytes ->
+                (double) bytes.getTotals().bytesReceived());
     }
 
     private RpcHandlers createHandlers() {

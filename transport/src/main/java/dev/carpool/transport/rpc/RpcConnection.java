@@ -73,6 +73,16 @@ public final class RpcConnection implements RpcCaller, AutoCloseable {
         return peerName;
     }
 
+    /** Returns the bytes written to the socket, TLS included. */
+    public long getSentByteCount() {
+        return socketMeter.getSentByteCount();
+    }
+
+    /** Returns the bytes read from the socket, TLS included. */
+    public long getReceivedByteCount() {
+        return socketMeter.getReceivedByteCount();
+    }
+
     public boolean isOpen() {
         return open;
     }

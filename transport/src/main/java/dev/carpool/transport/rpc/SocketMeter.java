@@ -10,6 +10,7 @@ import io.netty.channel.ChannelProgressiveFutureListener;
 import io.netty.channel.ChannelProgressivePromise;
 import io.netty.channel.ChannelPromise;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,8 @@ final class SocketMeter extends ChannelDuplexHandler {
     private final ByteListener listener;
     private List<Share> currentShares = List.of();
     private boolean hasReceived;
+    private final AtomicLong sentByteCount = new AtomicLong();
+    private final AtomicLong receivedByteCount = new AtomicLong();
 
     SocketMeter(ByteListener listener) {
         this.listener = listener;
@@ -36,6 +39,14 @@ final class SocketMeter extends ChannelDuplexHandler {
         }
     }
 
+    long getSentByteCount() {
+        return sentByteCount.get();
+    }
+
+    long getReceivedByteCount() {
+        return receivedByteCount.get();
+    }
+
     /** Returns whether any byte has arrived since the previous call. */
     boolean pollReceived() {
         boolean result = hasReceived;
@@ -46,7 +57,9 @@ final class SocketMeter extends ChannelDuplexHandler {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         hasReceived = true;
-        listener.onReceived(((ByteBuf) message).readableBytes());
+        int byteCount = ((ByteBuf) message).readableBytes();
+        receivedByteCount.addAndGet(byteCount);
+        listener.onReceived(byteCount);
         context.fireChannelRead(message);
     }
 
@@ -80,6 +93,7 @@ final class SocketMeter extends ChannelDuplexHandler {
         if (bytes == 0) {
             return;
         }
+        sentByteCount.addAndGet(bytes);
         double totalWeight = 0;
         for (Share share : shares) {
             totalWeight += share.weight();

@@ -1,0 +1,36 @@
+package dev.carpool.coordinator.query;
+
+import dev.carpool.coordinator.log.Outcome;
+import dev.carpool.core.ErrorCode;
+import io.micrometer.core.instrument.Metrics;
+import io.micrometer.core.instrument.Timer;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+
+/** The leader's metrics of the queries that it finishes. */
+final class QueryMetrics {
+    private static final Duration[] BUCKETS = IntStream.of(
+                    100, 250, 500, 1000, 2500, 5000, 10_000, 20_000, 30_000, 60_000, 300_000)
+            .mapToObj(Duration::ofMillis)
+            .toArray(Duration[]::new);
+
+    private QueryMetrics() {}
+
+    static void recordOutcome(Outcome outcome, Duration duration) {
+        String sqlState = switch (outcome) {
+            case Outcome.Succeeded _ -> "00000";
+            case Outcome.Failed failure -> failure.code().getSqlState();
+            case Outcome.Cancelled _ -> ErrorCode.QUERY_CANCELED.getSqlState();
+        };
+        Metrics.counter("carpool.queries.finished", "sqlstate", sqlState).increment();
+        if (outcome instanceof Outcome.Succeeded success) {
+            getHistogram("carpool.answer.wait").record(duration);
+            getHistogram("carpool.answer.staleness").record(success.answer().stalenessMs(), TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private static Timer getHistogram(String name) {
+        return Timer.builder(name).serviceLevelObjectives(BUCKETS).register(Metrics.globalRegistry);
+    }
+}
