@@ -8,17 +8,21 @@ import dev.carpool.hub.HubNode;
 import dev.carpool.site.SiteNode;
 import dev.carpool.transport.http.HttpServer;
 import dev.carpool.transport.http.Routes;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Metrics;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** Runs one node until the process is told to stop. */
 @Command(name = "node", description = "Runs one node in the foreground.")
 final class NodeCommand implements Callable<Integer> {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeCommand.class);
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
     private static final long MIN_FREE_MIB = 32;
 
@@ -43,14 +47,19 @@ final class NodeCommand implements Callable<Integer> {
     private static Node startNode(NodeConfig config) {
         // A gauge stays bound to the first object that registers its name.
         Metrics.globalRegistry.getMeters().stream()
-                .filter(meter ->
-                        meter instanceof Gauge && meter.getId().getName().startsWith("carpool."))
+                .filter(meter -> meter instanceof Gauge || meter instanceof FunctionCounter)
                 .forEach(Metrics.globalRegistry::remove);
-        return switch (config.role()) {
+        Node node = switch (config.role()) {
             case COORDINATOR -> CoordinatorNode.start(config);
             case HUB -> HubNode.start(config);
             case SITE -> SiteNode.start(config);
         };
+        NodeMetrics.register(config.dataDirectory());
+        LOG.info(
+                "Started: name={}, pid={}",
+                config.name(),
+                ProcessHandle.current().pid());
+        return node;
     }
 
     private static Runnable startFailureServer(NodeConfig config, String reason) {

@@ -74,6 +74,7 @@ final class NodeSupervisor implements AutoCloseable {
             case Closed _ -> {}
         }
         state = new Closed();
+        LOG.info("Stopped");
     }
 
     private void restartNode(long nowNanos) {

@@ -9,6 +9,7 @@ import dev.carpool.coordinator.schedule.ResultReader;
 import dev.carpool.core.Node;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
+import dev.carpool.gateway.http.ConsoleRoutes;
 import dev.carpool.gateway.http.QueryRoutes;
 import dev.carpool.gateway.http.StatusRoutes;
 import dev.carpool.gateway.postgres.PostgresServer;
@@ -91,6 +92,7 @@ public final class CoordinatorNode implements Node {
         routes.addHealth(log::findUnavailableReason);
         new QueryRoutes(service, log).addTo(routes);
         new StatusRoutes(config.name(), log, service.getReports()).addTo(routes);
+        ConsoleRoutes.addTo(routes);
         addComponent(HttpServer.start(config, routes));
     }
 
