@@ -13,7 +13,6 @@ import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.sql.function.PostgresFunctions;
 import dev.carpool.storage.Database;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -75,8 +74,8 @@ final class TestingScheduler implements ResultReader, AutoCloseable {
             }
 
             @Override
-            public Duration getBacklog() {
-                return Duration.ZERO;
+            public int getBlockedQueryCount() {
+                return 0;
             }
 
             @Override

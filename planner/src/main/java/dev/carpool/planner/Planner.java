@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.stream.Collectors;
 
 /**
@@ -43,9 +44,7 @@ public final class Planner {
      */
     public WindowPlan plan(List<QueryDemand> queries, ClusterView view, Duration budget) {
         long deadlineNanos = System.nanoTime() + budget.toNanos();
-        if (costModel.updateStatistics(view.statistics())) {
-            search.invalidateStatistics();
-        }
+        updateStatistics(view);
         List<Request> requests = new ArrayList<>();
         Map<Slice, Integer> fragmentIndexes = new HashMap<>();
         Placement placement = new Placement(view);
@@ -96,6 +95,26 @@ public final class Planner {
         return new WindowPlan(covers, fragments, queryPlans, placement.getSiteAssignment());
     }
 
+    /** Returns a plan that will not run, so later plans do not count on its covers. */
+    public WindowPlan explain(List<QueryDemand> queries, ClusterView view, Duration budget) {
+        Runnable restoreState = search.saveState();
+        try {
+            return plan(queries, view, budget);
+        } finally {
+            restoreState.run();
+        }
+    }
+
+    /** Returns the bytes that a fragment would transfer if it shared nothing, if they exceed minBytes. */
+    public OptionalLong findEstimateAbove(Slice fragment, ClusterView view, long minBytes) {
+        updateStatistics(view);
+        // Most fragments are far below, and need no choice of where their lookups run.
+        long bytes = costModel.getBytes(fragment) > minBytes
+                ? Math.round(search.createRequest(fragment).getOwnBytes())
+                : 0;
+        return bytes > minBytes ? OptionalLong.of(bytes) : OptionalLong.empty();
+    }
+
     /** Calibrates the cost model with the bytes that a cover transferred. */
     public void observeTransfer(Cover cover, long actualBytes) {
         costModel
@@ -112,6 +131,12 @@ public final class Planner {
     /** Stops relying on determined keys for a cover's source, after a site found rows that contradict them. */
     public void rejectDeterminedKeys(AggregateDefinition cover) {
         search.rejectDeterminedKeys(cover.source());
+    }
+
+    private void updateStatistics(ClusterView view) {
+        if (costModel.updateStatistics(view.statistics())) {
+            search.invalidateStatistics();
+        }
     }
 
     private Collection<List<Group>> collectByCover(List<Group> groups) {

@@ -94,6 +94,20 @@ public final class SqlCompiler {
                         .map(column -> TextFormat.toText(column, timeZone))
                         .toList(),
                 ordered.keys());
-        return new CompiledQuery(decomposer.getFragments(), residualSql, writer.getStoredColumns(), bound.columns());
+        return new CompiledQuery(
+                decomposer.getFragments(),
+                residualSql,
+                writer.getStoredColumns(),
+                bound.columns(),
+                keepsEveryRow(residual));
+    }
+
+    private static boolean keepsEveryRow(Relation relation) {
+        return switch (relation) {
+            case Relation.Scan _ -> true;
+            case Relation.Project project -> keepsEveryRow(project.input());
+            case Relation.Window window -> keepsEveryRow(window.input());
+            default -> false;
+        };
     }
 }

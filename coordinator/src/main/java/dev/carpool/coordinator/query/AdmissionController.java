@@ -2,55 +2,88 @@ package dev.carpool.coordinator.query;
 
 import dev.carpool.core.config.Settings;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.function.Supplier;
 
 /**
- * Decides which queries enter the log. While the cluster keeps up, it admits all of them up to a memory bound, so that
- * a burst shares its transfers. Under overload, each user may hold a max-min fair share of the active queries.
+ * Decides which queries enter the log. It admits a burst whole, so that its queries share their transfers. Once a
+ * backlog proves to be an overload, it keeps the backlog short and divides it among the users by max-min fairness.
  */
 final class AdmissionController {
     private static final long MAX_RETRY_AFTER_SECONDS = 30;
 
+    /** A backlog that grows by this factor within the burst period is not the remainder of a burst. */
+    private static final double OVERLOAD_GROWTH_FACTOR = 1.1;
+
+    private static final int MIN_CAPACITY = 2 * BacklogEstimator.SATURATED_QUERY_COUNT;
+
     private final int maxSlotCount;
+    private final long burstQueryCount;
     private final Duration maxBacklog;
-    private final Duration burstPeriod;
+    private final Duration targetBacklog;
+    private final long burstNanos;
     private final Supplier<Map<String, Integer>> activeSlotsByUser;
     private final Map<String, Integer> reservedSlotsByUser = new HashMap<>();
-    private Duration backlog = Duration.ZERO;
-    private OptionalLong backlogExceededAtNanos = OptionalLong.empty();
-    private boolean isBacklogSustained;
+    private final BacklogEstimator estimator = new BacklogEstimator();
 
-    AdmissionController(Settings settings, Supplier<Map<String, Integer>> activeSlotsByUser) {
+    /** The observations of the last two burst periods, if the backlog exceeded its limit in all of them. */
+    private final Deque<Sample> excessSamples = new ArrayDeque<>();
+
+    private Load load;
+    private Duration backlog = Duration.ZERO;
+    private boolean isOverloaded;
+    private long refusedAtNanos;
+
+    /**
+     * The state of the cluster at one time.
+     *
+     * @param finishedCount the queries that have finished since the log began
+     * @param blockedCount the active queries that wait for an unreachable site, and so use no capacity
+     */
+    record Load(long timeNanos, long finishedCount, int blockedCount) {}
+
+    private record Sample(long timeNanos, int queryCount) {}
+
+    AdmissionController(Settings settings, Supplier<Map<String, Integer>> activeSlotsByUser, Load initialLoad) {
         this.maxSlotCount = Math.toIntExact(settings.getLong("admission.max_active_queries", 25_000));
-        this.maxBacklog = Duration.ofMillis(settings.getLong("admission.max_backlog_ms", 60_000));
-        this.burstPeriod = Duration.ofMillis(settings.getLong("admission.burst_ms", 15_000));
+        this.burstQueryCount = settings.getLong("admission.burst_queries", 3000);
+        this.maxBacklog = Duration.ofMillis(settings.getLong("admission.max_backlog_ms", 20_000));
+        this.targetBacklog = Duration.ofMillis(settings.getLong("admission.target_backlog_ms", 8000));
+        this.burstNanos = Duration.ofMillis(settings.getLong("admission.burst_ms", 15_000))
+                .toNanos();
         this.activeSlotsByUser = activeSlotsByUser;
+        this.load = initialLoad;
     }
 
-    /** Records the leader's estimate of the time that the accepted work will take. */
-    synchronized void observeBacklog(Duration observed, long nowNanos) {
-        backlog = observed;
-        if (observed.compareTo(maxBacklog) > 0 && backlogExceededAtNanos.isEmpty()) {
-            backlogExceededAtNanos = OptionalLong.of(nowNanos);
-        } else if (observed.compareTo(maxBacklog.dividedBy(2)) <= 0) {
-            // The lower threshold keeps a lasting overload, which admission holds near the limit, from counting as a
-            // new burst each time that it dips.
-            backlogExceededAtNanos = OptionalLong.empty();
+    /** Updates the backlog, and decides whether the cluster is overloaded. The owner calls it periodically. */
+    synchronized void observeLoad(Load observed) {
+        long nowNanos = observed.timeNanos;
+        int queryCount = Math.max(0, countSlots(getSlotsByUser()) - observed.blockedCount);
+        estimator.recordInterval(
+                Duration.ofNanos(nowNanos - load.timeNanos), queryCount, observed.finishedCount - load.finishedCount);
+        load = observed;
+        backlog = estimator.estimateBacklog(queryCount);
+        if (backlog.compareTo(maxBacklog) <= 0) {
+            excessSamples.clear();
+            isOverloaded &= nowNanos - refusedAtNanos < burstNanos;
+        } else if (isGrowing(new Sample(nowNanos, queryCount)) || queryCount > burstQueryCount) {
+            isOverloaded = true;
+            refusedAtNanos = nowNanos;
         }
-        isBacklogSustained = backlogExceededAtNanos.isPresent()
-                && nowNanos - backlogExceededAtNanos.getAsLong() >= burstPeriod.toNanos();
+    }
+
+    synchronized Duration getBacklog() {
+        return backlog;
     }
 
     /** Counts a submission against its user until {@link #release}, or throws {@link OverloadException}. */
     synchronized void reserve(String userName, int slotCount) {
-        Map<String, Integer> slotsByUser = new HashMap<>(activeSlotsByUser.get());
-        reservedSlotsByUser.forEach((name, count) -> slotsByUser.merge(name, count, Integer::sum));
-        int totalSlots =
-                slotsByUser.values().stream().mapToInt(Integer::intValue).sum();
+        Map<String, Integer> slotsByUser = getSlotsByUser();
+        int totalSlots = countSlots(slotsByUser);
         int userSlots = slotsByUser.getOrDefault(userName, 0);
         if (totalSlots + slotCount > maxSlotCount) {
             throw createRefusal(
@@ -58,8 +91,9 @@ final class AdmissionController {
         }
         // The last fifth of the slots is left for users below their share.
         double capacity = maxSlotCount * 0.8;
-        if (isBacklogSustained && backlog.compareTo(maxBacklog) > 0) {
-            capacity = Math.min(capacity, (double) totalSlots * maxBacklog.toNanos() / backlog.toNanos());
+        if (isOverloaded) {
+            capacity = Math.min(
+                    capacity, load.blockedCount + Math.max(MIN_CAPACITY, estimator.estimateQueryCount(targetBacklog)));
         }
         if (totalSlots >= capacity && userSlots > 0) {
             double share = computeFairShare(slotsByUser.values(), capacity);
@@ -77,6 +111,30 @@ final class AdmissionController {
         }
     }
 
+    /** Records an excessive backlog. Growth in its first burst period does not count, since a burst arrives then. */
+    private boolean isGrowing(Sample latest) {
+        excessSamples.addLast(latest);
+        if (latest.timeNanos - excessSamples.getFirst().timeNanos < 2 * burstNanos) {
+            return false;
+        }
+        excessSamples.removeFirst();
+        return excessSamples.stream()
+                .filter(sample -> latest.timeNanos - sample.timeNanos <= burstNanos)
+                .findFirst()
+                .filter(earlier -> latest.queryCount > OVERLOAD_GROWTH_FACTOR * earlier.queryCount)
+                .isPresent();
+    }
+
+    private Map<String, Integer> getSlotsByUser() {
+        Map<String, Integer> slotsByUser = new HashMap<>(activeSlotsByUser.get());
+        reservedSlotsByUser.forEach((name, count) -> slotsByUser.merge(name, count, Integer::sum));
+        return slotsByUser;
+    }
+
+    private static int countSlots(Map<String, Integer> slotsByUser) {
+        return slotsByUser.values().stream().mapToInt(Integer::intValue).sum();
+    }
+
     /** Returns the limit per user at which the demands, each cut to that limit, add up to capacity. */
     private static double computeFairShare(Collection<Integer> demands, double capacity) {
         int[] sorted = demands.stream().mapToInt(Integer::intValue).sorted().toArray();
@@ -89,7 +147,8 @@ final class AdmissionController {
     }
 
     private OverloadException createRefusal(String reason) {
+        refusedAtNanos = load.timeNanos;
         return new OverloadException(
-                reason, Math.clamp(backlog.minus(maxBacklog).toSeconds(), 1, MAX_RETRY_AFTER_SECONDS));
+                reason, Math.clamp(backlog.minus(targetBacklog).toSeconds(), 1, MAX_RETRY_AFTER_SECONDS));
     }
 }

@@ -55,6 +55,7 @@ public final class QueryService implements AutoCloseable {
     private final AdmissionController admission;
     private final Duration maxClockSkew;
     private final long maxRetainedCount;
+    private int blockedCount;
 
     /** Starts running the log's queries whenever this node leads, on a scheduler from schedulerFactory for each term. */
     public QueryService(
@@ -70,15 +71,15 @@ public final class QueryService implements AutoCloseable {
         this.clock = clock;
         maxClockSkew = Duration.ofSeconds(settings.getLong("query.max_clock_skew_s", 600));
         maxRetainedCount = settings.getLong("query.max_retained", 1_000_000);
-        admission = new AdmissionController(settings, log.getTable()::getActiveSlotsByUser);
+        admission = new AdmissionController(settings, log.getTable()::getActiveSlotsByUser, createLoad(log, 0));
         compiler = new CompilerPool(config.catalog());
         Duration retention = Duration.ofMillis(settings.getLong("query.retention_ms", 3_600_000));
         runner = new QueryRunner(log, compiler, schedulerFactory, clock, retention);
-        reports = new SchedulerReports(config.name(), log, runner, peers);
+        reports = new SchedulerReports(config.name(), log, runner, peers, admission::getBacklog);
         Metrics.gauge("carpool.queries.active", log.getTable(), QueryTable::getActiveCount);
         Metrics.gauge("carpool.queries.retained", log.getTable(), QueryTable::getRetainedCount);
         var _ = backlogPoller.scheduleWithFixedDelay(
-                this::pollBacklog, 0, BACKLOG_POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+                this::pollLoad, 0, BACKLOG_POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     /** Returns the current value of {@code now()}. */
@@ -255,14 +256,18 @@ public final class QueryService implements AutoCloseable {
         join(log.append(new Command.Barrier()));
     }
 
-    private void pollBacklog() {
+    private void pollLoad() {
         try {
-            long backlogMs =
-                    reports.getReport(SchedulerReports.Topic.BACKLOG_MS, 0).asLong();
-            admission.observeBacklog(Duration.ofMillis(backlogMs), System.nanoTime());
+            blockedCount = reports.getReport(SchedulerReports.Topic.BLOCKED_QUERY_COUNT, 0)
+                    .asInt();
         } catch (RuntimeException e) {
-            LOG.trace("The backlog is unknown", e);
+            LOG.trace("The leader did not report; keeping blocked_count={}", blockedCount, e);
         }
+        admission.observeLoad(createLoad(log, blockedCount));
+    }
+
+    private static AdmissionController.Load createLoad(QueryLog log, int blockedCount) {
+        return new AdmissionController.Load(System.nanoTime(), log.getTable().getFinishedCount(), blockedCount);
     }
 
     private static <T> T join(CompletableFuture<T> future) {

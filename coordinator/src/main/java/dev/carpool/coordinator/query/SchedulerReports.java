@@ -1,6 +1,7 @@
 package dev.carpool.coordinator.query;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.carpool.coordinator.CoordinatorPeers;
 import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.coordinator.schedule.QueryScheduler;
@@ -13,6 +14,7 @@ import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
 
 /** Reads the state of the leader's scheduler from any coordinator. */
 public final class SchedulerReports {
@@ -26,10 +28,11 @@ public final class SchedulerReports {
     private final QueryLog log;
     private final QueryRunner runner;
     private final CoordinatorPeers peers;
+    private final Supplier<Duration> backlog;
 
     /** The available reports. */
     public enum Topic {
-        BACKLOG_MS,
+        BLOCKED_QUERY_COUNT,
         STATUS,
         /** Takes a query id, or 0 for all windows. */
         WINDOWS,
@@ -42,7 +45,9 @@ public final class SchedulerReports {
 
     record Report(JsonNode value) {}
 
-    SchedulerReports(String nodeName, QueryLog log, QueryRunner runner, CoordinatorPeers peers) {
+    SchedulerReports(
+            String nodeName, QueryLog log, QueryRunner runner, CoordinatorPeers peers, Supplier<Duration> backlog) {
+        this.backlog = backlog;
         this.nodeName = nodeName;
         this.log = log;
         this.runner = runner;
@@ -77,8 +82,11 @@ public final class SchedulerReports {
         QueryScheduler scheduler = runner.findScheduler()
                 .orElseThrow(() -> new CarpoolException(ErrorCode.CANNOT_CONNECT_NOW, nodeName + " is not leading"));
         Optional<?> value = switch (request.topic()) {
-            case BACKLOG_MS -> Optional.of(scheduler.getBacklog().toMillis());
-            case STATUS -> Optional.of(scheduler.getStatus());
+            case BLOCKED_QUERY_COUNT -> Optional.of(scheduler.getBlockedQueryCount());
+            case STATUS ->
+                Optional.of(Json.MAPPER
+                        .<ObjectNode>valueToTree(scheduler.getStatus())
+                        .put("backlog_ms", backlog.get().toMillis()));
             case WINDOWS -> Optional.of(scheduler.getWindows(request.id()));
             case SAVINGS -> Optional.of(scheduler.getSavings());
             case WINDOW_PLAN -> scheduler.findWindowPlan(request.id());

@@ -30,8 +30,6 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -159,13 +157,6 @@ final class DispatchedWindow {
             isReleaseScheduled = true;
             context.loop.schedule(RELEASE_DELAY, this::sendReleases);
         }
-    }
-
-    /** Returns the covers that some attempt still uses. */
-    Stream<WindowPlan.Cover> streamOpenCovers() {
-        return IntStream.range(0, coverUserCounts.length)
-                .filter(index -> coverUserCounts[index] > 0)
-                .mapToObj(placed.plan.covers()::get);
     }
 
     private void addRun(Attempt attempt) {

@@ -33,6 +33,9 @@ final class PendingQuery {
     @Nullable
     Failure lastFailure;
 
+    /** Whether the query waits for its lagging sites to reconnect. Any thread may read it. */
+    volatile boolean isBlocked;
+
     int retryCount;
     int errorCount;
     int rerunCount;

@@ -1,13 +1,16 @@
 package dev.carpool.coordinator.schedule;
 
+import dev.carpool.coordinator.schedule.QueryScheduler.ExplainMode;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.planner.ClusterView;
 import dev.carpool.planner.Planner;
 import dev.carpool.planner.QueryDemand;
 import dev.carpool.planner.WindowPlan;
-import java.time.Duration;
+import dev.carpool.planner.protocol.Failure;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -18,47 +21,43 @@ final class PlannerQueue {
     private final EventLoop loop;
     private final Executor executor;
     private final Planner planner;
-    private final Duration budget;
+    private final SchedulerOptions options;
     private @Nullable List<Slice> knownRetained;
     private int outstandingPlanCount;
 
-    PlannerQueue(EventLoop loop, Executor executor, Planner planner, Duration budget) {
+    PlannerQueue(EventLoop loop, Executor executor, Planner planner, SchedulerOptions options) {
         this.loop = loop;
         this.executor = executor;
         this.planner = planner;
-        this.budget = budget;
+        this.options = options;
     }
 
     boolean isBusy() {
         return outstandingPlanCount > 0;
     }
 
-    /** Plans a window, and runs one of the callbacks on the event loop. */
+    /** Plans a window unless some attempts are too large, and runs one of the callbacks on the event loop. */
     void plan(
-            List<QueryDemand> demands,
+            Map<Attempt, QueryDemand> demands,
             ClusterView view,
             List<Slice> retained,
             Consumer<WindowPlan> onPlan,
+            Consumer<Map<Attempt, Failure>> onRefusals,
             Consumer<Throwable> onError) {
         if (!retained.equals(knownRetained)) {
             knownRetained = retained;
             executor.execute(() -> planner.replaceRetained(retained));
         }
         outstandingPlanCount++;
-        var _ = CompletableFuture.supplyAsync(() -> planner.plan(demands, view, budget), executor)
-                .whenComplete((plan, error) -> loop.execute(() -> {
+        var _ = CompletableFuture.supplyAsync(() -> runPlanner(demands, view, onPlan, onRefusals), executor)
+                .whenComplete((callback, error) -> loop.execute(() -> {
                     outstandingPlanCount--;
                     if (error == null) {
-                        onPlan.accept(plan);
+                        callback.run();
                     } else {
                         onError.accept(error);
                     }
                 }));
-    }
-
-    /** Makes the next plan start from the hubs' inventory, after a plan that was never dispatched. */
-    void discardPlan() {
-        knownRetained = null;
     }
 
     void observeTransfer(WindowPlan.Cover cover, long actualBytes) {
@@ -67,5 +66,27 @@ final class PlannerQueue {
 
     void rejectDeterminedKeys(AggregateDefinition definition) {
         executor.execute(() -> planner.rejectDeterminedKeys(definition));
+    }
+
+    /** Returns the callback that the outcome calls for. The attempts of a window are all EXPLAIN, or none is. */
+    private Runnable runPlanner(
+            Map<Attempt, QueryDemand> demands,
+            ClusterView view,
+            Consumer<WindowPlan> onPlan,
+            Consumer<Map<Attempt, Failure>> onRefusals) {
+        List<QueryDemand> queries = List.copyOf(demands.values());
+        if (demands.keySet().iterator().next().key.explainMode() == ExplainMode.PLAN) {
+            WindowPlan plan = planner.explain(queries, view, options.planningBudget());
+            return () -> onPlan.accept(plan);
+        }
+        Map<Attempt, Failure> refusals = new LinkedHashMap<>();
+        demands.forEach((attempt, demand) -> options.transferLimit()
+                .findRefusal(demand.fragments(), attempt.key.compiled().returnsEveryCell(), planner, view)
+                .ifPresent(failure -> refusals.put(attempt, failure)));
+        if (!refusals.isEmpty()) {
+            return () -> onRefusals.accept(refusals);
+        }
+        WindowPlan plan = planner.plan(queries, view, options.planningBudget());
+        return () -> onPlan.accept(plan);
     }
 }

@@ -16,8 +16,8 @@ public interface QueryScheduler extends AutoCloseable {
      */
     CompletableFuture<QueryOutcome> execute(ScheduledQuery query);
 
-    /** Returns the estimated time for which the work already accepted will occupy the cluster, for admission. */
-    Duration getBacklog();
+    /** Returns the number of queries that wait for an unreachable site. */
+    int getBlockedQueryCount();
 
     /** Returns the recent windows that planned a query, or all if queryId is 0, as the JSON of {@code GET /v1/windows}. */
     List<?> getWindows(long queryId);

@@ -235,12 +235,14 @@ final class QueryTracker {
     }
 
     private void enqueue(PendingQuery query) {
+        query.isBlocked = false;
         if (!query.outcome.isDone()) {
             gatherer.add(query);
         }
     }
 
     private void waitForSites(PendingQuery query, long startNanos) {
+        query.isBlocked = true;
         loop.schedule(SITE_POLL_INTERVAL, () -> {
             if (monitor.getConnectedSites().containsAll(query.laggingSites)
                     || (sharing == SharingMode.FULL && loop.getNanos() - startNanos >= SITE_RETRY_INTERVAL.toNanos())) {

@@ -19,7 +19,8 @@ record SchedulerOptions(
         int maxRunningQueries,
         Duration versionInterval,
         Duration rerunAge,
-        Duration hubTimeout) {
+        Duration hubTimeout,
+        TransferLimit transferLimit) {
     static SchedulerOptions from(Settings settings) {
         SharingMode sharing = settings.getSharingMode();
         // With sharing=window, only the queries of one window share, so it waits longer for more of them.
@@ -33,6 +34,7 @@ record SchedulerOptions(
                 Math.toIntExact(settings.getLong("scheduler.max_running_queries", 4096)),
                 Duration.ofMillis(settings.getLong("snapshot.interval_ms", 10_000)),
                 Duration.ofMillis(settings.getLong("snapshot.rerun_age_ms", 45_000)),
-                Duration.ofMillis(settings.getLong("scheduler.hub_timeout_ms", 2000)));
+                Duration.ofMillis(settings.getLong("scheduler.hub_timeout_ms", 2000)),
+                TransferLimit.from(settings));
     }
 }

@@ -43,10 +43,6 @@ final class WindowGatherer {
         queries.remove(query);
     }
 
-    int getQueryCount() {
-        return queries.size();
-    }
-
     boolean isDue() {
         return !queries.isEmpty() && getRemainingNanos() <= 0;
     }

@@ -14,7 +14,6 @@ import dev.carpool.planner.protocol.RunQuery;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -49,7 +48,7 @@ final class WindowScheduler implements QueryScheduler {
     private final QueryTracker tracker;
     private final SliceResolver resolver;
     private final PlannerQueue planner;
-    private final BacklogEstimator backlog;
+
     private final DispatchedWindow.Context dispatchContext;
     private final WindowHistory history = new WindowHistory();
     private final SavingsHistory savings = new SavingsHistory();
@@ -81,8 +80,8 @@ final class WindowScheduler implements QueryScheduler {
         gatherer = new WindowGatherer(loop, options, this::closeWindowIfDue);
         tracker = new QueryTracker(loop, options.sharing(), monitor, versions, gatherer);
         resolver = new SliceResolver(loop, calls, monitor, versions, topology);
-        this.planner = new PlannerQueue(loop, environment.plannerExecutor, planner, options.planningBudget());
-        backlog = new BacklogEstimator(topology, loop.getNanos());
+        this.planner = new PlannerQueue(loop, environment.plannerExecutor, planner, options);
+
         dispatchContext = new DispatchedWindow.Context(
                 term, options, loop, environment.random, calls, monitor, this.planner, events);
         gauges = registerGauges();
@@ -108,8 +107,8 @@ final class WindowScheduler implements QueryScheduler {
     }
 
     @Override
-    public Duration getBacklog() {
-        return backlog.getBacklog();
+    public int getBlockedQueryCount() {
+        return (int) pendingQueries.stream().filter(query -> query.isBlocked).count();
     }
 
     @Override
@@ -139,7 +138,7 @@ final class WindowScheduler implements QueryScheduler {
         Map<String, Object> status = new LinkedHashMap<>();
         status.put("sharing", options.sharing().name().toLowerCase(Locale.ROOT));
         status.put("snapshot_version", currentVersion);
-        status.put("backlog_ms", getBacklog().toMillis());
+
         status.put("hubs", cluster.describeHubs());
         status.put("sites", cluster.describeSites(monitor.getTraffic(), loop.getNanos()));
         return status;
@@ -183,11 +182,6 @@ final class WindowScheduler implements QueryScheduler {
         loop.schedule(TICK_INTERVAL, this::runTick);
         savings.addIfDue(loop.getNanos(), sampleSavings());
         closeWindowIfDue();
-        backlog.update(
-                loop.getNanos(),
-                tracker.getRunningAttemptCount(),
-                gatherer.getQueryCount(),
-                openWindows.values().stream().flatMap(DispatchedWindow::streamOpenCovers));
     }
 
     /** A due window keeps gathering while the planner is busy, no hub is live or too many attempts are running. */
@@ -216,10 +210,10 @@ final class WindowScheduler implements QueryScheduler {
             window.attempts().forEach(attempt -> tracker.failAttempt(attempt, failure));
             return;
         }
-        List<QueryDemand> demands = new ArrayList<>();
+        Map<Attempt, QueryDemand> demands = new LinkedHashMap<>();
         for (Attempt attempt : window.attempts()) {
             QueryDemand demand = attempt.toDemand();
-            demands.add(demand);
+            demands.put(attempt, demand);
             IntRanges sites = demand.fragments().stream().map(Slice::sites).reduce(IntRanges.EMPTY, IntRanges::union);
             attempt.members.forEach(query -> query.requiredSites = sites);
         }
@@ -230,6 +224,10 @@ final class WindowScheduler implements QueryScheduler {
                 plan -> {
                     dispatchWindow(window, plan);
                     closeWindowIfDue();
+                },
+                refusals -> {
+                    refusals.forEach(tracker::failAttempt);
+                    planWindow(window);
                 },
                 error -> bisectWindow(window, error));
     }
@@ -249,7 +247,7 @@ final class WindowScheduler implements QueryScheduler {
     private void dispatchWindow(Window window, WindowPlan plan) {
         PlacedWindow placed = new PlacedWindow(nextWindowId++, window, plan, loop);
         if (window.attempts().getFirst().key.explainMode() == ExplainMode.PLAN) {
-            planner.discardPlan();
+
             window.attempts()
                     .forEach(attempt -> tracker.replaceQuery(attempt, ExplainText.createQuery(placed, attempt, null)));
             return;
@@ -261,7 +259,7 @@ final class WindowScheduler implements QueryScheduler {
     }
 
     private void completeAttempt(Attempt attempt, RunQuery.Completed completed, String resultId, long sentAtNanos) {
-        backlog.recordCompletion();
+
         if (completed.confirmation() != null) {
             versions.observeCommit(completed.confirmation().latestCommitVersion());
             attempt.applyConfirmation(completed.confirmation(), sentAtNanos);

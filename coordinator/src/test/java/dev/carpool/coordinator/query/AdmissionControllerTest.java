@@ -2,49 +2,94 @@ package dev.carpool.coordinator.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.carpool.coordinator.query.AdmissionController.Load;
 import dev.carpool.core.config.Settings;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
+/** Runs the controller against a first-in, first-out queue on virtual time. */
 class AdmissionControllerTest {
     private final Map<String, Integer> activeSlots = new HashMap<>();
-    private final AdmissionController admission = new AdmissionController(Settings.EMPTY, () -> activeSlots);
+    private final Deque<String> queue = new ArrayDeque<>();
+    private final AdmissionController admission =
+            new AdmissionController(Settings.EMPTY, () -> activeSlots, new Load(0, 0, 0));
+    private long elapsedSeconds;
+    private long finishedCount;
+    private int blockedCount;
 
     @Test
-    void burstFromOneUserIsAdmittedDespiteItsBacklog() {
-        admission.observeBacklog(Duration.ofMinutes(10), 0);
-        admission.observeBacklog(Duration.ofMinutes(10), TimeUnit.SECONDS.toNanos(5));
-
-        assertThat(countAdmitted("dashboards", 10_000)).isEqualTo(10_000);
+    void coldBurstAndTheLoadAfterItAreAdmittedWhileNothingFinishes() {
+        for (int second = 0; second < 4; second++) {
+            assertThat(submitQueries("dashboards", 500)).isEqualTo(500);
+            runSecond(0);
+        }
+        for (int second = 0; second < 120; second++) {
+            assertThat(submitQueries("dashboards", 7)).isEqualTo(7);
+            runSecond(second < 60 ? 0 : 50);
+        }
     }
 
     @Test
-    void sustainedBacklogRefusesOnlyUsersAboveTheirShare() {
-        activeSlots.putAll(Map.of("heavy", 980, "light", 20));
-        admission.observeBacklog(Duration.ofMinutes(10), 0);
-        admission.observeBacklog(Duration.ofMinutes(10), TimeUnit.SECONDS.toNanos(20));
+    void largeBurstIsAdmittedByAFastCluster() {
+        for (int second = 0; second < 4; second++) {
+            assertThat(submitQueries("dashboards", 2500)).isEqualTo(2500);
+            runSecond(1000);
+        }
+    }
 
-        assertThat(countAdmitted("heavy", 1)).isZero();
-        assertThat(countAdmitted("light", 100)).isBetween(25, 40);
-        assertThat(countAdmitted("new", 1)).isEqualTo(1);
+    @Test
+    void tenfoldLoadKeepsTheQueueShortAndTheOtherUserAdmitted() {
+        for (int second = 0; second < 180; second++) {
+            submitQueries("heavy", 600);
+            assertThat(submitQueries("light", 2)).isEqualTo(2);
+            assertThat(queue).hasSizeBetween(60, second < 90 ? 4000 : 600);
+            runSecond(60);
+        }
+        for (int second = 0; second < 30; second++) {
+            runSecond(60);
+        }
+        assertThat(submitQueries("heavy", 2000)).isEqualTo(2000);
+    }
 
-        admission.observeBacklog(Duration.ofSeconds(50), TimeUnit.SECONDS.toNanos(30));
-        assertThat(countAdmitted("heavy", 1)).isEqualTo(1);
+    @Test
+    void fewExpensiveQueriesAreAnOverloadToo() {
+        for (int second = 0; second < 300; second++) {
+            submitQueries("heavy", 20);
+            assertThat(queue).hasSizeLessThan(1000);
+            runSecond(2);
+        }
+    }
+
+    @Test
+    void queriesThatWaitForAnOfflineSiteAreNoBacklog() {
+        for (int second = 0; second < 300; second++) {
+            assertThat(submitQueries("dashboards", 20)).isEqualTo(20);
+            blockedCount += 20;
+            runSecond(0);
+        }
+        assertThat(admission.getBacklog()).isZero();
     }
 
     @Test
     void oneUserCannotFillEverySlot() {
-        assertThat(countAdmitted("heavy", 30_000)).isEqualTo(20_000);
-        assertThat(countAdmitted("other", 30_000)).isEqualTo(5_000);
-
-        admission.release("other", 1);
-        assertThat(countAdmitted("other", 2)).isEqualTo(1);
+        assertThat(submitQueries("heavy", 30_000)).isEqualTo(20_000);
+        assertThat(submitQueries("other", 30_000)).isEqualTo(5_000);
     }
 
-    private int countAdmitted(String userName, int attemptCount) {
+    private void runSecond(int capacity) {
+        for (int count = 0; count < capacity && !queue.isEmpty(); count++) {
+            activeSlots.merge(queue.removeFirst(), -1, Integer::sum);
+            finishedCount++;
+        }
+        admission.observeLoad(new Load(Duration.ofSeconds(++elapsedSeconds).toNanos(), finishedCount, blockedCount));
+    }
+
+    /** Returns the number of queries that were admitted. */
+    private int submitQueries(String userName, int attemptCount) {
         for (int count = 0; count < attemptCount; count++) {
             try {
                 admission.reserve(userName, 1);
@@ -52,6 +97,9 @@ class AdmissionControllerTest {
                 assertThat(e.getRetryAfterSeconds()).isBetween(1L, 30L);
                 return count;
             }
+            activeSlots.merge(userName, 1, Integer::sum);
+            queue.addLast(userName);
+            admission.release(userName, 1);
         }
         return attemptCount;
     }

@@ -45,7 +45,7 @@ class SchedulerSimulationTest {
         }
         assertThat(simulation.hubs.hubs.values())
                 .allSatisfy(hub -> assertThat(hub.windows).isEmpty());
-        assertThat(simulation.scheduler.getBacklog()).isZero();
+        assertThat(simulation.scheduler.getBlockedQueryCount()).isZero();
     }
 
     @Test

@@ -83,7 +83,7 @@ public final class HubExecutor implements AutoCloseable {
         services = new QueryExecution.Services(
                 sources.references,
                 pool,
-                new ResidualRunner(databases, settings.getLong("result.max_mib", 128) << 20),
+                new ResidualRunner(databases, settings.getLong("result.max_mib", 256) << 20),
                 new ResultReplicator(config.name(), resultLog, peers));
         // A window's queries all wait for its filters, so they overtake the queued residuals.
         filters = new FilterEvaluator(

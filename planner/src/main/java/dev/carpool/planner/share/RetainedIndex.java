@@ -34,6 +34,8 @@ final class RetainedIndex {
     private final Map<Bucket, List<Holding>> buckets = new HashMap<>();
     private final Deque<List<Slice>> plannedSinceReports = new ArrayDeque<>(List.of(new ArrayList<>()));
 
+    private List<Slice> reported = List.of();
+
     RetainedIndex(Catalog catalog, CostModel costModel) {
         this.catalog = catalog;
         this.costModel = costModel;
@@ -46,11 +48,25 @@ final class RetainedIndex {
         }
     }
 
+    /** Returns the number of covers that have been planned since the latest report. */
+    int getPlannedCount() {
+        return plannedSinceReports.getLast().size();
+    }
+
+    /** Forgets the covers that were planned after the first plannedCount. */
+    void truncatePlanned(int plannedCount) {
+        if (plannedCount < getPlannedCount()) {
+            plannedSinceReports
+                    .getLast()
+                    .subList(plannedCount, getPlannedCount())
+                    .clear();
+            rebuildHoldings();
+        }
+    }
+
     void replace(List<Slice> retained) {
-        holdings.clear();
-        buckets.clear();
-        Stream.concat(retained.stream(), plannedSinceReports.stream().flatMap(List::stream))
-                .forEach(slice -> getHolding(slice).add(slice));
+        reported = retained;
+        rebuildHoldings();
         plannedSinceReports.addLast(new ArrayList<>());
         if (plannedSinceReports.size() > IN_FLIGHT_REPORT_COUNT) {
             plannedSinceReports.removeFirst();
@@ -88,6 +104,13 @@ final class RetainedIndex {
 
     Optional<Holding> find(Slice cover) {
         return Optional.ofNullable(holdings.get(getIdentity(cover)));
+    }
+
+    private void rebuildHoldings() {
+        holdings.clear();
+        buckets.clear();
+        Stream.concat(reported.stream(), plannedSinceReports.stream().flatMap(List::stream))
+                .forEach(slice -> getHolding(slice).add(slice));
     }
 
     private Holding getHolding(Slice cover) {

@@ -71,6 +71,17 @@ public final class SharingSearch {
         sourcesWithViolation.forEach(retained::removeDetermined);
     }
 
+    /** Returns an action that takes back the covers and the credit of the searches that follow. */
+    public Runnable saveState() {
+        double savedCreditBytes = creditBytes;
+        int plannedCount = retained.getPlannedCount();
+        return () -> {
+            creditBytes = savedCreditBytes;
+            retained.truncatePlanned(plannedCount);
+            sourcesWithViolation.forEach(retained::removeDetermined);
+        };
+    }
+
     public void rejectDeterminedKeys(Source source) {
         sourcesWithViolation.add(source);
         analyzer.rejectDeterminedKeys(source);
