@@ -2,6 +2,7 @@ package dev.carpool.hub.store;
 
 import dev.carpool.core.IntRanges;
 import dev.carpool.hub.link.SiteGateway.TableChanges;
+import dev.carpool.hub.store.StandbyProtocol.IntervalOffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -46,6 +47,29 @@ final class ChangeHistory {
         while (intervalsByEnd.size() > 1 && (logBytes > MAX_LOG_BYTES || intervalsByEnd.size() > MAX_INTERVALS)) {
             mergeOldest();
         }
+    }
+
+    /** Returns the intervals that end after a version, oldest first. */
+    List<IntervalOffer> createOffers(long afterVersion) {
+        return intervalsByEnd.tailMap(afterVersion, false).entrySet().stream()
+                .map(entry -> new IntervalOffer(
+                        entry.getValue().fromVersion(),
+                        entry.getKey(),
+                        entry.getValue().columns(),
+                        entry.getValue().changes()))
+                .toList();
+    }
+
+    /** Appends another hub's interval, which starts at or before the end of this history and ends after it. */
+    void appendOffer(IntervalOffer offer) {
+        if (intervalsByEnd.isEmpty() || intervalsByEnd.lastKey() == offer.fromVersion()) {
+            append(offer.fromVersion(), offer.toVersion(), offer.columns(), offer.changes());
+            return;
+        }
+        // The rows of the overlap would be replayed twice, so only the dates are kept.
+        Map<String, TableChanges> dates = new HashMap<>();
+        offer.changes().forEach((table, changes) -> dates.put(table, new TableChanges(changes.dates(), List.of())));
+        append(intervalsByEnd.lastKey(), offer.toVersion(), Map.of(), dates);
     }
 
     /** Returns a superset of the dates that changed after low and up to high; ALL if the history does not span that. */

@@ -26,6 +26,7 @@ final class Partition {
     long offerSequence;
 
     long offerNanos;
+    long offeredVersion;
 
     /**
      * The cells at one version.
@@ -42,5 +43,12 @@ final class Partition {
     Partition(int siteId, IntRanges dates) {
         this.siteId = siteId;
         this.dates = dates;
+    }
+
+    /** Offers the newest revision to other hubs. */
+    void offer(long sequence) {
+        offerSequence = sequence;
+        offerNanos = System.nanoTime();
+        offeredVersion = revisions.lastKey();
     }
 }

@@ -7,12 +7,17 @@ import dev.carpool.hub.link.Freshness;
 import dev.carpool.hub.link.SiteGateway;
 import dev.carpool.hub.link.SiteGateway.SiteAdvance;
 import dev.carpool.hub.link.SiteGateway.TableChanges;
+import dev.carpool.hub.store.StandbyProtocol.ConfirmationOffer;
+import dev.carpool.hub.store.StandbyProtocol.IntervalOffer;
+import dev.carpool.hub.store.StandbyProtocol.SubscriptionOffer;
+import dev.carpool.hub.store.StandbyProtocol.TimelineOffer;
 import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.codec.Compression;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -97,6 +102,59 @@ final class SiteTimeline {
     /** Makes a history that has not started yet start early enough for cells copied from another hub. */
     synchronized void observeCopiedVersion(long version) {
         oldestCopiedVersion = Math.min(oldestCopiedVersion, version);
+    }
+
+    /** Returns what another hub lacks if its timeline of this site ends at afterVersion. */
+    synchronized Optional<TimelineOffer> createOffer(long afterVersion) {
+        if (headVersion <= afterVersion) {
+            return Optional.empty();
+        }
+        long now = System.nanoTime();
+        return Optional.of(new TimelineOffer(
+                siteId,
+                incarnation,
+                headVersion,
+                history.createOffers(afterVersion),
+                confirmations.tailMap(afterVersion, false).entrySet().stream()
+                        .map(entry -> new ConfirmationOffer(
+                                entry.getKey(),
+                                now - entry.getValue().freshness().completeAtNanos(),
+                                entry.getValue().freshness().latestCommitVersion()))
+                        .toList(),
+                subscriptionNanos.entrySet().stream()
+                        .map(entry -> new SubscriptionOffer(
+                                entry.getKey().table(), entry.getKey().columns(), now - entry.getValue()))
+                        .toList()));
+    }
+
+    /**
+     * Extends this timeline with another hub's, so that a failover needs nothing of the site that the other hub had.
+     * Ages count back from requestedAtNanos, so network delay can only increase them.
+     */
+    synchronized void adoptOffer(TimelineOffer offer, long requestedAtNanos) {
+        if (!observeIncarnation(offer.incarnation()) || offer.headVersion() <= headVersion) {
+            return;
+        }
+        List<IntervalOffer> intervals = offer.intervals().stream()
+                .filter(interval -> interval.toVersion() > headVersion)
+                .toList();
+        if (intervals.isEmpty() || intervals.getFirst().fromVersion() > headVersion) {
+            history = new ChangeHistory();
+        }
+        intervals.forEach(history::appendOffer);
+        headVersion = offer.headVersion();
+        for (ConfirmationOffer copied : offer.confirmations()) {
+            Freshness freshness =
+                    new Freshness(requestedAtNanos - copied.ageNanos(), copied.latestCommitVersion(), IntRanges.EMPTY);
+            confirmations.putIfAbsent(copied.version(), new Confirmation(incarnation, freshness));
+        }
+        trimConfirmations();
+        for (SubscriptionOffer copied : offer.subscriptions()) {
+            subscriptionNanos.merge(
+                    new Subscription(copied.table(), copied.columns()),
+                    requestedAtNanos - copied.ageNanos(),
+                    (own, other) -> own - other > 0 ? own : other);
+        }
     }
 
     synchronized long getIncarnation() {
@@ -190,11 +248,15 @@ final class SiteTimeline {
         if (observeIncarnation(advance.incarnation())) {
             confirmations.put(version, confirmation);
             headVersion = headVersion == 0 ? version : headVersion;
-            if (confirmations.size() > MAX_CONFIRMATIONS) {
-                confirmations.pollFirstEntry();
-            }
+            trimConfirmations();
         }
         return confirmation;
+    }
+
+    private synchronized void trimConfirmations() {
+        while (confirmations.size() > MAX_CONFIRMATIONS) {
+            confirmations.pollFirstEntry();
+        }
     }
 
     private synchronized void removeRequest(long version) {

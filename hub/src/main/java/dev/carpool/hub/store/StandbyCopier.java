@@ -60,11 +60,18 @@ final class StandbyCopier {
         this.sharedSites = sharedSites;
     }
 
-    /** Learns what the peer has gained since the last call. An unreachable peer offers nothing. */
+    /** Learns which partitions the peer has gained since the last call, and copies its timelines.
+     * An unreachable peer offers nothing. */
     void listOffers() {
+        Map<Integer, Long> headVersions = sharedSites.stream()
+                .boxed()
+                .collect(Collectors.toMap(
+                        siteId -> siteId, siteId -> store.getTimeline(siteId).getHeadVersion()));
+        long requestedAtNanos = System.nanoTime();
         try {
             OfferList list = SqlWorkers.await(
-                    peer.get().call(StandbyProtocol.LIST_OFFERS, new OfferRequest(cursor, sharedSites), LIST_TIMEOUT));
+                    peer.get().call(StandbyProtocol.LIST_OFFERS, new OfferRequest(cursor, headVersions), LIST_TIMEOUT));
+            list.timelines().forEach(offer -> store.getTimeline(offer.siteId()).adoptOffer(offer, requestedAtNanos));
             for (AggregateOffer aggregate : list.aggregates()) {
                 pending.compute(aggregate.definition(), (_, existing) -> {
                     PendingOffers offers = existing != null

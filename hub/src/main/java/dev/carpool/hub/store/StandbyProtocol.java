@@ -2,9 +2,11 @@ package dev.carpool.hub.store;
 
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.hub.link.SiteGateway.TableChanges;
 import dev.carpool.transport.rpc.Priority;
 import dev.carpool.transport.rpc.RpcMethod;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** The calls with which a hub copies the partitions of the sites that it shares with another hub. */
@@ -21,9 +23,26 @@ final class StandbyProtocol {
         static final Cursor START = new Cursor(0, 0);
     }
 
-    record OfferRequest(Cursor after, IntRanges sites) {}
+    /** {@code headVersions} has the shared sites, each with the version at which the caller's timeline ends. */
+    record OfferRequest(Cursor after, Map<Integer, Long> headVersions) {}
 
-    record OfferList(Cursor cursor, List<AggregateOffer> aggregates) {}
+    record OfferList(Cursor cursor, List<AggregateOffer> aggregates, List<TimelineOffer> timelines) {}
+
+    /** The end of a site's timeline. The intervals are contiguous, and ages count back from the reply. */
+    record TimelineOffer(
+            int siteId,
+            long incarnation,
+            long headVersion,
+            List<IntervalOffer> intervals,
+            List<ConfirmationOffer> confirmations,
+            List<SubscriptionOffer> subscriptions) {}
+
+    record IntervalOffer(
+            long fromVersion, long toVersion, Map<String, List<String>> columns, Map<String, TableChanges> changes) {}
+
+    record ConfirmationOffer(long version, long ageNanos, long latestCommitVersion) {}
+
+    record SubscriptionOffer(String table, Set<String> columns, long ageNanos) {}
 
     record AggregateOffer(AggregateDefinition definition, List<PartitionOffer> partitions) {}
 

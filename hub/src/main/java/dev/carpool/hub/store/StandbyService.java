@@ -43,7 +43,8 @@ final class StandbyService {
                 cursor.equals(request.after()) ? List.<AggregateRegistry.Entry>of() : registry.getEntries()) {
             List<PartitionOffer> partitions = new ArrayList<>();
             entry.aggregate.visitPartitions((partition, newest) -> {
-                if (partition.offerSequence > afterSequence && request.sites().contains(partition.siteId)) {
+                if (partition.offerSequence > afterSequence
+                        && request.headVersions().containsKey(partition.siteId)) {
                     partitions.add(new PartitionOffer(
                             partition.siteId,
                             partition.dates,
@@ -58,7 +59,12 @@ final class StandbyService {
                 offers.add(new AggregateOffer(entry.aggregate.definition, partitions));
             }
         }
-        return new OfferList(cursor, offers);
+        return new OfferList(
+                cursor,
+                offers,
+                request.headVersions().entrySet().stream()
+                        .flatMap(head -> store.getTimeline(head.getKey()).createOffer(head.getValue()).stream())
+                        .toList());
     }
 
     private CellPage readCells(CellRequest request) {

@@ -56,6 +56,7 @@ final class StoreMaintenance {
                 entry.aggregate.loader.flush();
                 expireRevisions(entry.aggregate, connectedSites);
                 mergePatches(entry.aggregate);
+                entry.aggregate.offerRevisions(connectedSites);
                 removeGarbage(entry.aggregate, false);
                 entry.rollups.dropObsolete();
                 entry.corrections.dropIdle();

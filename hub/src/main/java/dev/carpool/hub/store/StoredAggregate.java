@@ -228,6 +228,17 @@ final class StoredAggregate {
         }
     }
 
+    /** Offers newer revisions to other hubs: at once if the site cannot send them again, otherwise at intervals. */
+    void offerRevisions(IntRanges connectedSites) {
+        visitPartitions((partition, newest) -> {
+            if (newest.version() > partition.offeredVersion
+                    && (!connectedSites.contains(partition.siteId)
+                            || System.nanoTime() - partition.offerNanos > OFFER_INTERVAL_NANOS)) {
+                partition.offer(store.sequence.incrementAndGet());
+            }
+        });
+    }
+
     /** Removes and returns the segments that nothing refers to, if isWorthRemoving accepts them. */
     synchronized List<Segment> takeGarbage(Predicate<Collection<Segment>> isWorthRemoving) {
         Map<Long, Segment> garbage = new HashMap<>(storedSegments);
@@ -291,11 +302,11 @@ final class StoredAggregate {
             partition.revisions.clear();
             partition.incarnation = incarnation;
         }
-        if (partition.revisions.isEmpty() || System.nanoTime() - partition.offerNanos > OFFER_INTERVAL_NANOS) {
-            partition.offerSequence = store.sequence.incrementAndGet();
-            partition.offerNanos = System.nanoTime();
-        }
+        boolean isFirst = partition.revisions.isEmpty();
         partition.revisions.put(revision.version(), revision);
+        if (isFirst) {
+            partition.offer(store.sequence.incrementAndGet());
+        }
     }
 
     /** Moves a revision that is valid for all its dates to the version read, so that it stays within the history. */

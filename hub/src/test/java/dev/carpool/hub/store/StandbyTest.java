@@ -7,6 +7,7 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.TlsFiles;
+import dev.carpool.hub.link.Freshness;
 import dev.carpool.hub.store.TestingGateway.Fetch;
 import dev.carpool.transport.rpc.RpcClient;
 import dev.carpool.transport.rpc.RpcHandlers;
@@ -51,6 +52,46 @@ class StandbyTest {
                 copy(standby, restarted);
                 readWhileCommitting(restarted, 0);
                 assertThat(restarted.gateway.fetches).isEmpty();
+            }
+        }
+    }
+
+    @Test
+    void standbyServesOfflineSitesAtThePrimarysLastVersion() {
+        try (TestingHub standby = createHub("standby")) {
+            long confirmedAtNanos;
+            try (TestingHub primary = createHub("primary")) {
+                readWhileCommitting(primary, 2);
+                confirmedAtNanos = primary.verifyRead(COVERS.getFirst(), sources.getVersion())
+                        .freshness()
+                        .completeAtNanos();
+                copy(primary, standby);
+            }
+            long lastVersion = sources.getVersion();
+            sources.change(1, true);
+            standby.gateway.connectedSites = IntRanges.EMPTY;
+
+            for (Slice cover : COVERS) {
+                Freshness freshness = standby.verifyRead(cover, lastVersion).freshness();
+                assertThat(freshness.unreachableSites()).isEqualTo(SITES);
+                assertThat(freshness.completeAtNanos() - confirmedAtNanos).isNotPositive();
+            }
+        }
+    }
+
+    @Test
+    void overlappingChangeLogsOfTwoHubsApplyOnce() {
+        try (TestingHub primary = createHub("primary");
+                TestingHub standby = createHub("standby")) {
+            for (int round = 0; round < 4; round++) {
+                readWhileCommitting(round % 2 == 0 ? primary : standby, 2);
+                readWhileCommitting(round % 2 == 0 ? standby : primary, 1);
+                SITES.stream().forEach(siteId -> sources.change(siteId, false));
+                readWhileCommitting(primary, 0);
+                copy(primary, standby);
+                standby.gateway.fetches.clear();
+                readWhileCommitting(standby, 1);
+                assertThat(standby.gateway.fetches).allMatch(Fetch::isDiff);
             }
         }
     }
