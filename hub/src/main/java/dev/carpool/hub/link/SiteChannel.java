@@ -35,15 +35,16 @@ final class SiteChannel {
         this.siteId = siteId;
     }
 
+    /** Returns whether the site has a connection, and responds on it. */
     synchronized boolean isConnected() {
-        return session != null;
+        return session != null && !session.isUnresponsive();
     }
 
     /** Cancelling the returned future withdraws the request. */
     CompletableFuture<Response> submit(SiteRequest request) {
         PendingRequest pending = new PendingRequest(request);
         synchronized (this) {
-            if (hasTimedOut()) {
+            if (hasTimedOut() || (session != null && session.isUnresponsive())) {
                 return CompletableFuture.failedFuture(createUnreachableError());
             }
             if (unsentRequests.size() + (session == null ? 0 : session.getPendingCount())
@@ -77,8 +78,9 @@ final class SiteChannel {
         if (session != null && session.getConnection() == connection) {
             unsentRequests.removeIf(pending -> pending.getRequest() instanceof SiteRequest.Cancel);
             unsentRequests.addAll(session.drainRequests());
+            // A site that was unresponsive has had its time to reconnect.
+            disconnectedAtNanos = System.nanoTime() - (session.isUnresponsive() ? RECONNECT_TIMEOUT.toNanos() : 0);
             session = null;
-            disconnectedAtNanos = System.nanoTime();
         }
     }
 
@@ -92,6 +94,10 @@ final class SiteChannel {
         if (session != null) {
             session.probeIfSilent();
             session.resumeDownloads();
+            if (session.isUnresponsive()) {
+                // Their queries can then fall back on an older version.
+                session.drainDeltas().forEach(pending -> pending.fail(createUnreachableError()));
+            }
         } else if (hasTimedOut()) {
             failUnsentRequests();
         }

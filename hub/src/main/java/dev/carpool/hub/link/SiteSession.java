@@ -33,6 +33,7 @@ final class SiteSession {
     private static final int MAX_RECOMPUTATION_COUNT = 3;
     private static final Duration CALL_TIMEOUT = Duration.ofMinutes(30);
     private static final Duration SILENCE_BEFORE_PROBE = Duration.ofSeconds(3);
+    private static final Duration PROBE_REPLY_TIMEOUT = Duration.ofSeconds(2);
 
     private final Object lock;
     private final RpcConnection connection;
@@ -140,6 +141,7 @@ final class SiteSession {
             return;
         }
         isProbing = true;
+        silentSinceNanos = System.nanoTime();
         var _ = connection
                 .call(LinkProtocol.PROBE, Empty.INSTANCE, CALL_TIMEOUT)
                 .whenCompleteAsync(
@@ -151,6 +153,23 @@ final class SiteSession {
                             }
                         },
                         Thread::startVirtualThread);
+    }
+
+    /**
+     * Returns whether a probe is overdue and nothing else has arrived. The transport waits much longer before it closes
+     * the connection, since a congested link may recover.
+     */
+    boolean isUnresponsive() {
+        return isProbing && System.nanoTime() - silentSinceNanos >= PROBE_REPLY_TIMEOUT.toNanos();
+    }
+
+    /** Removes and returns the outstanding deltas, which cost little to repeat. Downloads keep their progress. */
+    List<PendingRequest> drainDeltas() {
+        List<PendingRequest> deltas = sentRequests.values().stream()
+                .filter(pending -> pending.isDelta() && !deltaWindow.downloads.containsKey(pending))
+                .toList();
+        deltas.forEach(this::removeRequest);
+        return deltas;
     }
 
     private void closeOnError(@Nullable Throwable error) {

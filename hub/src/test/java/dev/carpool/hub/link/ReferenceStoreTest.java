@@ -138,6 +138,8 @@ class ReferenceStoreTest {
                         error -> assertThat(error.getReadableVersion()).isEqualTo(version));
 
         cluster.getProxy(0, 0).resume();
+        TestingLinkCluster.waitUntil(
+                () -> cluster.getGateway(0).getConnectedSites().contains(0));
         assertThat(readRows(0, "products", laterVersion)).hasSize(PRODUCT_COUNT);
         assertThat(open(0, laterVersion).getFreshness().unreachableSites()).isEqualTo(IntRanges.EMPTY);
     }

@@ -92,6 +92,23 @@ class TransferTest {
     }
 
     @Test
+    void anUnresponsiveSiteFailsItsDeltasButKeepsItsDownloads() {
+        long version = commitRandomSales(ROW_COUNT);
+        TestingProxy proxy = cluster.getProxy(1, 0);
+        proxy.stallAfter(100_000);
+        CompletableFuture<Transfer> stalled = fetch(0, LARGE, version);
+        waitUntil(proxy::isStalled);
+
+        assertThatThrownBy(cluster.getGateway(0).advance(1, version, version, Map.of(), List.of())::join)
+                .matches(error -> CarpoolException.from(error).getCode() == ErrorCode.CONNECTION_FAILURE);
+        assertThat(cluster.getGateway(0).getConnectedSites()).isEqualTo(IntRanges.of(0));
+
+        proxy.resume();
+        assertThat(cluster.decodeRows(Cells.getColumns(LARGE), stalled.join().chunks()))
+                .hasSize(ROW_COUNT);
+    }
+
+    @Test
     void aCorruptSpoolFileIsRecomputed() throws IOException {
         long version = commitRandomSales(ROW_COUNT);
         Transfer expected = fetch(0, LARGE, version).join();
