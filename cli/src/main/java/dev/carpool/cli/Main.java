@@ -21,7 +21,9 @@ import picocli.CommandLine.ScopeType;
             DemoCommand.class,
             GenerateCommand.class,
             NodeCommand.class,
+            QueryCommand.class,
             ReplayCommand.class,
+            StatusCommand.class,
             WanCommand.class,
             WorkloadCommand.class,
         })

@@ -15,12 +15,12 @@ import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 
 /** JSON requests to the nodes of a cluster. */
-final class ApiClient implements AutoCloseable {
+public final class ApiClient implements AutoCloseable {
     /** HttpClient's default executor starts a thread for each concurrent response, which is several times slower. */
     private static final int THREAD_COUNT = 4;
 
     /** A response. The status is 0 when none arrived, and the description names the node and the error. */
-    record Response(int status, JsonNode body, String description) {
+    public record Response(int status, JsonNode body, String description) {
         boolean isOutcomeUnknown() {
             return status == 0 || status >= 500;
         }
@@ -31,7 +31,7 @@ final class ApiClient implements AutoCloseable {
     private final HttpClient client;
     private final String token;
 
-    ApiClient(ClusterEndpoints cluster) {
+    public ApiClient(ClusterEndpoints cluster) {
         HttpClient.Builder builder =
                 HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).executor(executor);
         Optional.ofNullable(cluster.sslContext()).ifPresent(builder::sslContext);
@@ -41,13 +41,20 @@ final class ApiClient implements AutoCloseable {
 
     /** Sends a POST with body as JSON, or a GET if body is null. */
     Response sendRequest(URI node, String path, @Nullable Object body, Duration timeout) throws InterruptedException {
+        return sendRequest(body == null ? "GET" : "POST", node, path, body, timeout);
+    }
+
+    Response sendRequest(String method, URI node, String path, @Nullable Object body, Duration timeout)
+            throws InterruptedException {
         URI uri = URI.create(node + path);
         try {
             HttpRequest.Builder request =
                     HttpRequest.newBuilder(uri).timeout(timeout).header("Authorization", "Bearer " + token);
-            if (body != null) {
+            if (body == null) {
+                request.method(method, HttpRequest.BodyPublishers.noBody());
+            } else {
                 request.header("Content-Type", "application/json")
-                        .POST(HttpRequest.BodyPublishers.ofByteArray(Json.MAPPER.writeValueAsBytes(body)));
+                        .method(method, HttpRequest.BodyPublishers.ofByteArray(Json.MAPPER.writeValueAsBytes(body)));
             }
             HttpResponse<byte[]> response = client.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
             JsonNode json = Json.MAPPER.readTree(response.body());

@@ -13,22 +13,15 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Takes one query from its submission to its last row, and moves to the next coordinator when one does not respond. */
+/** Takes one query from its submission to its last row, and records what happens in the history. */
 final class QueryClient {
-    private static final long POLL_WAIT_MS = 3000;
-    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(8);
-    private static final Duration RETRY_DELAY = Duration.ofMillis(100);
     /** How long past the query's timeout the client still asks for its outcome. */
     private static final Duration OUTCOME_GRACE_PERIOD = Duration.ofSeconds(60);
 
-    private record QueryRequest(String sql, String idempotencyKey, long timeoutMs, long minVersion) {}
-
-    private final ApiClient client;
-    private final List<URI> coordinators;
+    private final CoordinatorClient client;
     private final HistoryWriter history;
     private final Submission submission;
     private final Duration timeout;
-    private int coordinatorIndex;
     private long deadlineNanos;
 
     QueryClient(
@@ -38,9 +31,7 @@ final class QueryClient {
             HistoryWriter history,
             Submission submission,
             Duration timeout) {
-        this.client = client;
-        this.coordinators = coordinators;
-        this.coordinatorIndex = coordinatorIndex;
+        this.client = new CoordinatorClient(client, coordinators, coordinatorIndex);
         this.history = history;
         this.submission = submission;
         this.timeout = timeout;
@@ -50,10 +41,8 @@ final class QueryClient {
     void runQuery(boolean isReread) throws InterruptedException {
         history.append(submission);
         deadlineNanos = System.nanoTime() + timeout.toNanos();
-        ApiClient.Response response = sendWithRetries(
-                "/v1/queries",
-                new QueryRequest(
-                        submission.query().sql(), submission.key(), timeout.toMillis(), submission.minVersion()));
+        ApiClient.Response response = client.submitQuery(
+                submission.query().sql(), submission.key(), timeout, submission.minVersion(), deadlineNanos);
         if (response.status() != 202) {
             recordFailure(response.status(), response.description());
             return;
@@ -63,33 +52,31 @@ final class QueryClient {
         deadlineNanos = System.nanoTime() + timeout.plus(OUTCOME_GRACE_PERIOD).toNanos();
         readOutcome(queryId);
         if (isReread) {
-            coordinatorIndex++;
+            client.switchCoordinator();
             readOutcome(queryId);
         }
     }
 
     private void readOutcome(String queryId) throws InterruptedException {
-        do {
-            ApiClient.Response response = sendWithRetries("/v1/queries/" + queryId + "?wait_ms=" + POLL_WAIT_MS, null);
-            if (response.status() != 200) {
-                recordFailure(response.status(), response.description());
-                return;
-            }
-            String state = response.body().path("state").asText();
-            if (state.equals("succeeded")) {
-                readAnswer(response.body());
-                return;
-            }
-            if (state.equals("failed") || state.equals("cancelled")) {
-                JsonNode error = response.body().path("error");
-                history.append(new QueryError(
-                        submission.key(),
-                        error.path("code").asText(),
-                        error.path("message").asText(),
-                        System.currentTimeMillis()));
-                return;
-            }
-        } while (!isPastDeadline());
+        ApiClient.Response response = client.awaitQuery(queryId, deadlineNanos);
+        if (response.status() != 200) {
+            recordFailure(response.status(), response.description());
+            return;
+        }
+        String state = response.body().path("state").asText();
+        if (state.equals("succeeded")) {
+            readAnswer(response.body());
+            return;
+        }
+        if (state.equals("failed") || state.equals("cancelled")) {
+            JsonNode error = response.body().path("error");
+            history.append(new QueryError(
+                    submission.key(),
+                    error.path("code").asText(),
+                    error.path("message").asText(),
+                    System.currentTimeMillis()));
+            return;
+        }
         recordFailure(
                 200,
                 "query_id=%s is unfinished %d s after its timeout"
@@ -108,7 +95,8 @@ final class QueryClient {
             if (!page.path("next_url").isTextual()) {
                 break;
             }
-            ApiClient.Response response = sendWithRetries(page.path("next_url").asText(), null);
+            ApiClient.Response response =
+                    client.readResource(page.path("next_url").asText(), deadlineNanos);
             page = response.body();
             if (response.status() != 200 || !page.path("snapshot_version").equals(firstPage.path("snapshot_version"))) {
                 recordFailure(
@@ -131,24 +119,6 @@ final class QueryClient {
                 firstPage.path("row_count").asLong(),
                 rows,
                 System.currentTimeMillis()));
-    }
-
-    private ApiClient.Response sendWithRetries(String path, @Nullable Object body) throws InterruptedException {
-        while (true) {
-            ApiClient.Response response = client.sendRequest(
-                    coordinators.get(coordinatorIndex % coordinators.size()), path, body, REQUEST_TIMEOUT);
-            // A 429 refuses a submission for good, but only delays a read.
-            boolean isRetryable = response.isOutcomeUnknown() || (response.status() == 429 && body == null);
-            if (!isRetryable || isPastDeadline()) {
-                return response;
-            }
-            coordinatorIndex++;
-            Thread.sleep(RETRY_DELAY);
-        }
-    }
-
-    private boolean isPastDeadline() {
-        return System.nanoTime() - deadlineNanos > 0;
     }
 
     private void recordFailure(int status, String message) {

@@ -1,0 +1,126 @@
+package dev.carpool.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.carpool.bench.replay.ApiClient;
+import dev.carpool.bench.replay.ClusterEndpoints;
+import dev.carpool.bench.replay.CoordinatorClient;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Prints the leader's view of the cluster. */
+@Command(
+        name = "status",
+        description = "Prints the leader, the hubs and each site's lag, link use and bytes."
+                + " Exits with 3 if there is no leader, a hub is unreachable or a site is disconnected.")
+final class StatusCommand implements Callable<Integer> {
+    private static final int DEGRADED_EXIT_CODE = 3;
+    private static final double BYTES_PER_MEGABIT = 125_000;
+
+    private static final List<Field> HUB_FIELDS = List.of(
+            createTextField("hub", hub -> hub.path("name").asText()),
+            createTextField("state", hub -> hub.path("live").asBoolean() ? "live" : "UNREACHABLE"),
+            createNumberField("connected_site_count"),
+            createNumberField("retained_slice_count"));
+    private static final List<Field> SITE_FIELDS = List.of(
+            createNumberField("site_id"),
+            createTextField("region", site -> site.path("region").asText()),
+            createTextField("state", site -> site.path("connected").asBoolean() ? "connected" : "DISCONNECTED"),
+            createTextField(
+                    "hubs",
+                    site -> site.path("hubs")
+                            .valueStream()
+                            .map(JsonNode::asText)
+                            .collect(Collectors.joining(","))),
+            createNumberField("lag_ms"),
+            new Field(new TextTable.Column("link_use", true), StatusCommand::formatUtilization),
+            createNumberField("bytes_sent"),
+            createNumberField("bytes_received"));
+
+    private final PrintWriter output = new PrintWriter(System.out, true, StandardCharsets.UTF_8);
+
+    @Mixin
+    private ClientOptions clientOptions = new ClientOptions();
+
+    @Option(names = "--json", description = "Prints the JSON of GET /v1/status.")
+    private boolean isJson;
+
+    private record Field(TextTable.Column column, Function<JsonNode, String> formatter) {}
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        ClusterEndpoints cluster = clientOptions.readEndpoints();
+        JsonNode status;
+        try (ApiClient api = new ApiClient(cluster)) {
+            status = ClientOptions.requireSuccess(new CoordinatorClient(api, cluster.coordinators(), 0)
+                    .readResource("/v1/status", ClientOptions.getFailoverDeadline()));
+        }
+        if (isJson) {
+            output.println(status.toPrettyString());
+        } else if (status.has("unavailable_reason")) {
+            output.println(status.path("node").asText() + ": "
+                    + status.path("unavailable_reason").asText());
+        } else {
+            printStatus(status);
+        }
+        boolean isHealthy = !status.has("unavailable_reason")
+                && status.path("hubs")
+                        .valueStream()
+                        .allMatch(hub -> hub.path("live").asBoolean())
+                && status.path("sites")
+                        .valueStream()
+                        .allMatch(site -> site.path("connected").asBoolean());
+        return isHealthy ? 0 : DEGRADED_EXIT_CODE;
+    }
+
+    private void printStatus(JsonNode status) {
+        Stream.of("leader", "sharing", "snapshot_version", "active_query_count", "backlog_ms")
+                .forEach(name ->
+                        output.printf("%-20s%s%n", name, status.path(name).asText()));
+        printTable(HUB_FIELDS, status.path("hubs"));
+        printTable(SITE_FIELDS, status.path("sites"));
+    }
+
+    private void printTable(List<Field> fields, JsonNode entries) {
+        output.println();
+        new TextTable(output, fields.stream().map(Field::column).toList())
+                .printRows(entries.valueStream()
+                        .map(entry -> fields.stream()
+                                .map(field -> field.formatter().apply(entry))
+                                .toList())
+                        .toList());
+    }
+
+    private static Field createTextField(String title, Function<JsonNode, String> formatter) {
+        return new Field(new TextTable.Column(title, false), formatter);
+    }
+
+    private static Field createNumberField(String name) {
+        return new Field(
+                new TextTable.Column(name, true),
+                entry -> entry.hasNonNull(name)
+                        ? String.format(Locale.ROOT, "%,d", entry.path(name).asLong())
+                        : "-");
+    }
+
+    private static String formatUtilization(JsonNode site) {
+        double bytesPerSecond = Math.max(
+                site.path("bytes_sent_per_second").asDouble(),
+                site.path("bytes_received_per_second").asDouble());
+        double bandwidthMbit = site.path("bandwidth_mbit").asDouble();
+        return String.format(
+                Locale.ROOT,
+                "%.1f%% of %.0f Mbit/s",
+                100 * bytesPerSecond / (bandwidthMbit * BYTES_PER_MEGABIT),
+                bandwidthMbit);
+    }
+}
