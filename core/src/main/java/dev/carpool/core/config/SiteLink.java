@@ -15,7 +15,6 @@ public record SiteLink(int siteId, String region, double bandwidthMbit, double r
         hubs = List.copyOf(hubs);
     }
 
-    /** Returns the node name of a site, which is also the common name of its certificate. */
     /** The inverse of {@link #getNodeName}. Returns an empty value for the name of a hub or a coordinator. */
     public static OptionalInt findSiteId(String nodeName) {
         return nodeName.matches("site-[0-9]{1,10}")
@@ -23,6 +22,7 @@ public record SiteLink(int siteId, String region, double bandwidthMbit, double r
                 : OptionalInt.empty();
     }
 
+    /** Returns the node name of a site, which is also the common name of its certificate. */
     public static String getNodeName(int siteId) {
         return "site-" + siteId;
     }
