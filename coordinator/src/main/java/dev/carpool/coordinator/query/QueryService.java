@@ -76,6 +76,10 @@ public final class QueryService implements AutoCloseable {
         Duration retention = Duration.ofMillis(settings.getLong("query.retention_ms", 3_600_000));
         runner = new QueryRunner(log, compiler, schedulerFactory, clock, retention);
         reports = new SchedulerReports(config.name(), log, runner, peers, admission::getBacklog);
+        Metrics.gauge(
+                "carpool.backlog.seconds",
+                admission,
+                controller -> controller.getBacklog().toMillis() / 1000.0);
         Metrics.gauge("carpool.queries.active", log.getTable(), QueryTable::getActiveCount);
         Metrics.gauge("carpool.queries.retained", log.getTable(), QueryTable::getRetainedCount);
         var _ = backlogPoller.scheduleWithFixedDelay(

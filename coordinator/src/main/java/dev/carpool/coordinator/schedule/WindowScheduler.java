@@ -162,10 +162,7 @@ final class WindowScheduler implements QueryScheduler {
                                 "carpool.hubs.live", () -> monitor.getStatus().countLiveHubs()),
                         Gauge.builder(
                                 "carpool.sites.disconnected",
-                                () -> monitor.getStatus().countDisconnectedSites()),
-                        Gauge.builder(
-                                "carpool.backlog.seconds",
-                                () -> (double) getBacklog().toMillis() / 1000))
+                                () -> monitor.getStatus().countDisconnectedSites()))
                 .map(builder -> builder.register(Metrics.globalRegistry))
                 .toList();
     }
