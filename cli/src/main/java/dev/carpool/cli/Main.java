@@ -16,6 +16,7 @@ import picocli.CommandLine.ScopeType;
         mixinStandardHelpOptions = true,
         scope = ScopeType.INHERIT,
         subcommands = {
+            BenchCommand.class,
             CheckHistoryCommand.class,
             ClusterCommand.class,
             DemoCommand.class,

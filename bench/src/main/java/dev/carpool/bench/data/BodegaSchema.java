@@ -2,6 +2,9 @@ package dev.carpool.bench.data;
 
 import dev.carpool.bench.Resources;
 import dev.carpool.bench.TableDefinition;
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.config.Settings;
+import dev.carpool.storage.schema.SchemaParser;
 import java.util.Map;
 import java.util.Objects;
 
@@ -14,5 +17,10 @@ public final class BodegaSchema {
 
     public static TableDefinition getTable(String name) {
         return Objects.requireNonNull(TABLES.get(name), name);
+    }
+
+    /** Returns the tables with their column types. It does not tell reference tables from site tables. */
+    public static Catalog parseCatalog() {
+        return SchemaParser.parse(SQL, TableDefinition.parseAll(SQL).keySet(), Settings.EMPTY);
     }
 }

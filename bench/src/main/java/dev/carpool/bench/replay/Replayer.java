@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** Replays a trace in an open loop while the sites commit: a query is sent when it is due, whatever is still running. */
 public final class Replayer {
     /** Each query in flight holds a socket. A query past this bound is sent late, and the delay counts as its wait. */
-    private static final int MAX_IN_FLIGHT = 15_000;
+    public static final int MAX_IN_FLIGHT = 15_000;
 
     private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(5);
     private static final long SAMPLE_INTERVAL_MS = 60_000;
@@ -60,6 +60,12 @@ public final class Replayer {
 
     /** Replays the trace, and appends all that is sent and received to historyFile. */
     public ReplayReport replayTrace(List<TraceQuery> trace, Path historyFile) throws IOException, InterruptedException {
+        return replayTrace(trace, historyFile, MAX_IN_FLIGHT);
+    }
+
+    /** Replays the trace with at most maxInFlight unfinished queries. A small value makes the loop a closed one. */
+    public ReplayReport replayTrace(List<TraceQuery> trace, Path historyFile, int maxInFlight)
+            throws IOException, InterruptedException {
         try (ApiClient client = new ApiClient(cluster)) {
             LedgerReader ledgers = new LedgerReader(client, cluster.sites());
             ReplayStatistics statistics = new ReplayStatistics(ledgers.readTotals());
@@ -80,7 +86,7 @@ public final class Replayer {
                 writer.startSources(sources, options.writeMultiplier(), options.seed());
                 Thread monitor = Thread.ofVirtual().start(() -> monitorRun(clock, ledgers, statistics, trace.size()));
                 try {
-                    submitQueries(trace, Long.toString(runId), client, clock, history, writer);
+                    submitQueries(trace, maxInFlight, Long.toString(runId), client, clock, history, writer);
                 } finally {
                     monitor.interrupt();
                     monitor.join();
@@ -94,6 +100,7 @@ public final class Replayer {
 
     private void submitQueries(
             List<TraceQuery> trace,
+            int maxInFlight,
             String keyPrefix,
             ApiClient client,
             TraceClock clock,
@@ -101,7 +108,7 @@ public final class Replayer {
             LiveWriter writer)
             throws InterruptedException {
         SplittableRandom random = new SplittableRandom(options.seed());
-        Semaphore slots = new Semaphore(MAX_IN_FLIGHT);
+        Semaphore slots = new Semaphore(maxInFlight);
         AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             try {
@@ -130,7 +137,7 @@ public final class Replayer {
                         }
                     });
                 }
-                slots.acquire(MAX_IN_FLIGHT);
+                slots.acquire(maxInFlight);
             } finally {
                 threads.shutdownNow();
             }

@@ -1,5 +1,6 @@
 package dev.carpool.coordinator.schedule;
 
+import dev.carpool.core.SharingMode;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.planner.Planner;
 import dev.carpool.planner.protocol.HubConnections;
@@ -32,7 +33,11 @@ public final class HubCluster implements ResultReader, AutoCloseable {
                     loop.close();
                 });
         return new WindowScheduler(
-                term, config.topology(), options, new Planner(config.catalog(), options.sharing()), environment);
+                term,
+                config.topology(),
+                options,
+                new Planner(config.catalog(), options.isPerQueryBaseline() ? SharingMode.NONE : options.sharing()),
+                environment);
     }
 
     @Override

@@ -1,0 +1,26 @@
+package dev.carpool.bench.baseline;
+
+import java.util.Locale;
+
+/** The strategies and systems whose bytes are compared. */
+public enum Baseline {
+    FULL,
+    NONE,
+    /** NONE behind a result cache of 60 s. */
+    CACHE,
+    /** Each distinct query retains its own aggregates, and then fetches only its own cell diffs. */
+    PER_QUERY,
+    WINDOW,
+    CENTRAL_COPY,
+    CLICKHOUSE,
+    POSTGRES_FDW;
+
+    public boolean isPeer() {
+        return this == CLICKHOUSE || this == POSTGRES_FDW;
+    }
+
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+}

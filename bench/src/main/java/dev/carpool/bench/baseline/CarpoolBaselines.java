@@ -1,0 +1,306 @@
+package dev.carpool.bench.baseline;
+
+import dev.carpool.bench.Directories;
+import dev.carpool.bench.baseline.BaselineResult.AnswerCounts;
+import dev.carpool.bench.baseline.StratifiedSample.Unit;
+import dev.carpool.bench.check.CheckResult;
+import dev.carpool.bench.check.HistoryChecker;
+import dev.carpool.bench.replay.ClusterEndpoints;
+import dev.carpool.bench.replay.ReplayOptions;
+import dev.carpool.bench.replay.ReplayReport;
+import dev.carpool.bench.replay.Replayer;
+import dev.carpool.bench.workload.TraceQuery;
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Measures the baselines that are Carpool clusters, from the sites' byte ledgers. Each run has a new cluster. */
+final class CarpoolBaselines {
+    private static final long IDLE_PING_INTERVAL_MS = 45_000;
+    /** Sampled windows are this far apart, plus the time to submit them, so that each stays one window. */
+    private static final long WINDOW_SPACING_MS = 2 * TraceWindows.GAP_MS;
+
+    private static final long SUBMISSION_MS = 10;
+    private static final int MIN_BURST_SIZE = 32;
+    private static final int UNOBSERVED_INDEX = -1;
+
+    @FunctionalInterface
+    private interface Replays {
+        List<ReplayReport> runReplays(ClusterEndpoints endpoints, Path historyFile)
+                throws IOException, InterruptedException;
+    }
+
+    private record Run(List<ReplayReport> reports, AnswerCounts answers) {}
+
+    /** The bytes that the ledgers attribute to no query are split into a part for each unit and a one-time part. */
+    private record SampledRun(
+            StratifiedSample sample, double unitOverheadBytes, double initialBytes, AnswerCounts answers) {}
+
+    private final BenchSpec spec;
+    private final ClusterLauncher launcher;
+    private final Consumer<String> progress;
+    private @Nullable SampledRun querySample;
+
+    CarpoolBaselines(BenchSpec spec, ClusterLauncher launcher, Consumer<String> progress) {
+        this.spec = spec;
+        this.launcher = launcher;
+        this.progress = progress;
+    }
+
+    BaselineResult measureBytes(Baseline baseline) throws IOException, InterruptedException {
+        if (baseline == Baseline.FULL || spec.sampleSize() == 0) {
+            return replayWholeTrace(baseline);
+        }
+        SampledRun run = baseline == Baseline.WINDOW ? sampleWindows() : sampleQueries();
+        StratifiedSample.Estimate estimate = run.sample().estimateBytes(baseline, run.unitOverheadBytes());
+        List<ByteCurve.Point> increments = new ArrayList<>(estimate.increments());
+        increments.add(new ByteCurve.Point(0, run.initialBytes()));
+        double standardError = estimate.standardError();
+        AnswerCounts answers = run.answers();
+        if (baseline == Baseline.PER_QUERY) {
+            SampledRun repeats = sampleRepeats();
+            StratifiedSample.Estimate diffs = repeats.sample().estimateBytes(baseline, repeats.unitOverheadBytes());
+            progress.accept("Cell diffs: %,.0f bytes"
+                    .formatted(diffs.increments().stream()
+                            .mapToDouble(ByteCurve.Point::bytes)
+                            .sum()));
+            increments.addAll(diffs.increments());
+            standardError = Math.hypot(standardError, diffs.standardError());
+            answers = answers.plus(repeats.answers());
+        }
+        return new BaselineResult(
+                baseline, ByteCurve.fromIncrements(increments, spec.durationMs()), standardError, answers);
+    }
+
+    private Run replayOnTraceClock(Baseline baseline, List<TraceQuery> trace) throws IOException, InterruptedException {
+        Map<String, String> settings = new HashMap<>(
+                switch (baseline) {
+                    case FULL -> Map.of("sharing", "full");
+                    case WINDOW -> Map.of("sharing", "window", "window.min_gap_ms", scaleInterval(TraceWindows.GAP_MS));
+                    // Without subscriptions there is no change log, which queries would share.
+                    case PER_QUERY ->
+                        Map.of("sharing", "full", "baseline.per_query", "1", "retention.subscription_timeout_s", "0");
+                    default -> Map.of("sharing", "none");
+                });
+        settings.put("snapshot.interval_ms", scaleInterval(BenchSpec.SNAPSHOT_INTERVAL_MS));
+        settings.put("rpc.site_link.idle_ping_interval_ms", scaleInterval(IDLE_PING_INTERVAL_MS));
+        settings.put("window.max_ms", scaleInterval(TraceWindows.MAX_LENGTH_MS));
+        return runCluster(
+                settings,
+                (endpoints, historyFile) -> List.of(new Replayer(endpoints, spec.chain(), spec.replay(), progress)
+                        .replayTrace(trace, historyFile)));
+    }
+
+    private BaselineResult replayWholeTrace(Baseline baseline) throws IOException, InterruptedException {
+        List<Reuse> reuses = Reuse.classifyQueries(spec.trace());
+        Run run = replayOnTraceClock(
+                baseline,
+                IntStream.range(0, reuses.size())
+                        .filter(index -> baseline != Baseline.CACHE || reuses.get(index) != Reuse.CACHED)
+                        .mapToObj(spec.trace()::get)
+                        .toList());
+        ReplayReport report = run.reports().getFirst();
+        List<ByteCurve.Point> increments = new ArrayList<>(List.of(
+                new ByteCurve.Point(0, (double) report.bytesBeforeStart().getTotal())));
+        long previousBytes = 0;
+        for (ReplayReport.ByteSample sample : report.byteSamples()) {
+            increments.add(new ByteCurve.Point(
+                    sample.traceTimeMs(), (double) (sample.bytes().getTotal() - previousBytes)));
+            previousBytes = sample.bytes().getTotal();
+        }
+        return new BaselineResult(
+                baseline, ByteCurve.fromIncrements(increments, spec.durationMs()), null, run.answers());
+    }
+
+    private SampledRun sampleQueries() throws IOException, InterruptedException {
+        if (querySample == null) {
+            querySample = runSample(
+                    StratifiedSample.ofQueries(spec.trace(), spec.replay().seed()), false);
+        }
+        return querySample;
+    }
+
+    /**
+     * Replays every occurrence of some repeated texts, and observes the transfer bytes of all but the first occurrence.
+     * The requests for the diffs are not counted.
+     */
+    private SampledRun sampleRepeats() throws IOException, InterruptedException {
+        Map<String, List<TraceQuery>> occurrences = spec.trace().stream()
+                .collect(Collectors.groupingBy(TraceQuery::sql, LinkedHashMap::new, Collectors.toList()));
+        StratifiedSample sample = new StratifiedSample(
+                occurrences.values().stream()
+                        .filter(queries -> queries.size() > 1)
+                        .map(queries -> new Unit(
+                                queries.subList(1, queries.size()),
+                                queries.getFirst().template(),
+                                Reuse.FIRST))
+                        .toList(),
+                spec.replay().seed());
+        List<Unit> units = sample.getPhases(spec.sampleSize()).stream()
+                .flatMap(phase -> phase.get().stream())
+                .toList();
+        List<TraceQuery> trace = new ArrayList<>();
+        for (int index = 0; index < units.size(); index++) {
+            List<TraceQuery> repeats = units.get(index).queries();
+            TraceQuery first = Objects.requireNonNull(
+                            occurrences.get(repeats.getFirst().sql()))
+                    .getFirst();
+            trace.add(toLabelledQuery(first, first.timeMs(), UNOBSERVED_INDEX));
+            for (TraceQuery query : repeats) {
+                trace.add(toLabelledQuery(query, query.timeMs(), index));
+            }
+        }
+        Run run = replayOnTraceClock(Baseline.PER_QUERY, trace);
+        addObservations(sample, units, run.reports().getFirst());
+        return new SampledRun(sample, 0, 0, run.answers());
+    }
+
+    /** Groups the windows by the magnitude of their bytes without sharing, and bursts also by their size. */
+    private SampledRun sampleWindows() throws IOException, InterruptedException {
+        StratifiedSample queries = sampleQueries().sample();
+        List<Unit> windows = new ArrayList<>();
+        for (List<TraceQuery> window : TraceWindows.splitTrace(spec.trace())) {
+            double bytes = window.stream()
+                    .mapToDouble(query -> queries.getGroupMean(query.template()))
+                    .sum();
+            String group = window.size() < MIN_BURST_SIZE
+                    ? "bytes " + Math.getExponent(bytes)
+                    : "size " + Math.getExponent(window.size());
+            windows.add(new Unit(window, group, Reuse.FIRST));
+        }
+        return runSample(new StratifiedSample(windows, spec.replay().seed()), true);
+    }
+
+    private SampledRun runSample(StratifiedSample sample, boolean isWindowed) throws IOException, InterruptedException {
+        Map<String, String> settings =
+                isWindowed ? Map.of("sharing", "window", "window.max_ms", "60000") : Map.of("sharing", "none");
+        List<Integer> unitCounts = new ArrayList<>();
+        Run run = runCluster(settings, (endpoints, historyFile) -> {
+            Replayer replayer = new Replayer(
+                    endpoints,
+                    spec.chain(),
+                    new ReplayOptions(
+                            1,
+                            spec.replay().writeMultiplier(),
+                            0,
+                            0,
+                            spec.replay().queryTimeout(),
+                            spec.replay().seed()),
+                    progress);
+            List<ReplayReport> reports = new ArrayList<>();
+            for (Supplier<List<Unit>> phase : sample.getPhases(spec.sampleSize())) {
+                List<Unit> units = phase.get();
+                ReplayReport report = replayer.replayTrace(
+                        toTrace(units, isWindowed),
+                        historyFile,
+                        isWindowed ? Replayer.MAX_IN_FLIGHT : spec.concurrency());
+                addObservations(sample, units, report);
+                reports.add(report);
+                unitCounts.add(units.size());
+            }
+            return reports;
+        });
+        // The pilot pays for connections, statistics and reference data, which must not be extrapolated.
+        ReplayReport pilot = run.reports().getFirst();
+        double unitOverheadBytes = unitCounts.getLast() == 0
+                ? 0
+                : getUnattributedBytes(run.reports().getLast()) / unitCounts.getLast();
+        double initialBytes = pilot.bytesBeforeStart().getTotal()
+                + Math.max(0, getUnattributedBytes(pilot) - unitOverheadBytes * unitCounts.getFirst());
+        progress.accept("Requests and other overhead: %,.0f bytes once, and %,.0f for each %s"
+                .formatted(initialBytes, unitOverheadBytes, isWindowed ? "window" : "query"));
+        return new SampledRun(sample, unitOverheadBytes, initialBytes, run.answers());
+    }
+
+    /** Puts a unit's index in the template field, by which a replay reports transfer bytes. */
+    private static TraceQuery toLabelledQuery(TraceQuery query, long timeMs, int unitIndex) {
+        return new TraceQuery(timeMs, Integer.toString(unitIndex), query.queryClass(), query.sql());
+    }
+
+    private static void addObservations(StratifiedSample sample, List<Unit> units, ReplayReport report) {
+        for (ReplayReport.TemplateUsage usage : report.templates()) {
+            int unitIndex = Integer.parseInt(usage.template());
+            if (unitIndex != UNOBSERVED_INDEX) {
+                sample.addObservation(units.get(unitIndex), (double) usage.transferBytes());
+            }
+        }
+    }
+
+    private static List<TraceQuery> toTrace(List<Unit> units, boolean isWindowed) {
+        List<TraceQuery> trace = new ArrayList<>();
+        long timeMs = 0;
+        for (int index = 0; index < units.size(); index++) {
+            List<TraceQuery> queries = units.get(index).queries();
+            for (TraceQuery query : queries) {
+                trace.add(toLabelledQuery(query, timeMs, index));
+            }
+            timeMs += isWindowed ? WINDOW_SPACING_MS + SUBMISSION_MS * queries.size() : 0;
+        }
+        return trace;
+    }
+
+    private Run runCluster(Map<String, String> settings, Replays replays) throws IOException, InterruptedException {
+        Path runDirectory = Files.createTempDirectory(spec.directory(), "cluster");
+        Path historyFile = runDirectory.resolve("history.jsonl");
+        Map<String, String> allSettings = new HashMap<>(settings);
+        // A refused query would lower the byte count, and a compressed clock overloads the cluster in bursts.
+        allSettings.put(
+                "admission.max_backlog_ms",
+                Long.toString(spec.replay().queryTimeout().toMillis()));
+        List<ReplayReport> reports;
+        try (ClusterLauncher.Cluster cluster = launcher.startCluster(runDirectory.resolve("cluster"), allSettings)) {
+            reports = replays.runReplays(cluster.readEndpoints(), historyFile);
+        }
+        for (ReplayReport report : reports) {
+            if (!report.unreadSiteIds().isEmpty()) {
+                throw new CarpoolException(
+                        ErrorCode.CONNECTION_FAILURE,
+                        "Cannot read the byte ledgers of the sites %s; the logs are in %s"
+                                .formatted(report.unreadSiteIds(), runDirectory));
+            }
+            progress.accept(
+                    report.toText().lines().takeWhile(line -> !line.isEmpty()).collect(Collectors.joining("\n")));
+        }
+        CheckResult check = HistoryChecker.checkHistory(historyFile, spec.dataDirectory(), spec.check());
+        progress.accept(check.toText());
+        int queryCount = reports.stream().mapToInt(ReplayReport::queryCount).sum();
+        if (check.violations().isEmpty() && check.answerCount() == queryCount) {
+            Directories.deleteRecursively(runDirectory);
+        } else {
+            progress.accept("The history and the logs are in " + runDirectory);
+        }
+        return new Run(
+                reports,
+                new AnswerCounts(
+                        queryCount,
+                        queryCount - check.answerCount(),
+                        reports.stream().mapToInt(ReplayReport::staleCount).sum(),
+                        check.comparedCount(),
+                        check.violations().size()));
+    }
+
+    private String scaleInterval(long traceIntervalMs) {
+        return Long.toString(
+                Math.max(1, Math.round(traceIntervalMs / spec.replay().speed())));
+    }
+
+    private static double getUnattributedBytes(ReplayReport report) {
+        return (double) (report.bytes().getTotal()
+                - report.templates().stream()
+                        .mapToLong(ReplayReport.TemplateUsage::transferBytes)
+                        .sum());
+    }
+}

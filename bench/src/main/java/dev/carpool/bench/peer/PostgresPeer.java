@@ -1,0 +1,161 @@
+package dev.carpool.bench.peer;
+
+import dev.carpool.bench.data.BodegaSchema;
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.SqlText;
+import dev.carpool.storage.Database;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** postgres_fdw over a view at each site that joins the dimensions, so that the whole aggregation is pushed down. */
+final class PostgresPeer implements Peer {
+    private static final String SETTINGS =
+            "listen_addresses=127.0.0.1 unix_socket_directories= fsync=off shared_buffers=1GB work_mem=128MB jit=off max_parallel_workers_per_gather=0";
+    /** postgres_fdw does not push down a function with a text argument, so the view computes these. */
+    private static final String DERIVED_COLUMNS_SQL = """
+            CAST(date_trunc('week', CAST(s.sale_date AS timestamp)) AS date) AS s_week,
+            CAST(date_trunc('month', CAST(s.sale_date AS timestamp)) AS date) AS s_month,
+            CAST(date_part('hour', s.sold_at) AS integer) AS s_hour""";
+
+    private final PeerEnvironment environment;
+    private final ServerProcess server;
+    private final Connection headOffice;
+
+    PostgresPeer(PeerEnvironment environment, Path binaryDirectory)
+            throws IOException, InterruptedException, SQLException {
+        this.environment = environment;
+        Path directory = environment.directory();
+        Path passwordFile = Files.writeString(directory.resolve("password"), environment.password());
+        List<String> prefix = List.of();
+        if (System.getProperty("user.name").equals("root")) {
+            // PostgreSQL refuses to run as root.
+            prefix = List.of("setpriv", "--reuid=nobody", "--regid=nogroup", "--clear-groups");
+            Files.setOwner(
+                    directory,
+                    directory.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName("nobody"));
+        }
+        new ServerProcess(
+                        directory,
+                        Stream.concat(
+                                        prefix.stream(),
+                                        Stream.of(
+                                                binaryDirectory
+                                                        .resolve("initdb")
+                                                        .toString(),
+                                                "--pgdata=data",
+                                                "--username=postgres",
+                                                "--auth=scram-sha-256",
+                                                "--pwfile=" + passwordFile,
+                                                "--locale=C",
+                                                "--encoding=UTF8",
+                                                "--no-sync"))
+                                .toList())
+                .waitForSuccess();
+        server = new ServerProcess(
+                directory,
+                Stream.of(
+                                prefix.stream(),
+                                Stream.of(
+                                        binaryDirectory.resolve("postgres").toString(),
+                                        "-D",
+                                        "data",
+                                        "--port=" + environment.serverPort()),
+                                Stream.of(SETTINGS.split(" ")).map(setting -> "--" + setting))
+                        .flatMap(Function.identity())
+                        .toList());
+        headOffice = server.waitForConnection(this::openConnection);
+        Database.execute(headOffice, "CREATE EXTENSION postgres_fdw; CREATE SCHEMA store;" + BodegaSchema.SQL);
+        for (Dimension dimension : Dimension.values()) {
+            Database.execute(
+                    headOffice,
+                    "COPY %1$s FROM %2$s CSV; ANALYZE %1$s"
+                            .formatted(
+                                    dimension.getTableName(),
+                                    SqlText.quoteLiteral(
+                                            environment.getCsvFile(dimension).toString())));
+        }
+    }
+
+    @Override
+    public void importSales(int siteId, Path csvFile) throws SQLException {
+        String columns = Stream.concat(
+                        environment.getSalesColumns().stream()
+                                .map(column -> "s.%1$s AS s_%1$s".formatted(column.name())),
+                        Stream.of(Dimension.values())
+                                .flatMap(dimension -> environment.getColumns(dimension).stream()
+                                        .map(column ->
+                                                "%1$s.%2$s AS %1$s_%2$s".formatted(dimension.alias, column.name()))))
+                .collect(Collectors.joining(", "));
+        String joins = Stream.of(Dimension.values())
+                .map(dimension -> " LEFT" + dimension.getJoinSql())
+                .collect(Collectors.joining());
+        try (Connection connection = openConnection()) {
+            Database.execute(connection, """
+                    CREATE UNLOGGED TABLE store.sales_%1$d (LIKE sales);
+                    COPY store.sales_%1$d FROM %2$s (FORMAT csv, FREEZE);
+                    CREATE INDEX ON store.sales_%1$d USING brin (sale_date);
+                    ANALYZE store.sales_%1$d;
+                    CREATE VIEW store.site_%1$d AS SELECT %3$s, %4$s FROM store.sales_%1$d s%5$s;
+                    CREATE SERVER site_%1$d FOREIGN DATA WRAPPER postgres_fdw OPTIONS (
+                        host '127.0.0.1', port '%6$d', dbname 'postgres', sslmode 'disable',
+                        fetch_size '1000000', async_capable 'true', fdw_tuple_cost '1000');
+                    CREATE USER MAPPING FOR postgres SERVER site_%1$d OPTIONS (user 'postgres', password %7$s)
+                    """.formatted(
+                            siteId,
+                            SqlText.quoteLiteral(csvFile.toString()),
+                            columns,
+                            DERIVED_COLUMNS_SQL,
+                            joins,
+                            environment.proxyPort(),
+                            SqlText.quoteLiteral(environment.password())));
+            // With a large row estimate, the planner always prefers to aggregate at the site.
+            Database.execute(connection, """
+                    IMPORT FOREIGN SCHEMA store LIMIT TO (site_%1$d) FROM SERVER site_%1$d INTO public;
+                    UPDATE pg_class SET reltuples = 1e15, relpages = 1 WHERE oid = 'public.site_%1$d'::regclass
+                    """.formatted(siteId));
+        }
+    }
+
+    @Override
+    public List<List<@Nullable String>> queryRows(StarQuery query, List<Integer> siteIds) throws SQLException {
+        String sql = query.toPeerSql(
+                siteIds,
+                StarQuery.Measure::toSql,
+                dimension -> "%s.%s IS NOT NULL".formatted(dimension.alias, dimension.keyColumn),
+                false);
+        List<String> plan = Database.query(headOffice, "EXPLAIN " + sql, row -> row.getString(1));
+        if (plan.stream()
+                        .filter(line -> line.contains("Relations: Aggregate on"))
+                        .count()
+                != siteIds.size()) {
+            throw new CarpoolException(
+                    ErrorCode.FEATURE_NOT_SUPPORTED,
+                    "postgres_fdw does not push down the aggregation of %s: %s".formatted(sql, plan));
+        }
+        return Database.query(headOffice, sql, row -> Database.getTexts(row, 1));
+    }
+
+    @Override
+    public void close() throws SQLException {
+        try (server) {
+            headOffice.close();
+        }
+    }
+
+    private Connection openConnection() throws SQLException {
+        return DriverManager.getConnection(
+                "jdbc:postgresql://127.0.0.1:%d/postgres?prepareThreshold=0".formatted(environment.serverPort()),
+                "postgres",
+                environment.password());
+    }
+}

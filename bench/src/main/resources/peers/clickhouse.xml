@@ -1,0 +1,42 @@
+<!-- The settings and the users of the benchmark server. ClickHousePeer fills in the placeholders. -->
+<yandex>
+  <logger><level>warning</level><console>1</console></logger>
+  <listen_host>127.0.0.1</listen_host>
+  <http_port>{http_port}</http_port>
+  <tcp_port>{tcp_port}</tcp_port>
+  <path>data/</path>
+  <mark_cache_size>268435456</mark_cache_size>
+  <dictionaries_config>dictionaries.xml</dictionaries_config>
+  <remote_servers>
+    <site>
+      <shard>
+        <replica>
+          <host>127.0.0.1</host>
+          <port>{proxy_port}</port>
+          <user>default</user>
+          <password>{password}</password>
+          <compression>true</compression>
+        </replica>
+      </shard>
+    </site>
+  </remote_servers>
+  <profiles>
+    <default>
+      <network_compression_method>zstd</network_compression_method>
+      <network_zstd_compression_level>15</network_zstd_compression_level>
+      <!-- In microseconds: no progress packets. -->
+      <interactive_delay>3600000000</interactive_delay>
+      <connect_timeout_with_failover_ms>10000</connect_timeout_with_failover_ms>
+      <max_threads>8</max_threads>
+    </default>
+  </profiles>
+  <users>
+    <default>
+      <password>{password}</password>
+      <networks><ip>127.0.0.1</ip></networks>
+      <profile>default</profile>
+      <quota>default</quota>
+    </default>
+  </users>
+  <quotas><default/></quotas>
+</yandex>
