@@ -126,7 +126,7 @@ public final class CostModel {
                 cellFraction,
                 definition.measures().size(),
                 calibrations.computeIfAbsent(
-                        new CalibrationKey(definition.source(), otherKeys), _ -> new Calibration()));
+                        new CalibrationKey(definition.source(), definition.keys()), _ -> new Calibration()));
     }
 
     /** Most functions of a date are weeks, months or weekdays. */

@@ -7,7 +7,10 @@ public final class SizeEstimate {
     /** The request and the framing of one site's transfer. */
     private static final double OVERHEAD_BYTES = 40;
 
-    private static final double MEASURE_BITS = 9;
+    /** The bits of a measure over one row. The codec predicts further measures from the first. */
+    private static final double FIRST_MEASURE_BITS = 6;
+
+    private static final double FURTHER_MEASURE_BITS = 2;
 
     private final Distribution keys;
     private final double keyBits;
@@ -51,9 +54,9 @@ public final class SizeEstimate {
         double groupRows = volume.rowCount() / volume.nonEmptySiteCount() * dailyRowFraction * dayCount / groupCount;
         double groupCells = keys.estimateDistinctCount(groupRows);
         double magnitudeBits = Distribution.log2(Math.max(1, groupRows / groupCells));
-        double cellBits = Math.max(1, keyBits - Distribution.log2(Math.max(1, groupCells)) + 3)
+        double cellBits = Math.max(1, keyBits - Distribution.log2(Math.max(1, groupCells)) + 2)
                 + (1 + magnitudeBits / 2)
-                + measureCount * (MEASURE_BITS + magnitudeBits / 2);
+                + Math.min(1, measureCount) * (FIRST_MEASURE_BITS + magnitudeBits) + Math.max(0, measureCount - 1) * (FURTHER_MEASURE_BITS + 1.3 * magnitudeBits);
         double cellCount = volume.nonEmptySiteCount() * groupCount * groupCells * cellFraction;
         return bytes + cellCount * cellBits / 8 * calibration.getFactor();
     }

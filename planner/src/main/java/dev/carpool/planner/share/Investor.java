@@ -8,6 +8,7 @@ import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.planner.cost.CostModel;
 import dev.carpool.planner.cost.TableProfile;
+import dev.carpool.planner.cost.SizeEstimate;
 import dev.carpool.planner.share.CandidateGenerator.Candidate;
 import dev.carpool.planner.share.Need.Family;
 import dev.carpool.planner.share.RentLedger.Account;
@@ -37,7 +38,8 @@ final class Investor {
     /** A wide aggregate carries every measure that accounts for this share of its family's demand. */
     private static final double MIN_MEASURE_SHARE = 0.01;
 
-    private static final int DECAY_CHARGE_COUNT = 10_000;
+    private static final double NARROW_PRICE_FACTOR = Double.parseDouble(System.getProperty("carpool.narrow", "1.3"));
+private static final int DECAY_CHARGE_COUNT = 10_000;
     private static final int MAX_ACCOUNT_COUNT = 500;
     private static final int MAX_FAMILY_COUNT = 1_000;
 
@@ -89,7 +91,9 @@ final class Investor {
         private final Map<AggregateDefinition, List<Account>> servedAccounts = new IdentityHashMap<>();
         private final Map<Need, List<AggregateDefinition>> offers = new HashMap<>();
 
-        private Market(Family family, BooleanSupplier isExpired) {
+        private final Map<Account, SizeEstimate> narrowestEstimates = new HashMap<>();
+
+private Market(Family family, BooleanSupplier isExpired) {
             this.family = family;
             ledger = getLedger(family);
             Map<Need, Double> weights = new LinkedHashMap<>();
@@ -128,7 +132,8 @@ final class Investor {
 
             TableProfile profile = costModel.getProfile(family.source());
             TableProfile.SiteVolume demandVolume = profile.getVolume(ledger.getSites());
-            Group best = null;
+            Map<Account, Double> values = new HashMap<>();
+Group best = null;
             double bestSurplus = 0;
             for (AggregateDefinition definition : definitions) {
                 Slice cover = PushDown.withDefinition(request.fragment, definition);
@@ -137,14 +142,14 @@ final class Investor {
                 BitSet newDays = holding == null
                         ? request.days
                         : profile.toDayIndexes(cover.dates().subtract(holding.getDates()));
-                double rentBytes = 0;
-                for (Account account : getServedAccounts(definition)) {
-                    rentBytes += account.getRentBytes(holding == null ? newDays : request.days);
-                }
+                double valueBytes = 0;
+for (Account account : getServedAccounts(definition)) {
+valueBytes += values.computeIfAbsent(account, _ -> getValueBytes(account, request.days, demandVolume));
+}
                 double price = newDays.isEmpty()
                         ? 0
                         : costModel.getEstimate(definition).getBytes(demandVolume, newDays.cardinality());
-                double surplus = rentBytes * RENT_MULTIPLIER - price;
+                double surplus = valueBytes - price;
                 if (surplus > bestSurplus) {
                     double bytes = holding == null
                             ? costModel.getBytes(cover)
@@ -164,7 +169,18 @@ final class Investor {
             return Optional.of(best);
         }
 
-        private boolean isDated(AggregateDefinition definition) {
+        /** A need is worth its future rent, but not much more than the narrowest aggregate that would end that rent. */
+private double getValueBytes(Account account, BitSet days, TableProfile.SiteVolume volume) {
+double futureRentBytes = account.getRentBytes(days) * RENT_MULTIPLIER;
+if (futureRentBytes == 0) {
+return 0;
+}
+SizeEstimate narrowest = narrowestEstimates.computeIfAbsent(account, _ -> costModel.getEstimate(
+generator.getSeeds(family, account.need.attributes()).getFirst().getDatedDefinition(account.need.measures())));
+return Math.min(futureRentBytes, NARROW_PRICE_FACTOR * narrowest.getBytes(volume, days.cardinality()));
+}
+
+private boolean isDated(AggregateDefinition definition) {
             return costModel.hasDateKey(definition)
                     || costModel.getProfile(family.source()).getDateColumn() == null;
         }
@@ -175,7 +191,7 @@ final class Investor {
             return Stream.concat(candidates.stream(), generator.getSeeds(family, need.attributes()).stream())
                     .distinct()
                     .filter(candidate -> candidate.covers(need.attributes()))
-                    .map(candidate -> candidate.getDatedDefinition(measures))
+                    .flatMap(candidate -> Stream.of(measures, need.measures()).distinct().map(candidate::getDatedDefinition))
                     .toList();
         }
 

@@ -16,6 +16,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.LinkedHashMap;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -25,14 +26,18 @@ import java.util.stream.Stream;
  * really holds.
  */
 final class RetainedIndex {
-    /** A hub's report may lack the covers of this many latest windows, which can still be in flight. */
-    private static final int IN_FLIGHT_REPORT_COUNT = 12;
+    /** For how many reports a planned cover is assumed to be in flight, unless it completes earlier. */
+    private static final int IN_FLIGHT_REPORT_COUNT = 600;
+
+    /** For how many reports a completed cover is kept, since a report may be older than the completion. */
+    private static final int COMPLETED_REPORT_COUNT = 4;
 
     private final Catalog catalog;
     private final CostModel costModel;
     private final Map<Identity, Holding> holdings = new HashMap<>();
     private final Map<Bucket, List<Holding>> buckets = new HashMap<>();
-    private final Deque<List<Slice>> plannedSinceReports = new ArrayDeque<>(List.of(new ArrayList<>()));
+    private final Map<Slice, Integer> remainingReportCounts = new LinkedHashMap<>();
+
 
     private List<Slice> reported = List.of();
 
@@ -44,33 +49,31 @@ final class RetainedIndex {
     /** Records a cover that has been planned. */
     void add(Slice cover) {
         if (getHolding(cover).add(cover)) {
-            plannedSinceReports.getLast().add(cover);
-        }
-    }
+            remainingReportCounts.put(cover, IN_FLIGHT_REPORT_COUNT);
+}}
 
-    /** Returns the number of covers that have been planned since the latest report. */
+void complete(Slice cover) {
+remainingReportCounts.computeIfPresent(cover, (_, _) -> COMPLETED_REPORT_COUNT);
+}
+
+    /** Returns the number of covers that are assumed to be in flight. */
     int getPlannedCount() {
-        return plannedSinceReports.getLast().size();
+        return remainingReportCounts.size();
     }
 
     /** Forgets the covers that were planned after the first plannedCount. */
     void truncatePlanned(int plannedCount) {
         if (plannedCount < getPlannedCount()) {
-            plannedSinceReports
-                    .getLast()
-                    .subList(plannedCount, getPlannedCount())
-                    .clear();
+            remainingReportCounts.keySet().stream().skip(plannedCount).toList().forEach(remainingReportCounts::remove);
             rebuildHoldings();
         }
     }
 
     void replace(List<Slice> retained) {
-        reported = retained;
-        rebuildHoldings();
-        plannedSinceReports.addLast(new ArrayList<>());
-        if (plannedSinceReports.size() > IN_FLIGHT_REPORT_COUNT) {
-            plannedSinceReports.removeFirst();
-        }
+reported = retained;
+remainingReportCounts.replaceAll((_, count) -> count - 1);
+remainingReportCounts.values().removeIf(count -> count < 0);
+rebuildHoldings();
     }
 
     /** Forgets the covers of a source that rely on determined keys. */
@@ -78,10 +81,15 @@ final class RetainedIndex {
         Predicate<AggregateDefinition> isRejected =
                 definition -> definition.source().equals(source)
                         && !definition.determinedKeys().isEmpty();
-        plannedSinceReports.forEach(slices -> slices.removeIf(slice -> isRejected.test(slice.definition())));
-        holdings.values().removeIf(holding -> isRejected.test(holding.definition));
-        buckets.values().forEach(bucket -> bucket.removeIf(holding -> isRejected.test(holding.definition)));
-    }
+        remainingReportCounts.keySet().removeIf(slice -> isRejected.test(slice.definition()));
+removeIf(holding -> isRejected.test(holding.definition));
+}
+
+private void removeIf(Predicate<Holding> isRemoved) {
+if (holdings.values().removeIf(isRemoved)) {
+buckets.values().forEach(bucket -> bucket.removeIf(isRemoved));
+buckets.values().removeIf(List::isEmpty);
+}}
 
     /**
      * Returns the holdings that can compute the fragment, whether or not they have its sites and dates yet. Only
@@ -107,11 +115,10 @@ final class RetainedIndex {
     }
 
     private void rebuildHoldings() {
-        holdings.clear();
-        buckets.clear();
-        Stream.concat(reported.stream(), plannedSinceReports.stream().flatMap(List::stream))
-                .forEach(slice -> getHolding(slice).add(slice));
-    }
+holdings.values().forEach(holding -> holding.sitesByDates = new HashMap<>());
+Stream.concat(reported.stream(), remainingReportCounts.keySet().stream()).forEach(slice -> getHolding(slice).add(slice));
+removeIf(holding -> holding.sitesByDates.isEmpty());
+}
 
     private Holding getHolding(Slice cover) {
         return holdings.computeIfAbsent(getIdentity(cover), identity -> {
