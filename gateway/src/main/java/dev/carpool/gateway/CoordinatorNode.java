@@ -2,17 +2,22 @@ package dev.carpool.gateway;
 
 import dev.carpool.coordinator.CoordinatorPeers;
 import dev.carpool.coordinator.log.QueryLog;
+import dev.carpool.coordinator.membership.MembershipService;
 import dev.carpool.coordinator.query.QueryService;
 import dev.carpool.coordinator.schedule.HubCluster;
 import dev.carpool.coordinator.schedule.QueryScheduler;
 import dev.carpool.coordinator.schedule.ResultReader;
 import dev.carpool.core.Node;
+import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.gateway.http.ConsoleRoutes;
+import dev.carpool.gateway.http.MembershipRoutes;
 import dev.carpool.gateway.http.QueryRoutes;
 import dev.carpool.gateway.http.StatusRoutes;
 import dev.carpool.gateway.postgres.PostgresServer;
+import dev.carpool.planner.protocol.HubCaller;
+import dev.carpool.planner.protocol.HubConnections;
 import dev.carpool.transport.http.HttpServer;
 import dev.carpool.transport.http.Routes;
 import java.time.InstantSource;
@@ -36,20 +41,30 @@ public final class CoordinatorNode implements Node {
 
     private Supplier<Optional<String>> failureCheck = Optional::empty;
 
-    private CoordinatorNode() {}
+    private final LiveTopology topology;
+
+    private CoordinatorNode(NodeConfig config) {
+        topology = new LiveTopology(config);
+    }
 
     /** Returns once the node listens. {@code GET /health} tells when it can answer. */
     public static CoordinatorNode start(NodeConfig config) {
-        return create(node -> {
-            HubCluster hubs = node.addComponent(new HubCluster(config));
-            node.startServices(config, hubs::startScheduler, hubs);
+        return create(config, node -> {
+            HubCluster hubs = node.addComponent(new HubCluster(config, node.topology));
+            node.startServices(config, hubs::startScheduler, hubs, hubs.getCaller());
         });
     }
 
     /** Starts a coordinator whose queries run on the given schedulers instead of on the topology's hubs. */
     static CoordinatorNode start(
             NodeConfig config, LongFunction<QueryScheduler> schedulerFactory, ResultReader resultReader) {
-        return create(node -> node.startServices(config, schedulerFactory, resultReader));
+        return create(
+                config,
+                node -> node.startServices(
+                        config,
+                        (term, _) -> schedulerFactory.apply(term),
+                        resultReader,
+                        node.addComponent(new HubConnections(config, node.topology))));
     }
 
     @Override
@@ -70,8 +85,8 @@ public final class CoordinatorNode implements Node {
         }
     }
 
-    private static CoordinatorNode create(Consumer<CoordinatorNode> starter) {
-        CoordinatorNode node = new CoordinatorNode();
+    private static CoordinatorNode create(NodeConfig config, Consumer<CoordinatorNode> starter) {
+        CoordinatorNode node = new CoordinatorNode(config);
         try {
             starter.accept(node);
             return node;
@@ -82,9 +97,12 @@ public final class CoordinatorNode implements Node {
     }
 
     private void startServices(
-            NodeConfig config, LongFunction<QueryScheduler> schedulerFactory, ResultReader resultReader) {
-        CoordinatorPeers peers = addComponent(new CoordinatorPeers(config, NodeAddress::rpcPort));
-        QueryLog log = addComponent(QueryLog.start(config));
+            NodeConfig config, QueryScheduler.Factory schedulerFactory, ResultReader resultReader, HubCaller hubs) {
+        CoordinatorPeers peers = addComponent(new CoordinatorPeers(config, topology, NodeAddress::rpcPort));
+        QueryLog log = addComponent(QueryLog.start(config, topology));
+        MembershipRoutes.addTo(
+                routes,
+                addComponent(new MembershipService(config, topology, log, peers, hubs, InstantSource.system())));
         QueryService service = addComponent(
                 new QueryService(config, log, peers, schedulerFactory, resultReader, InstantSource.system()));
         addComponent(PostgresServer.start(config, service, peers));

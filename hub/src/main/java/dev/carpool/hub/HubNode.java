@@ -3,6 +3,7 @@ package dev.carpool.hub;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Node;
+import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.Settings;
@@ -91,15 +92,17 @@ public final class HubNode implements Node {
                 openDatabase(threadCount, memoryMib, config.dataDirectory().resolve("spill"));
         Database serialDatabase =
                 openDatabase(1, memoryMib / 4, config.dataDirectory().resolve("serial-spill"));
+        LiveTopology topology = new LiveTopology(config);
         RpcHandlers handlers = new RpcHandlers();
-        HubConnections peers = addComponent(new HubConnections(config));
-        SiteLinks links = addComponent(new SiteLinks(config, database, handlers, peers::getClient));
+        HubConnections peers = addComponent(new HubConnections(config, topology));
+        SiteLinks links = addComponent(new SiteLinks(config, topology, database, handlers, peers::getClient));
         ObservedSiteGateway gateway = new ObservedSiteGateway(links.getGateway());
         ReferenceStore references = links.getReferenceStore();
-        HubAggregateStore store =
-                addComponent(new HubAggregateStore(config, database, gateway, references, handlers, peers::getClient));
+        HubAggregateStore store = addComponent(
+                new HubAggregateStore(config, topology, database, gateway, references, handlers, peers::getClient));
         HubExecutor executor = addComponent(new HubExecutor(
                 config,
+                topology,
                 new HubExecutor.Databases(database, serialDatabase),
                 new HubExecutor.Sources(gateway, references, store),
                 peers));

@@ -2,6 +2,10 @@ package dev.carpool.coordinator.log;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.config.NodeAddress;
+import dev.carpool.core.config.Topology;
+import java.util.List;
 
 /** A change to the {@link QueryTable}. Every command is idempotent, so an unknown outcome is retried. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "kind")
@@ -10,14 +14,30 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
     @JsonSubTypes.Type(Command.Finish.class),
     @JsonSubTypes.Type(Command.Cancel.class),
     @JsonSubTypes.Type(Command.Expire.class),
+    @JsonSubTypes.Type(Command.ChangeMembership.class),
     @JsonSubTypes.Type(Command.Barrier.class)
 })
 public sealed interface Command {
     /** Assigns the next query id, unless the user has already used the idempotency key. */
     record Submit(Submission submission) implements Command {}
 
-    /** Sets a query's outcome. It has no effect unless it commits in leaderTerm, which fences a deposed leader. */
-    record Finish(long queryId, long leaderTerm, Outcome outcome) implements Command {}
+    /**
+     * Sets a query's outcome. It has no effect unless it commits in leaderTerm and under membershipVersion. That fences a
+     * deposed leader, and an answer that may cover the wrong sites.
+     */
+    record Finish(long queryId, long leaderTerm, long membershipVersion, Outcome outcome) implements Command {}
+
+    /**
+     * Replaces the membership if it is at expectedVersion, which is 0 before the first. The new version is at least
+     * minVersion, and its sites apply above every snapshot that has been answered.
+     */
+    record ChangeMembership(
+            long expectedVersion,
+            long minVersion,
+            Topology topology,
+            List<NodeAddress> leavingCoordinators,
+            IntRanges sites)
+            implements Command {}
 
     /** Cancels a query that has no outcome yet. */
     record Cancel(long queryId, long cancelledAtMs) implements Command {}

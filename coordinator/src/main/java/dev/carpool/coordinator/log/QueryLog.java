@@ -2,6 +2,8 @@ package dev.carpool.coordinator.log;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.config.LiveTopology;
+import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
 import java.io.IOException;
 import java.time.Duration;
@@ -11,6 +13,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -63,18 +66,21 @@ public final class QueryLog implements AutoCloseable {
         }
     }
 
-    private QueryLog(NodeConfig config) throws IOException {
+    private QueryLog(NodeConfig config, LiveTopology topology) throws IOException {
         long snapshotEntryCount = config.settings().getLong("raft.snapshot_entries", 20_000);
         marker = new ProgressMarker(config.bootstrapMarker());
         raft = new RaftNode(
-                config, new RatisStateMachine(table, new ApplyListener(), snapshotEntryCount), snapshotEntryCount);
+                config,
+                topology,
+                new RatisStateMachine(table, new ApplyListener(), snapshotEntryCount),
+                snapshotEntryCount);
         batcher = new CommandBatcher(raft);
     }
 
     /** Opens the log in the node's data directory and starts catching up with the other coordinators. */
-    public static QueryLog start(NodeConfig config) {
+    public static QueryLog start(NodeConfig config, LiveTopology topology) {
         try {
-            QueryLog log = new QueryLog(config);
+            QueryLog log = new QueryLog(config, topology);
             try {
                 log.raft.start(log.marker);
             } catch (IOException | RuntimeException e) {
@@ -128,6 +134,16 @@ public final class QueryLog implements AutoCloseable {
         if (entrySignal.tryAcquire(timeout.toNanos(), TimeUnit.NANOSECONDS)) {
             entrySignal.drainPermits();
         }
+    }
+
+    /** Returns the coordinators that vote. During a change, they are those of the old and the new configuration. */
+    public Set<String> getVoters() {
+        return raft.getVoters();
+    }
+
+    /** Changes the Raft configuration. Only the leader can, and a new voter must be running. */
+    public CompletableFuture<?> setVoters(List<NodeAddress> voters) {
+        return raft.setVoters(voters);
     }
 
     public Optional<String> findLeader() {

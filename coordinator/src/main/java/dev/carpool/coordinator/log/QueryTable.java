@@ -2,6 +2,7 @@ package dev.carpool.coordinator.log;
 
 import dev.carpool.coordinator.log.QueryRecord.Active;
 import dev.carpool.coordinator.log.QueryRecord.Finished;
+import dev.carpool.core.config.Membership;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The deterministic state machine of the query log. It reads no clock and does no I/O. */
 public final class QueryTable {
@@ -21,11 +23,19 @@ public final class QueryTable {
     private final Map<String, Integer> activeSlotsByUser = new HashMap<>();
     private long nextQueryId = 1;
     private long expiredCount;
+    private long latestAnsweredVersion;
+    private @Nullable Membership membership;
 
     private record UserKey(String userName, String idempotencyKey) {}
 
     /** The whole state. */
-    record Snapshot(long nextQueryId, long expiredCount, List<Active> active, List<Finished> finished) {}
+    record Snapshot(
+            long nextQueryId,
+            long expiredCount,
+            List<Active> active,
+            List<Finished> finished,
+            long latestAnsweredVersion,
+            @Nullable Membership membership) {}
 
     /** Applies a command that committed in the given term, and returns the record that it created, if any. */
     synchronized Optional<QueryRecord> apply(Command command, long term) {
@@ -35,14 +45,25 @@ public final class QueryTable {
                         ? Optional.empty()
                         : Optional.of(addActive(new Active(nextQueryId++, submission)));
             case Command.Finish finish ->
-                finish.leaderTerm() == term ? finishQuery(finish.queryId(), finish.outcome()) : Optional.empty();
+                finish.leaderTerm() == term && finish.membershipVersion() == getMembershipVersion()
+                        ? finishQuery(finish.queryId(), finish.outcome())
+                        : Optional.empty();
             case Command.Cancel cancel -> finishQuery(cancel.queryId(), new Outcome.Cancelled(cancel.cancelledAtMs()));
             case Command.Expire expire -> {
                 expireQueries(expire.expiredCount());
                 yield Optional.empty();
             }
+            case Command.ChangeMembership change -> {
+                changeMembership(change);
+                yield Optional.empty();
+            }
             case Command.Barrier _ -> Optional.empty();
         };
+    }
+
+    /** Returns the membership, once the first leader has committed it. */
+    public synchronized Optional<Membership> findMembership() {
+        return Optional.ofNullable(membership);
     }
 
     public synchronized Optional<QueryRecord> findQuery(long queryId) {
@@ -80,7 +101,12 @@ public final class QueryTable {
 
     synchronized Snapshot createSnapshot() {
         return new Snapshot(
-                nextQueryId, expiredCount, List.copyOf(activeQueries.values()), List.copyOf(finishedQueries.values()));
+                nextQueryId,
+                expiredCount,
+                List.copyOf(activeQueries.values()),
+                List.copyOf(finishedQueries.values()),
+                latestAnsweredVersion,
+                membership);
     }
 
     synchronized void restoreSnapshot(Snapshot snapshot) {
@@ -90,10 +116,30 @@ public final class QueryTable {
         activeSlotsByUser.clear();
         nextQueryId = snapshot.nextQueryId();
         expiredCount = snapshot.expiredCount();
+        latestAnsweredVersion = snapshot.latestAnsweredVersion();
+        membership = snapshot.membership();
         snapshot.active().forEach(this::addActive);
         for (Finished query : snapshot.finished()) {
             finishedQueries.put(query.queryId(), query);
             queryIdsByKey.put(new UserKey(query.userName(), query.idempotencyKey()), query.queryId());
+        }
+    }
+
+    private long getMembershipVersion() {
+        return membership == null ? 0 : membership.version();
+    }
+
+    private void changeMembership(Command.ChangeMembership change) {
+        if (change.expectedVersion() == getMembershipVersion()) {
+            long version = Math.max(change.minVersion(), getMembershipVersion() + 1);
+            membership = membership == null
+                    ? Membership.createInitial(version, change.topology())
+                    : membership.change(
+                            version,
+                            change.topology(),
+                            change.leavingCoordinators(),
+                            change.sites(),
+                            latestAnsweredVersion);
         }
     }
 
@@ -112,6 +158,10 @@ public final class QueryTable {
         }
         Submission submission = query.submission();
         addSlots(submission.userName(), -submission.getSlotCount());
+        if (outcome instanceof Outcome.Succeeded succeeded) {
+            latestAnsweredVersion =
+                    Math.max(latestAnsweredVersion, succeeded.answer().snapshotVersion());
+        }
         Finished finished = new Finished(queryId, submission.userName(), submission.idempotencyKey(), outcome);
         finishedQueries.put(queryId, finished);
         return Optional.of(finished);

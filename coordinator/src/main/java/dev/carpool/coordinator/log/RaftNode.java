@@ -5,6 +5,7 @@ import dev.carpool.coordinator.log.RaftTransport.Payload;
 import dev.carpool.coordinator.log.RecoveryGate.PeerPosition;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.transport.rpc.Empty;
@@ -17,19 +18,25 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -64,17 +71,13 @@ final class RaftNode implements AutoCloseable {
     /** The index at which an entry committed. */
     record LogIndex(long index) {}
 
-    RaftNode(NodeConfig config, StateMachine stateMachine, long snapshotEntryCount) throws IOException {
-        peers = new CoordinatorPeers(config, NodeAddress::raftPort);
-        gate = new RecoveryGate(peers.getPeerNames().size());
+    RaftNode(NodeConfig config, LiveTopology topology, StateMachine stateMachine, long snapshotEntryCount)
+            throws IOException {
+        peers = new CoordinatorPeers(config, topology, NodeAddress::raftPort);
+        gate = new RecoveryGate(peers::getPeerNames);
         transport = new RaftTransport(peers, gate, new InetSocketAddress(config.listenHost(), 0));
         RaftProperties properties = createProperties(config, snapshotEntryCount);
-        List<RaftPeer> members = config.topology().coordinators().stream()
-                .map(node -> RaftPeer.newBuilder()
-                        .setId(node.name())
-                        .setAddress(node.host() + ":" + node.raftPort())
-                        .build())
-                .toList();
+        List<RaftPeer> members = toRaftPeers(topology.get().coordinators());
         try {
             server = RaftServer.newBuilder()
                     .setServerId(RaftPeerId.valueOf(config.name()))
@@ -144,6 +147,23 @@ final class RaftNode implements AutoCloseable {
                 : OptionalLong.empty();
     }
 
+    Set<String> getVoters() {
+        RaftConfiguration configuration = division.getRaftConf();
+        return Stream.concat(configuration.getCurrentPeers().stream(), configuration.getPreviousPeers().stream())
+                .map(peer -> peer.getId().toString())
+                .collect(Collectors.toSet());
+    }
+
+    CompletableFuture<?> setVoters(List<NodeAddress> voters) {
+        try {
+            return server.setConfigurationAsync(new SetConfigurationRequest(
+                            clientId, server.getId(), GROUP_ID, nextCallId.incrementAndGet(), toRaftPeers(voters)))
+                    .thenAccept(RaftNode::checkReply);
+        } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
     /** Sends an entry to the given leader. After a failure, the entry may or may not commit. */
     CompletableFuture<LogIndex> append(String leaderName, byte[] entry) {
         return leaderName.equals(server.getId().toString())
@@ -169,15 +189,28 @@ final class RaftNode implements AutoCloseable {
                 .build();
         try {
             return server.submitClientRequestAsync(request).thenApply(reply -> {
-                if (!reply.isSuccess()) {
-                    throw new CarpoolException(ErrorCode.CANNOT_CONNECT_NOW, String.valueOf(reply.getException()));
-                }
+                checkReply(reply);
                 transport.triggerHeartbeats();
                 return new LogIndex(reply.getLogIndex());
             });
         } catch (IOException e) {
             return CompletableFuture.failedFuture(e);
         }
+    }
+
+    private static void checkReply(RaftClientReply reply) {
+        if (!reply.isSuccess()) {
+            throw new CarpoolException(ErrorCode.CANNOT_CONNECT_NOW, String.valueOf(reply.getException()));
+        }
+    }
+
+    private static List<RaftPeer> toRaftPeers(List<NodeAddress> nodes) {
+        return nodes.stream()
+                .map(node -> RaftPeer.newBuilder()
+                        .setId(node.name())
+                        .setAddress(node.host() + ":" + node.raftPort())
+                        .build())
+                .toList();
     }
 
     private PeerPosition getPosition() {

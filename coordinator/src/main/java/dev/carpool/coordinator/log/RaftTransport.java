@@ -101,7 +101,11 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
             checkVote(request);
             // Ratis ignores the vote of a node whose last entry shows an empty log. The gate has made that vote safe,
             // and the only intact node needs it to be elected.
-            return server.requestVote(request).toBuilder().clearLastEntry().build();
+            // Ratis also tells a candidate outside its configuration to shut down, which would stop a joining node.
+            return server.requestVote(request).toBuilder()
+                    .clearLastEntry()
+                    .clearShouldShutdown()
+                    .build();
         });
         register(APPEND_ENTRIES, bytes -> {
             AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(bytes);

@@ -2,7 +2,9 @@ package dev.carpool.coordinator.log;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.apache.ratis.server.protocol.TermIndex;
 
 /**
@@ -13,7 +15,7 @@ import org.apache.ratis.server.protocol.TermIndex;
  * position would accept. The gate opens when the node has caught up.
  */
 final class RecoveryGate {
-    private final int peerCount;
+    private final Supplier<Set<String>> peerNames;
     private final Map<String, PeerPosition> positionsByPeer = new HashMap<>();
     private boolean isOpen;
 
@@ -28,8 +30,8 @@ final class RecoveryGate {
         }
     }
 
-    RecoveryGate(int peerCount) {
-        this.peerCount = peerCount;
+    RecoveryGate(Supplier<Set<String>> peerNames) {
+        this.peerNames = peerNames;
     }
 
     /** Records a peer's first report since this node started. Later reports could only raise the bound needlessly. */
@@ -46,12 +48,14 @@ final class RecoveryGate {
     }
 
     synchronized boolean hasEnoughPositions() {
-        int nodeCount = peerCount + 1;
+        Set<String> names = peerNames.get();
+        int nodeCount = names.size() + 1;
         int majority = nodeCount / 2 + 1;
-        long intactCount = positionsByPeer.values().stream()
-                .filter(position -> !position.hasLostState())
+        long intactCount = names.stream()
+                .map(positionsByPeer::get)
+                .filter(position -> position != null && !position.hasLostState())
                 .count();
-        return positionsByPeer.size() == peerCount || intactCount > nodeCount - majority;
+        return positionsByPeer.keySet().containsAll(names) || intactCount > nodeCount - majority;
     }
 
     /** Returns whether this node may vote for a candidate, which may be this node itself. */

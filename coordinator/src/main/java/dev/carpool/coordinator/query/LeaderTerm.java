@@ -20,7 +20,7 @@ import java.util.concurrent.TimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One term of leadership: hands every active query to the scheduler, and commits its outcome. */
+/** One term of leadership under one membership: hands every active query to the scheduler, and commits its outcome. */
 final class LeaderTerm implements AutoCloseable {
     /** The scheduler reports a timeout with its cause. After this much longer, the query fails without one. */
     private static final Duration TIMEOUT_GRACE_PERIOD = Duration.ofSeconds(2);
@@ -28,6 +28,7 @@ final class LeaderTerm implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LeaderTerm.class);
 
     private final long term;
+    private final long membershipVersion;
     private final QueryScheduler scheduler;
     private final QueryLog log;
     private final CompilerPool compiler;
@@ -35,12 +36,23 @@ final class LeaderTerm implements AutoCloseable {
     private long lastStartedQueryId;
     private volatile boolean isClosed;
 
-    LeaderTerm(long term, QueryScheduler scheduler, QueryLog log, CompilerPool compiler, InstantSource clock) {
+    LeaderTerm(
+            long term,
+            long membershipVersion,
+            QueryScheduler scheduler,
+            QueryLog log,
+            CompilerPool compiler,
+            InstantSource clock) {
         this.term = term;
+        this.membershipVersion = membershipVersion;
         this.scheduler = scheduler;
         this.log = log;
         this.compiler = compiler;
         this.clock = clock;
+    }
+
+    long getMembershipVersion() {
+        return membershipVersion;
     }
 
     long getTerm() {
@@ -91,7 +103,7 @@ final class LeaderTerm implements AutoCloseable {
                         QueryMetrics.recordOutcome(
                                 outcome, Duration.ofNanos(System.nanoTime() - watch.appliedAtNanos()));
                     }
-                    commitOutcome(new Command.Finish(query.queryId(), term, outcome), watch);
+                    commitOutcome(new Command.Finish(query.queryId(), term, membershipVersion, outcome), watch);
                 });
     }
 

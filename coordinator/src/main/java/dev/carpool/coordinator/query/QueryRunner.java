@@ -3,11 +3,11 @@ package dev.carpool.coordinator.query;
 import dev.carpool.coordinator.log.Command;
 import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.coordinator.schedule.QueryScheduler;
+import dev.carpool.core.config.Membership;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,7 +19,7 @@ final class QueryRunner implements AutoCloseable {
 
     private final QueryLog log;
     private final CompilerPool compiler;
-    private final LongFunction<QueryScheduler> schedulerFactory;
+    private final QueryScheduler.Factory schedulerFactory;
     private final InstantSource clock;
     private final ExpirySchedule expiry;
     private final Thread thread;
@@ -28,7 +28,7 @@ final class QueryRunner implements AutoCloseable {
     QueryRunner(
             QueryLog log,
             CompilerPool compiler,
-            LongFunction<QueryScheduler> schedulerFactory,
+            QueryScheduler.Factory schedulerFactory,
             InstantSource clock,
             Duration retention) {
         this.log = log;
@@ -68,18 +68,27 @@ final class QueryRunner implements AutoCloseable {
         OptionalLong term = log.findLeaderTerm();
         OptionalLong expiredCount =
                 expiry.observe(System.nanoTime(), log.getTable().getFinishedCount());
-        if (term.isEmpty()) {
+        Membership membership = log.getTable().findMembership().orElse(null);
+        if (term.isEmpty() || membership == null) {
             endTerm();
             return;
         }
         LeaderTerm current = leaderTerm;
-        if (current == null || current.getTerm() != term.getAsLong()) {
+        if (current == null
+                || current.getTerm() != term.getAsLong()
+                || current.getMembershipVersion() != membership.version()) {
             endTerm();
             LOG.info(
                     "Leading in term {} with {} active queries",
                     term.getAsLong(),
                     log.getTable().getActiveCount());
-            current = new LeaderTerm(term.getAsLong(), schedulerFactory.apply(term.getAsLong()), log, compiler, clock);
+            current = new LeaderTerm(
+                    term.getAsLong(),
+                    membership.version(),
+                    schedulerFactory.startScheduler(term.getAsLong(), membership),
+                    log,
+                    compiler,
+                    clock);
             leaderTerm = current;
         }
         current.startNewQueries();

@@ -31,7 +31,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -62,7 +61,7 @@ public final class QueryService implements AutoCloseable {
             NodeConfig config,
             QueryLog log,
             CoordinatorPeers peers,
-            LongFunction<QueryScheduler> schedulerFactory,
+            QueryScheduler.Factory schedulerFactory,
             ResultReader resultReader,
             InstantSource clock) {
         Settings settings = config.settings();

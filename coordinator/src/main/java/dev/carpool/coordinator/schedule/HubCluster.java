@@ -1,8 +1,11 @@
 package dev.carpool.coordinator.schedule;
 
 import dev.carpool.core.SharingMode;
+import dev.carpool.core.config.LiveTopology;
+import dev.carpool.core.config.Membership;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.planner.Planner;
+import dev.carpool.planner.protocol.HubCaller;
 import dev.carpool.planner.protocol.HubConnections;
 import java.security.SecureRandom;
 import java.util.List;
@@ -16,15 +19,19 @@ public final class HubCluster implements ResultReader, AutoCloseable {
     private final HubConnections connections;
     private final ResultReader reader;
 
-    public HubCluster(NodeConfig config) {
+    public HubCluster(NodeConfig config, LiveTopology topology) {
         this.config = config;
         options = SchedulerOptions.from(config.settings());
-        connections = new HubConnections(config);
+        connections = new HubConnections(config, topology);
         reader = new HubResultReader(connections);
     }
 
+    public HubCaller getCaller() {
+        return connections;
+    }
+
     /** Starts the scheduler of a Raft term. Hubs then reject the schedulers of older terms. */
-    public QueryScheduler startScheduler(long term) {
+    public QueryScheduler startScheduler(long term, Membership membership) {
         ThreadEventLoop loop = new ThreadEventLoop("scheduler");
         ThreadEventLoop plannerLoop = new ThreadEventLoop("planner");
         WindowScheduler.Environment environment =
@@ -34,7 +41,7 @@ public final class HubCluster implements ResultReader, AutoCloseable {
                 });
         return new WindowScheduler(
                 term,
-                config.topology(),
+                membership,
                 options,
                 new Planner(config.catalog(), options.isPerQueryBaseline() ? SharingMode.NONE : options.sharing()),
                 environment);

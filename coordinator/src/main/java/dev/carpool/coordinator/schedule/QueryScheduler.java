@@ -1,6 +1,7 @@
 package dev.carpool.coordinator.schedule;
 
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.config.Membership;
 import dev.carpool.core.query.CompiledQuery;
 import java.time.Duration;
 import java.util.List;
@@ -33,6 +34,12 @@ public interface QueryScheduler extends AutoCloseable {
 
     @Override
     void close();
+
+    /** Starts a scheduler. The leader replaces its scheduler when the membership changes. */
+    @FunctionalInterface
+    interface Factory {
+        QueryScheduler startScheduler(long term, Membership membership);
+    }
 
     /** Whether the answer is the query's rows, or its plan in one text column. */
     enum ExplainMode {

@@ -1,9 +1,10 @@
 package dev.carpool.coordinator.schedule;
 
+import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.Slice;
+import dev.carpool.core.config.Membership;
 import dev.carpool.core.config.SiteLink;
-import dev.carpool.core.config.Topology;
 import dev.carpool.planner.protocol.Confirmation;
 import dev.carpool.planner.protocol.Failure;
 import dev.carpool.planner.protocol.HubMethods;
@@ -36,27 +37,33 @@ final class SliceResolver {
     private final HubCalls calls;
     private final HubMonitor monitor;
     private final VersionSequence versions;
-    private final IntRanges allSites;
+    private final Membership membership;
     private final Map<CacheKey, Resolution> cache = new LinkedHashMap<>(16, 0.75f, true);
 
     /** {@code version} is 0 for a filter that reads no reference table. */
-    private record CacheKey(Filter filter, long version) {}
+    private record CacheKey(Filter filter, long version, IntRanges sites) {}
 
     private record Resolution(Selection selection, @Nullable Confirmation confirmation, long sentAtNanos) {}
 
-    SliceResolver(EventLoop loop, HubCalls calls, HubMonitor monitor, VersionSequence versions, Topology topology) {
+    SliceResolver(EventLoop loop, HubCalls calls, HubMonitor monitor, VersionSequence versions, Membership membership) {
         this.loop = loop;
         this.calls = calls;
         this.monitor = monitor;
         this.versions = versions;
-        allSites = IntRanges.from(topology.sites().stream()
-                .mapToInt(SiteLink::siteId)
-                .filter(siteId -> siteId != SiteLink.REFERENCE_SITE_ID));
+        this.membership = membership;
     }
 
     /** Sets the slices of the window's attempts, and passes each attempt to exactly one of the callbacks. */
     void resolve(Window window, Consumer<Window> onResolved, BiConsumer<Attempt, Failure> onFailure) {
-        new Task(window, onResolved, onFailure).start();
+        Optional<IntRanges> sites = membership.findSites(window.version());
+        if (sites.isPresent()) {
+            new Task(window, sites.get(), onResolved, onFailure).start();
+        } else {
+            Failure failure = Failure.of(
+                    ErrorCode.SNAPSHOT_TOO_OLD,
+                    "The sites of snapshot_version=%d are no longer recorded".formatted(window.version()));
+            window.attempts().forEach(attempt -> onFailure.accept(attempt, failure));
+        }
     }
 
     private static Stream<Filter> streamFilters(Attempt attempt) {
@@ -71,11 +78,15 @@ final class SliceResolver {
         private final Consumer<Window> onResolved;
         private final BiConsumer<Attempt, Failure> onFailure;
         private final Map<Filter, Resolution> resolutions = new HashMap<>();
+        private final IntRanges snapshotSites;
+        private final IntRanges removedSites;
         private Window remaining;
         private int outstandingCallCount;
 
-        Task(Window window, Consumer<Window> onResolved, BiConsumer<Attempt, Failure> onFailure) {
+        Task(Window window, IntRanges sites, Consumer<Window> onResolved, BiConsumer<Attempt, Failure> onFailure) {
             remaining = window;
+            snapshotSites = sites.subtract(IntRanges.of(SiteLink.REFERENCE_SITE_ID));
+            removedSites = snapshotSites.intersect(membership.getSitesAbsentSince(window.version()));
             this.onResolved = onResolved;
             this.onFailure = onFailure;
         }
@@ -105,7 +116,7 @@ final class SliceResolver {
         }
 
         private CacheKey toCacheKey(Filter filter) {
-            return new CacheKey(filter, filter.readsReferenceTables() ? remaining.version() : 0);
+            return new CacheKey(filter, filter.readsReferenceTables() ? remaining.version() : 0, snapshotSites);
         }
 
         private void requestFilters(List<Filter> filters) {
@@ -120,7 +131,7 @@ final class SliceResolver {
             calls.send(
                     monitor.findHub(SiteLink.REFERENCE_SITE_ID).orElseThrow(),
                     HubMethods.RESOLVE_FILTERS,
-                    new ResolveFilters(remaining.version(), filters),
+                    new ResolveFilters(remaining.version(), snapshotSites, filters),
                     HubCalls.LONG_TIMEOUT,
                     onReply,
                     failure -> onReply.accept(new ResolveFilters.Reply(
@@ -169,22 +180,36 @@ final class SliceResolver {
                         .flatMap(filter -> Stream.ofNullable(
                                 getResolution(filter).selection.failure()))
                         .findFirst();
-                if (failure.isPresent()) {
-                    onFailure.accept(attempt, failure.get());
-                } else {
+                if (failure.isEmpty()) {
                     attempt.slices = attempt.key.compiled().fragments().stream()
                             .map(fragment -> new Slice(
                                     fragment.definition(),
-                                    applyFilter(attempt, allSites, new Filter(Domain.SITES, fragment.siteFilter())),
+                                    applyFilter(
+                                            attempt, snapshotSites, new Filter(Domain.SITES, fragment.siteFilter())),
                                     applyFilter(
                                             attempt,
                                             fragment.dates(),
                                             new Filter(Domain.DATES, fragment.dateFilter()))))
                             .toList();
-                    succeeded.add(attempt);
+                    failure = findRemovedSiteFailure(attempt);
                 }
+                failure.ifPresentOrElse(cause -> onFailure.accept(attempt, cause), () -> succeeded.add(attempt));
             }
             return succeeded;
+        }
+
+        private Optional<Failure> findRemovedSiteFailure(Attempt attempt) {
+            return attempt.slices.stream()
+                    .filter(Attempt::readsData)
+                    .map(slice -> slice.sites().intersect(removedSites))
+                    .filter(sites -> !sites.isEmpty())
+                    .findFirst()
+                    .map(sites -> Failure.of(
+                            ErrorCode.SNAPSHOT_TOO_OLD,
+                            "Snapshot too old: snapshot_version=%d covers site_ids=%s, which have been removed since"
+                                    .formatted(
+                                            remaining.version(),
+                                            sites.stream().boxed().toList())));
         }
 
         private IntRanges applyFilter(Attempt attempt, IntRanges candidates, Filter filter) {

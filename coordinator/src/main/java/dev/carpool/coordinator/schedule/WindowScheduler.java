@@ -3,6 +3,7 @@ package dev.carpool.coordinator.schedule;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.Slice;
+import dev.carpool.core.config.Membership;
 import dev.carpool.core.config.Topology;
 import dev.carpool.planner.Planner;
 import dev.carpool.planner.QueryDemand;
@@ -68,18 +69,21 @@ final class WindowScheduler implements QueryScheduler {
     record Environment(
             EventLoop loop, Executor plannerExecutor, HubCaller hubs, RandomGenerator random, Runnable onClose) {}
 
-    WindowScheduler(long term, Topology topology, SchedulerOptions options, Planner planner, Environment environment) {
+    WindowScheduler(
+            long term, Membership membership, SchedulerOptions options, Planner planner, Environment environment) {
         this.term = term;
         this.options = options;
         this.environment = environment;
         loop = environment.loop;
+        Topology topology = membership.getPlannedTopology();
         Events events = new Events();
         calls = new HubCalls(loop, environment.hubs);
         monitor = new HubMonitor(loop, calls, topology, options.hubTimeout(), events);
         versions = new VersionSequence(loop, options.versionInterval());
+        versions.observeCommit(membership.getSitesVersion());
         gatherer = new WindowGatherer(loop, options, this::closeWindowIfDue);
         tracker = new QueryTracker(loop, options.sharing(), monitor, versions, gatherer);
-        resolver = new SliceResolver(loop, calls, monitor, versions, topology);
+        resolver = new SliceResolver(loop, calls, monitor, versions, membership);
         this.planner = new PlannerQueue(loop, environment.plannerExecutor, planner, options);
 
         dispatchContext = new DispatchedWindow.Context(

@@ -43,9 +43,9 @@ class QueryTableTest {
     @Test
     void firstOutcomeWins() {
         table.apply(createSubmit("ann", "key"), 1);
-        table.apply(new Command.Finish(1, 1, SUCCESS), 1);
+        table.apply(new Command.Finish(1, 1, 0, SUCCESS), 1);
         table.apply(new Command.Cancel(1, 6), 1);
-        table.apply(new Command.Finish(1, 2, new Outcome.Failed(7, ErrorCode.IO_ERROR, "late")), 2);
+        table.apply(new Command.Finish(1, 2, 0, new Outcome.Failed(7, ErrorCode.IO_ERROR, "late")), 2);
 
         assertThat(table.findQuery(1)).contains(new QueryRecord.Finished(1, "ann", "key", SUCCESS));
         assertThat(table.getActiveSlotsByUser()).isEmpty();
@@ -55,7 +55,7 @@ class QueryTableTest {
     void outcomeOfDeposedLeaderIsIgnored() {
         table.apply(createSubmit("ann", "key"), 1);
 
-        assertThat(table.apply(new Command.Finish(1, 1, SUCCESS), 2)).isEmpty();
+        assertThat(table.apply(new Command.Finish(1, 1, 0, SUCCESS), 2)).isEmpty();
         assertThat(table.getActiveCount()).isEqualTo(1);
     }
 
@@ -82,7 +82,7 @@ class QueryTableTest {
             long queryId = 1L + random.nextInt(step / 2 + 1);
             Command command = switch (random.nextInt(6)) {
                 case 0 -> new Command.Cancel(queryId, step);
-                case 1 -> new Command.Finish(queryId, 1, SUCCESS);
+                case 1 -> new Command.Finish(queryId, 1, 0, SUCCESS);
                 case 2 -> new Command.Expire(random.nextInt(step / 10 + 1));
                 case 3 -> new Command.Barrier();
                 default -> createSubmit("user" + random.nextInt(3), "key" + random.nextInt(100));

@@ -3,13 +3,14 @@ package dev.carpool.coordinator.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.carpool.coordinator.log.RecoveryGate.PeerPosition;
+import java.util.Set;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
 
 class RecoveryGateTest {
     @Test
     void oneOfTwoPeersIsNotEnough() {
-        RecoveryGate gate = new RecoveryGate(2);
+        RecoveryGate gate = new RecoveryGate(() -> Set.of("lagging", "current"));
         gate.addPosition("lagging", new PeerPosition(1, 1, 5, false));
 
         assertThat(gate.allowsVote(true, 2, TermIndex.valueOf(1, 5))).isFalse();
@@ -18,7 +19,7 @@ class RecoveryGateTest {
 
     @Test
     void candidateAndLeaderMustReachTheHighestPosition() {
-        RecoveryGate gate = new RecoveryGate(2);
+        RecoveryGate gate = new RecoveryGate(() -> Set.of("lagging", "current"));
         gate.addPosition("lagging", new PeerPosition(1, 1, 5, false));
         gate.addPosition("current", new PeerPosition(3, 2, 9, false));
 
@@ -31,7 +32,7 @@ class RecoveryGateTest {
 
     @Test
     void peerThatLostStateDoesNotCountAmongFiveNodes() {
-        RecoveryGate gate = new RecoveryGate(4);
+        RecoveryGate gate = new RecoveryGate(() -> Set.of("a", "b", "c", "wiped"));
         gate.addPosition("a", new PeerPosition(1, 1, 5, false));
         gate.addPosition("b", new PeerPosition(1, 1, 5, false));
         gate.addPosition("wiped", new PeerPosition(0, 0, -1, true));

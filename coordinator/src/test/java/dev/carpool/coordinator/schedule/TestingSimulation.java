@@ -15,6 +15,7 @@ import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.core.config.Membership;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.Settings;
 import dev.carpool.core.config.SiteLink;
@@ -164,8 +165,12 @@ final class TestingSimulation {
     private void startLeader() {
         WindowScheduler.Environment environment = new WindowScheduler.Environment(
                 loop, task -> loop.schedule(Duration.ofMillis(1), task), hubs, random, () -> {});
-        scheduler =
-                new WindowScheduler(++term, topology, options, new Planner(CATALOG, options.sharing()), environment);
+        scheduler = new WindowScheduler(
+                ++term,
+                Membership.createInitial(1, topology),
+                options,
+                new Planner(CATALOG, options.sharing()),
+                environment);
     }
 
     private void execute(Submission submission) {

@@ -10,9 +10,14 @@ import java.util.OptionalInt;
  */
 public record SiteLink(int siteId, String region, double bandwidthMbit, double roundTripMs, List<String> hubs) {
     public static final int REFERENCE_SITE_ID = 0;
+    public static final String NAME_PREFIX = "site-";
 
     public SiteLink {
         hubs = List.copyOf(hubs);
+    }
+
+    public SiteLink withHubs(List<String> newHubs) {
+        return new SiteLink(siteId, region, bandwidthMbit, roundTripMs, newHubs);
     }
 
     /** The inverse of {@link #getNodeName}. Returns an empty value for the name of a hub or a coordinator. */
@@ -24,6 +29,6 @@ public record SiteLink(int siteId, String region, double bandwidthMbit, double r
 
     /** Returns the node name of a site, which is also the common name of its certificate. */
     public static String getNodeName(int siteId) {
-        return "site-" + siteId;
+        return NAME_PREFIX + siteId;
     }
 }

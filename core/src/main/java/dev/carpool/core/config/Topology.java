@@ -1,6 +1,13 @@
 package dev.carpool.core.config;
 
+import dev.carpool.core.IntRanges;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The nodes of a cluster and the links between them.
@@ -14,6 +21,48 @@ public record Topology(
         coordinators = List.copyOf(coordinators);
         hubs = List.copyOf(hubs);
         sites = List.copyOf(sites);
+    }
+
+    public static Set<String> getNames(List<NodeAddress> nodes) {
+        return nodes.stream().map(NodeAddress::name).collect(Collectors.toSet());
+    }
+
+    public IntRanges getSiteIds() {
+        return IntRanges.from(sites.stream().mapToInt(SiteLink::siteId));
+    }
+
+    public Topology withCoordinators(List<NodeAddress> newCoordinators) {
+        return new Topology(newCoordinators, hubs, sites, backboneMbit);
+    }
+
+    public Topology withSites(List<SiteLink> newSites) {
+        return new Topology(coordinators, hubs, newSites, backboneMbit);
+    }
+
+    /** Returns this topology, and after its nodes those that only the other has. */
+    public Topology union(Topology other) {
+        List<NodeAddress> allHubs = mergeByKey(hubs, other.hubs, NodeAddress::name);
+        List<SiteLink> allSites = mergeByKey(sites, other.sites, SiteLink::siteId).stream()
+                .map(site -> site.withHubs(mergeByKey(
+                        site.hubs(), allHubs.stream().map(NodeAddress::name).toList(), name -> name)))
+                .toList();
+        return new Topology(
+                mergeByKey(coordinators, other.coordinators, NodeAddress::name), allHubs, allSites, backboneMbit);
+    }
+
+    private static <T> List<T> mergeByKey(List<T> first, List<T> second, Function<T, Object> getKey) {
+        Map<Object, T> merged = new LinkedHashMap<>();
+        Stream.concat(first.stream(), second.stream()).forEach(value -> merged.putIfAbsent(getKey.apply(value), value));
+        return List.copyOf(merged.values());
+    }
+
+    /** Returns the part that a site needs: the hubs, and its own link. */
+    public Topology getSiteView(int siteId) {
+        return new Topology(
+                List.of(),
+                hubs,
+                sites.stream().filter(site -> site.siteId() == siteId).toList(),
+                backboneMbit);
     }
 
     /** Returns a site's hubs in its order of preference; none if the site is unknown. */

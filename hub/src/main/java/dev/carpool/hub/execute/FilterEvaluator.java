@@ -5,8 +5,6 @@ import dev.carpool.core.SqlText;
 import dev.carpool.core.aggregate.Cells;
 import dev.carpool.core.aggregate.LookupJoins;
 import dev.carpool.core.catalog.Catalog;
-import dev.carpool.core.config.SiteLink;
-import dev.carpool.core.config.Topology;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expressions;
@@ -35,52 +33,47 @@ final class FilterEvaluator {
     private final Database database;
     private final ReferenceStore references;
     private final Executor executor;
-    private final String sitesSql;
+
     private final Map<CacheKey, Selection> cache = new ConcurrentHashMap<>();
 
-    private record CacheKey(Filter filter, List<Long> changeVersions) {}
+    private record CacheKey(Filter filter, IntRanges sites, List<Long> changeVersions) {}
 
-    FilterEvaluator(
-            Catalog catalog, Topology topology, Database database, ReferenceStore references, Executor executor) {
+    FilterEvaluator(Catalog catalog, Database database, ReferenceStore references, Executor executor) {
         this.catalog = catalog;
         this.database = database;
         this.references = references;
         this.executor = executor;
-        sitesSql = "(SELECT unnest(%s) AS %s)"
-                .formatted(
-                        topology.sites().stream()
-                                .map(SiteLink::siteId)
-                                .filter(siteId -> siteId != SiteLink.REFERENCE_SITE_ID)
-                                .toList(),
-                        SqlText.quoteIdentifier(Cells.SITE.name()));
     }
 
     CompletableFuture<ResolveFilters.Reply> resolveFilters(ResolveFilters request) {
         long receivedAtNanos = System.nanoTime();
         if (request.filters().stream().noneMatch(Filter::readsReferenceTables)) {
-            return evaluateAll(request.filters(), null)
-                    .thenApply(selections -> new ResolveFilters.Reply(selections, null));
+            return evaluateAll(request, null).thenApply(selections -> new ResolveFilters.Reply(selections, null));
         }
         return references
                 .open(request.version())
-                .thenCompose(snapshot -> evaluateAll(request.filters(), snapshot)
+                .thenCompose(snapshot -> evaluateAll(request, snapshot)
                         .thenApply(selections -> new ResolveFilters.Reply(
                                 selections, Replies.toConfirmation(snapshot.getFreshness(), receivedAtNanos))))
                 .exceptionally(error -> new ResolveFilters.Reply(
                         Collections.nCopies(request.filters().size(), toFailedSelection(error)), null));
     }
 
-    private CompletableFuture<List<Selection>> evaluateAll(List<Filter> filters, @Nullable ReferenceSnapshot snapshot) {
+    private CompletableFuture<List<Selection>> evaluateAll(
+            ResolveFilters request, @Nullable ReferenceSnapshot snapshot) {
         if (cache.size() > MAX_CACHED_SELECTIONS) {
             cache.clear();
         }
-        return Replies.collectAll(
-                filters.stream().map(filter -> evaluateCached(filter, snapshot)).toList());
+        return Replies.collectAll(request.filters().stream()
+                .map(filter -> evaluateCached(filter, request.sites(), snapshot))
+                .toList());
     }
 
-    private CompletableFuture<Selection> evaluateCached(Filter filter, @Nullable ReferenceSnapshot snapshot) {
+    private CompletableFuture<Selection> evaluateCached(
+            Filter filter, IntRanges sites, @Nullable ReferenceSnapshot snapshot) {
         CacheKey key = new CacheKey(
                 filter,
+                sites,
                 filter.streamLookups()
                         .map(lookup ->
                                 Objects.requireNonNull(snapshot).getLastChangeVersion(lookup.table(), lookup.column()))
@@ -94,6 +87,7 @@ final class FilterEvaluator {
                             Selection selection = new Selection(
                                     evaluate(
                                             filter,
+                                            sites,
                                             table -> Objects.requireNonNull(snapshot)
                                                     .getRelationSql(table)),
                                     null);
@@ -104,11 +98,11 @@ final class FilterEvaluator {
                 .exceptionally(FilterEvaluator::toFailedSelection);
     }
 
-    private IntRanges evaluate(Filter filter, UnaryOperator<String> tableSql) {
+    private IntRanges evaluate(Filter filter, IntRanges sites, UnaryOperator<String> tableSql) {
         LookupJoins joins = new LookupJoins(catalog, tableSql);
         String where = " WHERE " + joins.toConjunctionSql(filter.conjuncts());
         String sql = switch (filter.domain()) {
-            case SITES -> "SELECT " + joins.toSql(Cells.SITE) + joins.getFromSql(sitesSql) + where;
+            case SITES -> "SELECT " + joins.toSql(Cells.SITE) + joins.getFromSql(toCandidateSitesSql(sites)) + where;
             case DATES -> {
                 Column date = filter.conjuncts().stream()
                         .flatMap(Expressions::streamColumns)
@@ -119,6 +113,11 @@ final class FilterEvaluator {
             }
         };
         return IntRanges.from(database.query(sql, row -> row.getInt(1)).stream().mapToInt(Integer::intValue));
+    }
+
+    private static String toCandidateSitesSql(IntRanges sites) {
+        return "(SELECT unnest(CAST(%s AS INTEGER[])) AS %s)"
+                .formatted(sites.stream().boxed().toList(), SqlText.quoteIdentifier(Cells.SITE.name()));
     }
 
     /** A date filter accepts only keys of the tables that it looks up by the date column. */

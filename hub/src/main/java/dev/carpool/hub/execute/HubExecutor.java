@@ -1,6 +1,6 @@
 package dev.carpool.hub.execute;
 
-import dev.carpool.core.config.NodeAddress;
+import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.Settings;
 import dev.carpool.hub.link.ReferenceStore;
@@ -12,6 +12,7 @@ import dev.carpool.planner.protocol.Heartbeat;
 import dev.carpool.planner.protocol.HubCaller;
 import dev.carpool.planner.protocol.HubMethods;
 import dev.carpool.planner.protocol.OpenWindow;
+import dev.carpool.planner.protocol.PublishTopology;
 import dev.carpool.planner.protocol.ReleaseWindow;
 import dev.carpool.planner.protocol.RunQuery;
 import dev.carpool.storage.Database;
@@ -22,12 +23,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 
 /** The hub's end of {@link HubMethods}: it executes the leader's windows and serves the results. */
 public final class HubExecutor implements AutoCloseable {
@@ -35,6 +34,7 @@ public final class HubExecutor implements AutoCloseable {
     private static final Duration RETENTION_MARGIN = Duration.ofMinutes(10);
 
     private final NodeConfig config;
+    private final LiveTopology topology;
     private final ObservedSiteGateway gateway;
 
     private final WindowRegistry windows = new WindowRegistry();
@@ -58,8 +58,10 @@ public final class HubExecutor implements AutoCloseable {
      */
     public record Databases(Database parallel, Database serial) {}
 
-    public HubExecutor(NodeConfig config, Databases databases, Sources sources, HubCaller peers) {
+    public HubExecutor(
+            NodeConfig config, LiveTopology topology, Databases databases, Sources sources, HubCaller peers) {
         this.config = config;
+        this.topology = topology;
         gateway = sources.gateway;
 
         Settings settings = config.settings();
@@ -88,7 +90,6 @@ public final class HubExecutor implements AutoCloseable {
         // A window's queries all wait for its filters, so they overtake the queued residuals.
         filters = new FilterEvaluator(
                 config.catalog(),
-                config.topology(),
                 databases.parallel,
                 sources.references,
                 pool.getExecutor(Duration.ofMinutes(-1)));
@@ -104,7 +105,8 @@ public final class HubExecutor implements AutoCloseable {
     public void registerMethods(RpcHandlers handlers) {
         handlers.addListener(traffic);
         RpcHandlers forCoordinators =
-                handlers.restrictTo(toNames(config.topology().coordinators())::contains);
+                handlers.restrictTo(topology::isCoordinator);
+PublishTopology.register(handlers, topology, gateway::getConnectedSites);
         forCoordinators.register(HubMethods.HEARTBEAT, (request, _) -> handleHeartbeat(request));
         forCoordinators.register(HubMethods.GET_INVENTORY, (request, _) -> inventory.getInventory(request));
         forCoordinators.registerAsync(HubMethods.RESOLVE_FILTERS, (request, _) -> filters.resolveFilters(request));
@@ -115,7 +117,7 @@ public final class HubExecutor implements AutoCloseable {
         forCoordinators.registerAsync(HubMethods.RUN_QUERY, (request, _) -> runQuery(request));
         forCoordinators.register(HubMethods.RELEASE_WINDOW, (request, _) -> releaseWindow(request));
         forCoordinators.register(HubMethods.READ_PAGE, (key, _) -> resultLog.readPage(key));
-        RpcHandlers forHubs = handlers.restrictTo(toNames(config.topology().hubs())::contains);
+        RpcHandlers forHubs = handlers.restrictTo(topology::isHub);
         forHubs.registerAsync(HubMethods.FETCH_FRAGMENT, (request, _) -> fetchFragment(request));
         forHubs.registerAsync(
                 HubMethods.STORE_PAGE, (page, _) -> resultLog.appendPage(page).thenApply(_ -> Empty.INSTANCE));
@@ -163,9 +165,5 @@ public final class HubExecutor implements AutoCloseable {
             windows.closeWindows(windowId -> windowId == request.windowId());
         }
         return new ReleaseWindow.Reply(transferredBytes);
-    }
-
-    private static Set<String> toNames(List<NodeAddress> nodes) {
-        return nodes.stream().map(NodeAddress::name).collect(Collectors.toSet());
     }
 }

@@ -8,6 +8,7 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.hub.link.SiteConnections.Confirmation;
@@ -68,7 +69,7 @@ final class ReplicatedReferenceStore implements ReferenceStore {
     private final Executor databaseExecutor;
     private final SiteConnections sites;
     private final Function<String, ? extends RpcCaller> hubByName;
-    private final List<String> sourceHubs;
+    private final LiveTopology topology;
     private final Map<String, List<String>> referenceColumns = new TreeMap<>();
     private final long historyMicros;
     private final Map<Long, CompletableFuture<Snapshot>> pendingOpens = new ConcurrentHashMap<>();
@@ -98,6 +99,7 @@ final class ReplicatedReferenceStore implements ReferenceStore {
 
     ReplicatedReferenceStore(
             NodeConfig config,
+            LiveTopology topology,
             Database database,
             Executor databaseExecutor,
             SiteConnections sites,
@@ -115,16 +117,20 @@ final class ReplicatedReferenceStore implements ReferenceStore {
                 .forEach(table -> referenceColumns.put(
                         table.name(),
                         table.columns().stream().map(ColumnSchema::name).toList()));
-        this.sourceHubs = referenceColumns.isEmpty()
-                ? List.of()
-                : config.topology().getHubsOfSite(REFERENCE_SITE_ID).stream()
-                        .map(NodeAddress::name)
-                        .toList();
+        this.topology = topology;
         if (referenceColumns.isEmpty()) {
             ReferenceCopy emptyCopy = new ReferenceCopy(database, schema, catalog, 0, 0);
             emptyCopy.applyReport(new ChangeReport(0, 0, 0, List.of()), Long.MAX_VALUE);
             copy = emptyCopy;
         }
+    }
+
+    private List<String> getSourceHubs() {
+        return referenceColumns.isEmpty()
+                ? List.of()
+                : topology.get().getHubsOfSite(REFERENCE_SITE_ID).stream()
+                        .map(NodeAddress::name)
+                        .toList();
     }
 
     @Nullable
@@ -248,7 +254,7 @@ final class ReplicatedReferenceStore implements ReferenceStore {
     private void updateFromHubs(long version) {
         peerLock.lock();
         try {
-            for (String hub : sourceHubs) {
+            for (String hub : getSourceHubs()) {
                 if (isConfirmed(version)) {
                     break;
                 }
@@ -271,7 +277,7 @@ final class ReplicatedReferenceStore implements ReferenceStore {
                 return;
             }
             // A hub that has restarted takes the tables from the backbone if it can.
-            sourceHubs.stream()
+            getSourceHubs().stream()
                     .filter(hub -> !hub.equals(hubName))
                     .limit(BOOTSTRAP_PEER_COUNT)
                     .forEach(hub -> {

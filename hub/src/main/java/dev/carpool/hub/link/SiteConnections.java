@@ -4,8 +4,10 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.SiteLink;
+import dev.carpool.core.config.Topology;
 import dev.carpool.core.statistics.TableStatistics;
 import dev.carpool.hub.link.PendingRequest.Response;
 import dev.carpool.transport.protocol.ChangeReport;
@@ -25,7 +27,9 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -43,8 +47,12 @@ final class SiteConnections implements ConnectionListener {
 
     private final Catalog catalog;
     private final HighWaterMarks highWaterMarks;
-    private final Map<String, Integer> siteIdsByName = new HashMap<>();
-    private final Map<Integer, SiteChannel> channels = new HashMap<>();
+    private final Map<String, Integer> siteIdsByName = new ConcurrentHashMap<>();
+    private final Map<Integer, SiteChannel> channels = new ConcurrentHashMap<>();
+    private final Set<RpcConnection> connections = ConcurrentHashMap.newKeySet();
+    private final LiveTopology topology;
+    private final DownloadBudget budget =
+            new DownloadBudget(Runtime.getRuntime().maxMemory() / 4);
     private final Map<Integer, StatisticsRequest> statisticsRequests = new ConcurrentHashMap<>();
     private volatile Map<Integer, Map<String, TableStatistics>> statistics = Map.of();
 
@@ -53,14 +61,27 @@ final class SiteConnections implements ConnectionListener {
 
     private record StatisticsRequest(long incarnation, long requestedAtNanos) {}
 
-    SiteConnections(NodeConfig config, HighWaterMarks highWaterMarks) {
+    SiteConnections(NodeConfig config, LiveTopology topology, HighWaterMarks highWaterMarks) {
         this.catalog = config.catalog();
         this.highWaterMarks = highWaterMarks;
-        DownloadBudget budget = new DownloadBudget(Runtime.getRuntime().maxMemory() / 4);
-        for (SiteLink site : config.topology().sites()) {
-            siteIdsByName.put(SiteLink.getNodeName(site.siteId()), site.siteId());
-            channels.put(site.siteId(), new SiteChannel(site.siteId(), budget));
+        this.topology = topology;
+        topology.subscribe(this::applyTopology);
+    }
+
+    /** Admits the added sites, drops the removed ones, and tells the connected ones their hubs. */
+    private void applyTopology(Topology current) {
+        IntRanges siteIds = current.getSiteIds();
+        siteIds.stream().forEach(siteId -> {
+            channels.computeIfAbsent(siteId, _ -> new SiteChannel(siteId, budget));
+            siteIdsByName.put(SiteLink.getNodeName(siteId), siteId);
+        });
+        for (int siteId : List.copyOf(channels.keySet())) {
+            if (!siteIds.contains(siteId)) {
+                siteIdsByName.remove(SiteLink.getNodeName(siteId));
+                Objects.requireNonNull(channels.remove(siteId)).close();
+            }
         }
+        connections.forEach(this::admitConnection);
     }
 
     boolean isSiteName(String peerName) {
@@ -128,14 +149,35 @@ final class SiteConnections implements ConnectionListener {
 
     @Override
     public void onConnected(RpcConnection connection) {
-        Integer siteId = siteIdsByName.get(connection.getPeerName());
-        if (siteId != null) {
-            Thread.startVirtualThread(() -> performHandshake(siteId, connection, Duration.ofMillis(250)));
+        if (!connection.getPeerName().startsWith(SiteLink.NAME_PREFIX)) {
+            return;
         }
+        connections.add(connection);
+        admitConnection(connection)
+                .ifPresent(siteId ->
+                        Thread.startVirtualThread(() -> performHandshake(siteId, connection, Duration.ofMillis(250))));
+    }
+
+    /** Sends a site its hubs and returns its id, or closes the connection if the topology has no such site. */
+    private Optional<Integer> admitConnection(RpcConnection connection) {
+        Integer siteId = siteIdsByName.get(connection.getPeerName());
+        LiveTopology.Versioned current = topology.getVersioned();
+        if (siteId == null) {
+            connection.close();
+        } else if (current.version() > 0) {
+            // If this call is lost, so is the connection, and the next one repeats it.
+            var _ = connection.call(
+                    LinkProtocol.SET_HUBS,
+                    new LiveTopology.Versioned(
+                            current.version(), current.topology().getSiteView(siteId)),
+                    HANDSHAKE_TIMEOUT);
+        }
+        return Optional.ofNullable(siteId);
     }
 
     @Override
     public void onDisconnected(RpcConnection connection) {
+        connections.remove(connection);
         findChannel(connection).ifPresent(channel -> channel.detachConnection(connection));
     }
 

@@ -1,19 +1,17 @@
 package dev.carpool.hub.link;
 
-import dev.carpool.core.config.NodeAddress;
+import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.storage.Database;
 import dev.carpool.transport.protocol.LinkProtocol;
 import dev.carpool.transport.rpc.RpcCaller;
 import dev.carpool.transport.rpc.RpcHandlers;
 import java.io.IOException;
-import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,22 +32,22 @@ public final class SiteLinks implements AutoCloseable {
     /** {@code hubByName} returns the caller of another hub. */
     public SiteLinks(
             NodeConfig config,
+            LiveTopology topology,
             Database database,
             RpcHandlers handlers,
             Function<String, ? extends RpcCaller> hubByName) {
         highWaterMarks = new HighWaterMarks(config.dataDirectory().resolve("high-water-marks.json"));
-        sites = new SiteConnections(config, highWaterMarks);
-        references = new ReplicatedReferenceStore(config, database, databaseExecutor, sites, hubByName);
+        sites = new SiteConnections(config, topology, highWaterMarks);
+        references = new ReplicatedReferenceStore(config, topology, database, databaseExecutor, sites, hubByName);
         gateway = new RemoteSiteGateway(config.catalog(), sites, references);
         ProjectionServer projections = new ProjectionServer(database, config.catalog(), databaseExecutor);
-        Set<String> hubNames =
-                config.topology().hubs().stream().map(NodeAddress::name).collect(Collectors.toSet());
+
         handlers.restrictTo(sites::isSiteName)
                 .register(LinkProtocol.REPLIES, sites::handleReplies)
                 .register(
                         LinkProtocol.READ_PROJECTION,
                         (request, _) -> projections.readProjection(references.findCopy(), request));
-        handlers.restrictTo(hubNames::contains)
+        handlers.restrictTo(topology::isHub)
                 .register(ReplicatedReferenceStore.READ_CHANGES, (request, _) -> references.serveChanges(request));
         handlers.addListener(sites);
         var _ = timer.scheduleWithFixedDelay(sites::checkTimeouts, 0, TIMEOUT_CHECK_INTERVAL_MS, TimeUnit.MILLISECONDS);

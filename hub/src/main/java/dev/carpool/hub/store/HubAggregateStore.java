@@ -3,9 +3,10 @@ package dev.carpool.hub.store;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Slice;
-import dev.carpool.core.config.NodeAddress;
+import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.SiteLink;
+import dev.carpool.core.config.Topology;
 import dev.carpool.hub.link.ReferenceStore;
 import dev.carpool.hub.link.SiteGateway;
 import dev.carpool.planner.WindowPlan.Cover;
@@ -18,13 +19,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,12 +46,14 @@ public final class HubAggregateStore implements AggregateStore, AutoCloseable {
     private final FragmentReader reader;
     private final StoreMaintenance maintenance;
     private final Map<StandbyCopier, CompletableFuture<?>> firstListings = new ConcurrentHashMap<>();
+    private final Map<Map.Entry<String, IntRanges>, StandbyCopier> copiersBySharedSites = new HashMap<>();
     private final ExecutorService background = Executors.newThreadPerTaskExecutor(
             Thread.ofVirtual().name("aggregate-store-background").factory());
 
     /** Attaches a file for the cells, under the hub's data directory, to the database with the reference tables. */
     public HubAggregateStore(
             NodeConfig config,
+            LiveTopology topology,
             Database database,
             SiteGateway gateway,
             ReferenceStore references,
@@ -66,14 +68,11 @@ public final class HubAggregateStore implements AggregateStore, AutoCloseable {
                 references));
         Metrics.gauge("carpool.store.held.bytes", maintenance, StoreMaintenance::getHeldBytes);
         if (store.settings.isRetaining()) {
-            Set<String> hubNames =
-                    config.topology().hubs().stream().map(NodeAddress::name).collect(Collectors.toSet());
-            new StandbyService(store, registry).register(handlers.restrictTo(hubNames::contains));
-            findSharedSites(config)
-                    .forEach((peer, sites) ->
-                            startCopier(new StandbyCopier(store, registry, () -> peerHubs.apply(peer), sites)));
+
+            new StandbyService(store, registry).register(handlers.restrictTo(topology::isHub));
+            topology.subscribe(current -> updateCopiers(findSharedSites(config.name(), current), peerHubs));
         }
-        schedule(maintenance::run, MAINTENANCE_INTERVAL);
+        schedule(maintenance::run, MAINTENANCE_INTERVAL, () -> true);
     }
 
     /** Starts no background work. */
@@ -120,27 +119,39 @@ public final class HubAggregateStore implements AggregateStore, AutoCloseable {
     }
 
     /** Returns, for each other hub, the sites that have it and this hub as their primary and standby. */
-    private static Map<String, IntRanges> findSharedSites(NodeConfig config) {
+    private static Map<String, IntRanges> findSharedSites(String hubName, Topology topology) {
         Map<String, IntRanges> sitesByPeer = new HashMap<>();
-        for (SiteLink site : config.topology().sites()) {
+        for (SiteLink site : topology.sites()) {
             List<String> pair = new ArrayList<>(site.hubs().stream().limit(2).toList());
-            if (pair.remove(config.name())) {
+            if (pair.remove(hubName)) {
                 pair.forEach(peer -> sitesByPeer.merge(peer, IntRanges.of(site.siteId()), IntRanges::union));
             }
         }
         return sitesByPeer;
     }
 
-    private void startCopier(StandbyCopier copier) {
+    /** Replaces the copiers whose peer or sites have changed. */
+    private void updateCopiers(Map<String, IntRanges> sitesByPeer, Function<String, RpcCaller> peerHubs) {
+        copiersBySharedSites.keySet().retainAll(sitesByPeer.entrySet());
+        firstListings.keySet().retainAll(copiersBySharedSites.values());
+        sitesByPeer.forEach((peer, sites) -> copiersBySharedSites.computeIfAbsent(
+                Map.entry(peer, sites),
+                _ -> startCopier(new StandbyCopier(store, registry, () -> peerHubs.apply(peer), sites))));
+    }
+
+    private StandbyCopier startCopier(StandbyCopier copier) {
+        BooleanSupplier isActive = () -> firstListings.containsKey(copier);
         firstListings.put(copier, CompletableFuture.runAsync(copier::listOffers, background));
-        schedule(copier::listOffers, STANDBY_INTERVAL);
+        schedule(copier::listOffers, STANDBY_INTERVAL, isActive);
         schedule(
                 () -> {
                     if (maintenance.getHeldBytes() < (1 - RESERVED_BUDGET_SHARE) * store.settings.budgetBytes()) {
                         copier.copyAll();
                     }
                 },
-                STANDBY_INTERVAL);
+                STANDBY_INTERVAL,
+                isActive);
+        return copier;
     }
 
     private void copyFromPeers(AggregateDefinition definition) {
@@ -150,9 +161,9 @@ public final class HubAggregateStore implements AggregateStore, AutoCloseable {
         });
     }
 
-    private void schedule(Runnable task, Duration interval) {
+    private void schedule(Runnable task, Duration interval, BooleanSupplier isActive) {
         background.execute(() -> {
-            while (true) {
+            while (isActive.getAsBoolean()) {
                 try {
                     Thread.sleep(interval);
                     task.run();

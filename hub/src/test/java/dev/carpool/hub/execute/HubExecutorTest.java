@@ -13,6 +13,7 @@ import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.Role;
@@ -203,11 +204,17 @@ class HubExecutorTest {
                         List.of(new Lookup(
                                 "days", "is_open", List.of(new Column("d", SqlType.DATE)), SqlType.BOOLEAN))));
 
-        assertThat(call("hub-1", HubMethods.RESOLVE_FILTERS, new ResolveFilters(VERSION, filters))
+        assertThat(call(
+                                "hub-1",
+                                HubMethods.RESOLVE_FILTERS,
+                                new ResolveFilters(VERSION, IntRanges.of(1, 2, 3), filters))
                         .selections())
                 .extracting(ResolveFilters.Selection::values)
                 .containsExactly(IntRanges.of(1), IntRanges.of(2, 3), IntRanges.of(5, 9));
-        assertThat(call("hub-1", HubMethods.RESOLVE_FILTERS, new ResolveFilters(VERSION + 1, filters))
+        assertThat(call(
+                                "hub-1",
+                                HubMethods.RESOLVE_FILTERS,
+                                new ResolveFilters(VERSION + 1, IntRanges.of(1, 2, 3), filters))
                         .selections()
                         .getFirst())
                 .isEqualTo(new ResolveFilters.Selection(IntRanges.EMPTY, null));
@@ -260,7 +267,8 @@ class HubExecutorTest {
 
     /** Connects to the hubs that have started. */
     private HubCaller connect(String name) {
-        HubConnections connections = new HubConnections(createConfig(name, hubs.keySet()));
+        NodeConfig config = createConfig(name, hubs.keySet());
+        HubConnections connections = new HubConnections(config, new LiveTopology(config));
         resources.push(connections);
         return connections;
     }

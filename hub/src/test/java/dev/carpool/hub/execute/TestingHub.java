@@ -4,6 +4,7 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.statistics.TableStatistics;
 import dev.carpool.hub.link.Freshness;
@@ -42,6 +43,7 @@ final class TestingHub implements AggregateStore, ReferenceStore, SiteGateway, A
     TestingHub(NodeConfig config, HubCaller peers) {
         executor = new HubExecutor(
                 config,
+                new LiveTopology(config),
                 new HubExecutor.Databases(database, database),
                 new HubExecutor.Sources(new ObservedSiteGateway(this), this, this),
                 peers);

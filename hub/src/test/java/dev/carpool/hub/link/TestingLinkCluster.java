@@ -1,6 +1,7 @@
 package dev.carpool.hub.link;
 
 import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.Role;
@@ -105,7 +106,8 @@ final class TestingLinkCluster implements AutoCloseable {
         NodeConfig config = createConfig(HUB_NAMES.get(hubIndex), Role.HUB, 0);
         Database database = Database.openInMemory();
         RpcHandlers handlers = new RpcHandlers();
-        SiteLinks links = new SiteLinks(config, database, handlers, peer -> getPeerClient(config, peer));
+        SiteLinks links = new SiteLinks(
+                config, new LiveTopology(config), database, handlers, peer -> getPeerClient(config, peer));
         RpcServer server = RpcServer.start("127.0.0.1", 0, RpcOptions.of(config), handlers);
         hubs.put(hubIndex, new Hub(database, links, server));
         proxies.forEach(siteProxies -> siteProxies.get(hubIndex).setHubPort(server.getPort()));

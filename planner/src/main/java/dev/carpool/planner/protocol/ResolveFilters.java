@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Evaluates site filters and date filters on the reference tables of a snapshot. */
-public record ResolveFilters(long version, List<Filter> filters) {
+/** Evaluates site filters and date filters on the reference tables and the sites of a snapshot. */
+public record ResolveFilters(long version, IntRanges sites, List<Filter> filters) {
     /** The {@link Fragment#siteFilter} or the {@link Fragment#dateFilter} of a fragment. */
     public record Filter(Domain domain, List<Expression> conjuncts) {
         public Stream<Expression.Lookup> streamLookups() {

@@ -6,8 +6,10 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** Keeps a site connected to the first two reachable hubs of its preference list. It is not thread-safe. */
 final class HubDialer implements AutoCloseable {
@@ -16,20 +18,30 @@ final class HubDialer implements AutoCloseable {
     /** How long a hub may be unreachable before the next one is dialed. */
     private static final Duration FAILOVER_DELAY = Duration.ofSeconds(3);
 
-    private final List<NodeAddress> hubs;
+    private final Supplier<List<NodeAddress>> getHubs;
     private final Function<NodeAddress, RpcClient> clientFactory;
     private final Predicate<String> isHubIdle;
     private final Map<NodeAddress, RpcClient> clients = new HashMap<>();
     private final Map<NodeAddress, Long> lastReachableNanos = new HashMap<>();
 
-    HubDialer(List<NodeAddress> hubs, Function<NodeAddress, RpcClient> clientFactory, Predicate<String> isHubIdle) {
-        this.hubs = hubs;
+    HubDialer(
+            Supplier<List<NodeAddress>> getHubs,
+            Function<NodeAddress, RpcClient> clientFactory,
+            Predicate<String> isHubIdle) {
+        this.getHubs = getHubs;
         this.clientFactory = clientFactory;
         this.isHubIdle = isHubIdle;
     }
 
     /** Dials further hubs while preferred ones are unreachable, and disconnects from surplus hubs that are idle. */
     void updateConnections() {
+        List<NodeAddress> hubs = getHubs.get();
+        lastReachableNanos.keySet().retainAll(hubs);
+        for (NodeAddress hub : List.copyOf(clients.keySet())) {
+            if (!hubs.contains(hub)) {
+                Objects.requireNonNull(clients.remove(hub)).close();
+            }
+        }
         long now = System.nanoTime();
         int reachableCount = 0;
         for (NodeAddress hub : hubs) {

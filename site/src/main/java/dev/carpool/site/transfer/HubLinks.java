@@ -2,6 +2,8 @@ package dev.carpool.site.transfer;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.config.LiveTopology;
+import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.Settings;
 import dev.carpool.site.ledger.ByteLedger;
@@ -26,6 +28,7 @@ import io.micrometer.core.instrument.Metrics;
 import io.micrometer.core.instrument.Tags;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -47,6 +50,7 @@ public final class HubLinks implements AutoCloseable {
     private final ScanPools pools;
     private final PayloadProducer producer;
     private final HubDialer dialer;
+    private final LiveTopology topology;
     private final Map<RpcConnection, HubSession> sessions = new ConcurrentHashMap<>();
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("site-links").daemon().factory());
@@ -68,12 +72,11 @@ public final class HubLinks implements AutoCloseable {
                 InstantSource.system());
         pools = new ScanPools(Math.toIntExact(settings.getLong("site.scan_threads", 2)));
         producer = new PayloadProducer(config, database, store, pools, spool);
+        topology = new LiveTopology(config);
         RpcHandlers handlers = createHandlers();
         RpcOptions options = RpcOptions.of(config).withByteListener(new LedgerListener());
         dialer = new HubDialer(
-                config.topology().getHubsOfSite(config.siteId()),
-                hub -> RpcClient.start(hub, options, handlers),
-                this::isHubIdle);
+                () -> getDialedHubs(config), hub -> RpcClient.start(hub, options, handlers), this::isHubIdle);
     }
 
     /** Starts to dial the hubs, and returns at once. */
@@ -129,6 +132,16 @@ public final class HubLinks implements AutoCloseable {
                 (double) bytes.getTotals().bytesReceived());
     }
 
+    /** A hub in this site's own configuration keeps its address from there, which may be a proxy's or a gateway's. */
+    private List<NodeAddress> getDialedHubs(NodeConfig config) {
+        return topology.get().getHubsOfSite(config.siteId()).stream()
+                .map(hub -> config.topology().hubs().stream()
+                        .filter(configured -> configured.name().equals(hub.name()))
+                        .findFirst()
+                        .orElse(hub))
+                .toList();
+    }
+
     private RpcHandlers createHandlers() {
         RpcHandlers handlers = new RpcHandlers()
                 .register(LinkProtocol.HANDSHAKE, (handshake, call) -> handleHandshake(handshake, call.getConnection()))
@@ -136,6 +149,10 @@ public final class HubLinks implements AutoCloseable {
                 .register(
                         LinkProtocol.READ_SEGMENT,
                         (request, call) -> getSession(call).readSegment(request, call))
+                .register(LinkProtocol.SET_HUBS, (update, _) -> {
+                    topology.update(update);
+                    return Empty.INSTANCE;
+                })
                 .register(LinkProtocol.PROBE, (_, _) -> Empty.INSTANCE);
         handlers.addListener(new ConnectionListener() {
             @Override

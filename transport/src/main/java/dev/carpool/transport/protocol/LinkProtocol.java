@@ -1,5 +1,6 @@
 package dev.carpool.transport.protocol;
 
+import dev.carpool.core.config.LiveTopology;
 import dev.carpool.transport.rpc.Empty;
 import dev.carpool.transport.rpc.Priority;
 import dev.carpool.transport.rpc.RpcMethod;
@@ -37,6 +38,10 @@ public final class LinkProtocol {
     /** Site to hub. */
     public static final RpcMethod<ProjectionRequest, ProjectionChanges> READ_PROJECTION = new RpcMethod<>(
             6, "link.read_projection", ProjectionRequest.class, ProjectionChanges.class, Priority.DELTA);
+
+    /** Hub to site, on each connection and after a change: the site's view of the topology. */
+    public static final RpcMethod<LiveTopology.Versioned, Empty> SET_HUBS =
+            new RpcMethod<>(15, "link.set_hubs", LiveTopology.Versioned.class, Empty.class, Priority.CONTROL);
 
     private LinkProtocol() {}
 

@@ -1,0 +1,91 @@
+package dev.carpool.core.config;
+
+import dev.carpool.core.IntRanges;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * The nodes of a running cluster, and the sites that each snapshot version covers. The query log holds it.
+ *
+ * @param version grows with every change. It follows the clock, so it also grows if the log is created anew.
+ * @param topology the requested nodes. A site that is not yet in the last of siteSets is joining.
+ * @param leavingCoordinators removed from the topology, but possibly still voting
+ * @param siteSets in order of version
+ */
+public record Membership(
+        long version, Topology topology, List<NodeAddress> leavingCoordinators, List<SiteSet> siteSets) {
+    private static final int MAX_SITE_SET_COUNT = 1000;
+
+    public Membership {
+        leavingCoordinators = List.copyOf(leavingCoordinators);
+        siteSets = List.copyOf(siteSets);
+    }
+
+    /** The sites, site 0 included, of the snapshots from fromVersion until the next set. */
+    public record SiteSet(long fromVersion, IntRanges sites) {}
+
+    /** Returns a cluster's first membership, whose sites also belong to every earlier snapshot. */
+    public static Membership createInitial(long version, Topology topology) {
+        return new Membership(version, topology, List.of(), List.of(new SiteSet(0, topology.getSiteIds())));
+    }
+
+    /** Returns the next membership, in which the snapshots above answeredVersion cover the given sites. */
+    public Membership change(
+            long newVersion, Topology newTopology, List<NodeAddress> leaving, IntRanges sites, long answeredVersion) {
+        List<SiteSet> sets = new ArrayList<>(siteSets);
+        if (!sites.equals(getSites())) {
+            sets.add(new SiteSet(Math.max(answeredVersion, getSitesVersion()) + 1, sites));
+        }
+        return new Membership(
+                newVersion,
+                newTopology,
+                leaving,
+                sets.subList(Math.max(0, sets.size() - MAX_SITE_SET_COUNT), sets.size()));
+    }
+
+    /** Returns the sites of the newest snapshots. */
+    public IntRanges getSites() {
+        return siteSets.getLast().sites();
+    }
+
+    /** Returns the first snapshot version that covers {@link #getSites}. */
+    public long getSitesVersion() {
+        return siteSets.getLast().fromVersion();
+    }
+
+    /** Returns the sites of a snapshot, unless it precedes the recorded changes. */
+    public Optional<IntRanges> findSites(long snapshotVersion) {
+        return siteSets.reversed().stream()
+                .filter(set -> set.fromVersion() <= snapshotVersion)
+                .findFirst()
+                .map(SiteSet::sites);
+    }
+
+    /** Returns the sites that have been absent at any time after a snapshot. A returning site may hold other rows. */
+    public IntRanges getSitesAbsentSince(long snapshotVersion) {
+        return siteSets.stream()
+                .filter(set -> set.fromVersion() > snapshotVersion)
+                .map(set -> IntRanges.ALL.subtract(set.sites()))
+                .reduce(IntRanges.EMPTY, IntRanges::union);
+    }
+
+    /** Returns the sites that may connect, but that no snapshot covers yet. */
+    public IntRanges getJoiningSites() {
+        return topology.getSiteIds().subtract(getSites());
+    }
+
+    /** Returns the topology without the joining sites. */
+    public Topology getPlannedTopology() {
+        return topology.withSites(topology.sites().stream()
+                .filter(site -> getSites().contains(site.siteId()))
+                .toList());
+    }
+
+    /** Returns the topology with the leaving coordinators: every node whose connections are accepted. */
+    public Topology getConnectedTopology() {
+        return topology.withCoordinators(Stream.concat(topology.coordinators().stream(), leavingCoordinators.stream())
+                .toList());
+    }
+}
