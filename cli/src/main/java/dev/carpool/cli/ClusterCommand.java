@@ -2,11 +2,15 @@ package dev.carpool.cli;
 
 import dev.carpool.cli.cluster.ClusterDirectory;
 import dev.carpool.cli.cluster.ClusterSpec;
+import dev.carpool.cli.cluster.ClusterUpdate;
 import dev.carpool.cli.cluster.LocalCluster;
 import dev.carpool.cli.cluster.LocalClusterOptions;
+import dev.carpool.cli.cluster.LocalMembership;
 import dev.carpool.cli.wan.LinkProfile;
+import dev.carpool.core.config.Role;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -60,6 +64,74 @@ final class ClusterCommand {
     void stopCluster(@Option(names = "--directory", required = true, paramLabel = "DIR") Path directory)
             throws IOException, InterruptedException {
         new LocalCluster(directory, System.err::println).stop();
+    }
+
+    @Command(
+            name = "add-site",
+            description = "Starts a new site in a running cluster, and waits until snapshots cover it.")
+    void addSite(
+            @Option(names = "--directory", required = true, paramLabel = "DIR") Path directory,
+            @Parameters(paramLabel = "SITE_ID") int siteId,
+            @Option(names = "--data", paramLabel = "SITE_DIR", description = "Holds <table>.parquet or .csv.") @Nullable
+                    Path importDirectory,
+            @Option(names = "--source", paramLabel = "URL", description = "A postgresql:// database to follow.")
+                    @Nullable
+                    String sourceUrl)
+            throws IOException, InterruptedException {
+        System.out.println("Added "
+                + new LocalMembership(directory, System.err::println).addSite(siteId, importDirectory, sourceUrl));
+    }
+
+    @Command(name = "add-hub", description = "Starts a new hub in a running cluster.")
+    void addHub(@Option(names = "--directory", required = true, paramLabel = "DIR") Path directory)
+            throws IOException, InterruptedException {
+        System.out.println("Added " + new LocalMembership(directory, System.err::println).addMachine(Role.HUB));
+    }
+
+    @Command(
+            name = "add-coordinator",
+            description = "Starts a new coordinator in a running cluster, and waits until it votes.")
+    void addCoordinator(@Option(names = "--directory", required = true, paramLabel = "DIR") Path directory)
+            throws IOException, InterruptedException {
+        System.out.println("Added " + new LocalMembership(directory, System.err::println).addMachine(Role.COORDINATOR));
+    }
+
+    @Command(
+            name = "remove-node",
+            description = "Removes a site, hub or coordinator from a running cluster, and stops it.")
+    void removeNode(
+            @Option(names = "--directory", required = true, paramLabel = "DIR") Path directory,
+            @Parameters(paramLabel = "NAME") String name)
+            throws IOException, InterruptedException {
+        new LocalMembership(directory, System.err::println).removeNode(name);
+        System.out.println("Removed " + name + ". Its files are still in "
+                + directory.resolve("nodes").resolve(name));
+    }
+
+    @Command(
+            name = "apply",
+            description =
+                    "Makes the nodes of a running cluster those of a changed topology file, and lists what remains to be done.")
+    void applyTopology(
+            @Option(names = "--directory", required = true, paramLabel = "DIR") Path directory,
+            @Option(names = "--topology", required = true, paramLabel = "FILE") Path topologyFile)
+            throws IOException, InterruptedException {
+        ClusterUpdate update = new ClusterUpdate(new ClusterDirectory(directory));
+        ClusterUpdate.Difference difference = update.apply(ClusterSpec.read(topologyFile));
+        difference
+                .added()
+                .forEach(name -> System.out.printf(
+                        "Added %s. Copy %s to its machine and start it.%n",
+                        name, directory.resolve("nodes").resolve(name)));
+        difference
+                .removed()
+                .forEach(name -> System.out.printf("Removed %s. Stop it once it is not listed as pending.%n", name));
+        List<String> pending = update.describePending();
+        pending.forEach(line -> System.out.println("Pending: " + line));
+        System.out.println(
+                pending.isEmpty()
+                        ? "The cluster matches the topology file."
+                        : "Run this command again to see the progress.");
     }
 
     @Command(name = "shape", description = "Changes one site's link in a cluster that was started with --wan.")

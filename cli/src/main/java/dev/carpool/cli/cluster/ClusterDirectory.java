@@ -14,8 +14,10 @@ import dev.carpool.core.config.User;
 import dev.carpool.storage.schema.SchemaParser;
 import dev.carpool.transport.security.CertificateAuthority;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,11 +26,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A cluster's files: cluster.json, users.json, the certificate authority, and one directory for each node. */
 public final class ClusterDirectory {
     static final String LOOPBACK = "127.0.0.1";
+    static final String BOOTSTRAP_MARKER = "bootstrap.marker";
 
     private final Path directory;
 
@@ -44,6 +48,36 @@ public final class ClusterDirectory {
         return resolve("cluster.json");
     }
 
+    /** Returns the specification of a cluster on this machine. */
+    Path getSpecFile() {
+        return resolve("topology.json");
+    }
+
+    ClusterFile readClusterFile() throws IOException {
+        ClusterSpec.require(
+                Files.exists(getClusterFile()),
+                getClusterFile() + " does not exist; create the cluster with cluster up or cluster configure");
+        return JsonFiles.read(getClusterFile(), ClusterFile.class);
+    }
+
+    /** Several commands may run at once, so the update holds a file lock. */
+    void updateClusterFile(UnaryOperator<ClusterFile> update) throws IOException {
+        synchronized (ClusterDirectory.class) {
+            try (FileChannel channel = FileChannel.open(
+                            resolve("cluster.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                    var _ = channel.lock()) {
+                JsonFiles.write(getClusterFile(), update.apply(readClusterFile()));
+            }
+        }
+    }
+
+    /** Checks the schema and the settings. */
+    static Catalog parseCatalog(ClusterSpec spec) throws IOException {
+        Settings settings = new Settings(spec.settings());
+        SettingKeys.validate(settings, spec);
+        return SchemaParser.parse(Files.readString(spec.schema()), Set.copyOf(spec.referenceTables()), settings);
+    }
+
     Path getNodeDirectory(String name) {
         return resolve("nodes").resolve(name);
     }
@@ -53,16 +87,14 @@ public final class ClusterDirectory {
     }
 
     public void write(ClusterSpec spec) throws IOException {
-        write(spec, (_, hubHost) -> hubHost);
+        write(spec, TopologyBuilder.build(spec), (_, hubHost) -> hubHost);
     }
 
     /** {@code getDialedHost} maps a site id and a hub's host to the address at which that site reaches the hub. */
-    void write(ClusterSpec spec, BiFunction<Integer, String, String> getDialedHost) throws IOException {
+    void write(ClusterSpec spec, Topology topology, BiFunction<Integer, String, String> getDialedHost)
+            throws IOException {
         Settings settings = new Settings(spec.settings());
-        SettingKeys.validate(settings, spec);
-        Catalog catalog =
-                SchemaParser.parse(Files.readString(spec.schema()), Set.copyOf(spec.referenceTables()), settings);
-        Topology topology = TopologyBuilder.build(spec);
+        Catalog catalog = parseCatalog(spec);
         Files.setPosixFilePermissions(
                 Files.createDirectories(resolve("nodes")), PosixFilePermissions.fromString("rwx------"));
         NodeWriter writer = new NodeWriter(catalog, settings, UserFile.update(resolve("users.json"), spec.users()));
@@ -91,13 +123,16 @@ public final class ClusterDirectory {
                                     0,
                                     hub.region()))
                             .toList(),
-                    topology.sites().stream()
-                            .filter(link -> link.siteId() == site.siteId())
-                            .toList(),
+                    topology.getSiteView(site.siteId()).sites(),
                     topology.backboneMbit());
             writer.write(SiteLink.getNodeName(site.siteId()), Role.SITE, site.host(), site.port(), site, siteView);
         }
-        JsonFiles.write(getClusterFile(), new ClusterFile(writer.operator.token(), writer.httpsCaFile, writer.nodes));
+        ClusterFile cluster = new ClusterFile(writer.operator.token(), writer.httpsCaFile, writer.nodes);
+        if (Files.exists(getClusterFile())) {
+            updateClusterFile(previous -> cluster.withPids(previous.getPids()));
+        } else {
+            JsonFiles.write(getClusterFile(), cluster);
+        }
     }
 
     private final class NodeWriter {
@@ -140,7 +175,7 @@ public final class ClusterDirectory {
                             postgresPort,
                             Path.of("data"),
                             site == null ? null : site.importDirectory(),
-                            Path.of("bootstrap.marker"),
+                            Path.of(BOOTSTRAP_MARKER),
                             new TlsFiles(
                                     nodeDirectory.relativize(caCopy),
                                     nodeDirectory.relativize(tls.certificateFile()),

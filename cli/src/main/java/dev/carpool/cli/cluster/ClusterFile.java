@@ -6,6 +6,9 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.config.Role;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** cluster.json: the addresses and the operator's credentials, for clients. */
@@ -23,6 +26,21 @@ public record ClusterFile(String token, @Nullable Path caFile, List<Node> nodes)
         Node withPid(long newPid) {
             return new Node(name, role, siteId, newPid, dataDirectory, httpUrl, postgresUrl);
         }
+    }
+
+    Map<String, Long> getPids() {
+        return nodes.stream().filter(node -> node.pid() != null).collect(Collectors.toMap(Node::name, Node::pid));
+    }
+
+    ClusterFile withPids(Map<String, Long> pidsByName) {
+        return new ClusterFile(
+                token,
+                caFile,
+                nodes.stream()
+                        .map(node -> Optional.ofNullable(pidsByName.get(node.name()))
+                                .map(node::withPid)
+                                .orElse(node))
+                        .toList());
     }
 
     public Node getNode(String name) {

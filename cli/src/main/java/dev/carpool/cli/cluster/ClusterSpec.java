@@ -2,9 +2,11 @@ package dev.carpool.cli.cluster;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.config.Role;
 import dev.carpool.core.config.User.UserRole;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -35,6 +37,8 @@ public record ClusterSpec(
         require(hubs != null && !hubs.isEmpty(), "the cluster needs at least one hub");
         require(sites != null && sites.stream().anyMatch(site -> site.siteId() == 0), "sites must include site_id=0");
         require(sites.stream().map(Site::siteId).distinct().count() == sites.size(), "a site_id occurs twice");
+        coordinators = assignNames(coordinators, Role.COORDINATOR);
+        hubs = assignNames(hubs, Role.HUB);
         referenceTables = Objects.requireNonNullElse(referenceTables, List.of());
         users = Objects.requireNonNullElse(users, List.of());
         settings = Objects.requireNonNullElse(settings, Map.of());
@@ -103,6 +107,25 @@ public record ClusterSpec(
 
     ClusterSpec with(Path newSchema, Map<String, String> newSettings) {
         return new ClusterSpec(newSchema, referenceTables, coordinators, hubs, sites, users, newSettings, backboneMbit);
+    }
+
+    ClusterSpec withNodes(List<Machine> newCoordinators, List<Machine> newHubs, List<Site> newSites) {
+        return new ClusterSpec(
+                schema, referenceTables, newCoordinators, newHubs, newSites, users, settings, backboneMbit);
+    }
+
+    static String getDefaultName(Role role, int number) {
+        return role.name().toLowerCase(Locale.ROOT) + "-" + number;
+    }
+
+    private static List<Machine> assignNames(List<Machine> machines, Role role) {
+        List<Machine> named = new ArrayList<>();
+        for (Machine machine : machines) {
+            String name = Objects.requireNonNullElse(machine.name(), getDefaultName(role, named.size() + 1));
+            require(named.stream().noneMatch(other -> name.equals(other.name())), "name=" + name + " occurs twice");
+            named.add(new Machine(name, machine.host(), machine.port(), machine.region()));
+        }
+        return List.copyOf(named);
     }
 
     static void require(boolean condition, String message) {

@@ -1,22 +1,20 @@
 package dev.carpool.cli.cluster;
 
 import dev.carpool.cli.cluster.ClusterFile.Node;
+import dev.carpool.cli.cluster.ProgressWait.Pending;
 import dev.carpool.cli.wan.LinkProfile;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.config.SiteLink;
+import dev.carpool.site.postgres.PostgresSource;
 import java.io.IOException;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,11 +23,11 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** A cluster whose nodes are processes on this machine, listening on loopback. */
 public final class LocalCluster {
-    private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(5);
+    private static final String STALL_ADVICE =
+            "The nodes keep running, so that this can be repaired. cluster down stops them.";
     private static final Duration START_NODE_TIMEOUT = Duration.ofSeconds(15);
 
     private final ClusterDirectory directory;
@@ -47,15 +45,12 @@ public final class LocalCluster {
     }
 
     public ClusterFile readClusterFile() throws IOException {
-        ClusterSpec.require(
-                Files.exists(getClusterFile()),
-                getClusterFile() + " does not exist; create the cluster with cluster up --schema FILE --data DATA_DIR");
-        return JsonFiles.read(getClusterFile(), ClusterFile.class);
+        return directory.readClusterFile();
     }
 
     /** Creates the cluster's files, or applies changed settings to a stopped cluster. */
     public void configure(LocalClusterOptions options) throws IOException {
-        Path specFile = directory.resolve("topology.json");
+        Path specFile = directory.getSpecFile();
         Path schemaCopy = directory.resolve("schema.sql");
         Path schemaFile = options.schemaFile();
         ClusterSpec.require(
@@ -78,62 +73,86 @@ public final class LocalCluster {
                         ErrorCode.CONFIG_FILE_ERROR,
                         directory.resolve("") + " holds no cluster, so --schema and --data are required");
             }
-            spec = LocalSpecBuilder.build(options, schemaCopy, Files.createDirectories(directory.resolve("nodes")));
+            spec = LocalSpecBuilder.build(
+                    options, schemaCopy, Files.createDirectories(directory.resolve("nodes")), progress);
             Files.copy(schemaFile, schemaCopy, StandardCopyOption.REPLACE_EXISTING);
             wan.configure(spec, options.wanProfile());
         }
-        directory.write(spec, wan.getDialedHosts(spec));
+        directory.write(spec, TopologyBuilder.build(spec), wan.getDialedHosts(spec));
         JsonFiles.write(specFile, spec);
     }
 
-    /** Starts every stopped node, and returns when all are healthy. If one cannot start, it stops those it started. */
+    /** Starts every stopped node, and returns when all are healthy and the leader reaches every hub and site. */
     public void start() throws IOException, InterruptedException {
         ClusterFile cluster = readClusterFile();
+        startNodes(cluster.nodes());
+        Files.write(directory.resolve("started.marker"), new byte[0]);
+        try (ClusterClient client = new ClusterClient(cluster)) {
+            ProgressWait.waitUntilReady(
+                    () -> client.findUnreadyReason().map(reason -> new Pending("the cluster", reason, false)).stream()
+                            .toList(),
+                    progress,
+                    STALL_ADVICE);
+        }
+    }
+
+    /** Returns when the nodes are healthy. If one exits, it stops those that it started and throws CANNOT_CONNECT_NOW. */
+    void startNodes(List<Node> nodes) throws IOException, InterruptedException {
         List<String> wrapper = wan.start();
-        Deque<Node> pending = new ArrayDeque<>(cluster.nodes());
-        Map<Node, @Nullable Process> starting = new LinkedHashMap<>();
+        Deque<Node> queued = new ArrayDeque<>(nodes);
+        Map<Node, ProcessHandle> starting = new LinkedHashMap<>();
         List<ProcessHandle> started = new ArrayList<>();
         int maxStartingSites = Math.max(4, Runtime.getRuntime().availableProcessors());
-        long nextProgressNanos = System.nanoTime() + PROGRESS_INTERVAL.toNanos();
-        try (HttpClient client = HttpClient.newHttpClient()) {
-            while (!pending.isEmpty() || !starting.isEmpty()) {
-                while (!pending.isEmpty()
-                        && starting.keySet().stream()
-                                        .filter(node -> node.siteId() != null)
-                                        .count()
-                                < maxStartingSites) {
-                    Node node = pending.remove();
-                    Process process = findProcess(node).isPresent() ? null : launch(node, wrapper);
-                    starting.put(node, process);
-                    Optional.ofNullable(process).ifPresent(running -> started.add(running.toHandle()));
-                }
-                Thread.sleep(100);
-                String status = "";
-                for (Node node : List.copyOf(starting.keySet())) {
-                    Optional<String> reason = findUnhealthyReason(client, node, starting.get(node));
-                    if (reason.isEmpty()) {
-                        starting.remove(node);
-                    } else {
-                        status = node.name() + ": " + reason.get();
-                    }
-                }
-                if (System.nanoTime() - nextProgressNanos > 0 && !status.isEmpty()) {
-                    nextProgressNanos = System.nanoTime() + PROGRESS_INTERVAL.toNanos();
-                    progress.accept("Waiting for %d of %d nodes. %s"
-                            .formatted(
-                                    pending.size() + starting.size(),
-                                    cluster.nodes().size(),
-                                    status));
-                }
-            }
+        try (ClusterClient client = new ClusterClient(readClusterFile())) {
+            ProgressWait.waitUntilReady(
+                    () -> {
+                        List<Pending> pending = findPending(client, starting);
+                        long siteCount = pending.stream()
+                                .filter(node -> node.isWorking() && node.name().startsWith(SiteLink.NAME_PREFIX))
+                                .count();
+                        while (!queued.isEmpty() && siteCount < maxStartingSites) {
+                            Node node = queued.remove();
+                            ProcessHandle process = findProcess(node).orElse(null);
+                            if (process == null) {
+                                process = launch(node, wrapper);
+                                started.add(process);
+                            }
+                            starting.put(node, process);
+                            pending.add(new Pending(node.name(), ClusterClient.STARTING, true));
+                            siteCount += node.siteId() == null ? 0 : 1;
+                        }
+                        queued.forEach(node -> pending.addFirst(new Pending(node.name(), "queued", true)));
+                        return pending;
+                    },
+                    progress,
+                    STALL_ADVICE);
         } catch (CarpoolException e) {
-            Processes.stop(started);
-            if (findProcesses().isEmpty()) {
-                wan.stop();
+            if (e.getCode() == ErrorCode.CANNOT_CONNECT_NOW) {
+                Processes.stop(started);
+                if (findProcesses().isEmpty()) {
+                    wan.stop();
+                }
             }
             throw e;
         }
-        Files.write(directory.resolve("started.marker"), new byte[0]);
+    }
+
+    /** Returns the nodes that are not healthy, and removes the others from the map. */
+    private List<Pending> findPending(ClusterClient client, Map<Node, ProcessHandle> starting)
+            throws IOException, InterruptedException {
+        List<Pending> pending = new ArrayList<>();
+        for (Map.Entry<Node, ProcessHandle> entry : Map.copyOf(starting).entrySet()) {
+            Node node = entry.getKey();
+            findUnhealthyReason(client, node, entry.getValue())
+                    .ifPresentOrElse(
+                            reason -> pending.add(new Pending(
+                                    node.name(),
+                                    reason,
+                                    reason.equals(ClusterClient.STARTING) || PostgresSource.isCopying(reason))),
+                            () -> starting.remove(node));
+        }
+        pending.sort(Comparator.comparing(Pending::name));
+        return pending;
     }
 
     /** Starts one node. It returns when the node is healthy, or reports why it is not and leaves it running. */
@@ -144,9 +163,9 @@ public final class LocalCluster {
             throw new CarpoolException(
                     ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE, name + " is already running with pid=" + process.pid());
         });
-        Process process = launch(node, wan.start());
+        ProcessHandle process = launch(node, wan.start());
         long deadlineNanos = System.nanoTime() + START_NODE_TIMEOUT.toNanos();
-        try (HttpClient client = HttpClient.newHttpClient()) {
+        try (ClusterClient client = new ClusterClient(cluster)) {
             Optional<String> reason;
             do {
                 Thread.sleep(100);
@@ -159,6 +178,14 @@ public final class LocalCluster {
     public void stop() throws IOException, InterruptedException {
         Processes.stop(findProcesses());
         wan.stop();
+    }
+
+    boolean isRunning(Node node) {
+        return findProcess(node).isPresent();
+    }
+
+    void stopNode(Node node) throws InterruptedException {
+        Processes.stop(findProcess(node).stream().toList());
     }
 
     /** Gives one site's link a new profile, which takes effect within a second. */
@@ -197,50 +224,23 @@ public final class LocalCluster {
                         + " holds a cluster with a different schema, data, sources or nodes. Restart it with --directory alone, or choose a new directory");
     }
 
-    private Process launch(Node node, List<String> wrapper) throws IOException {
+    private ProcessHandle launch(Node node, List<String> wrapper) throws IOException {
         Process process = Processes.start(
                 wrapper,
                 List.of("node", "--config", directory.getNodeFile(node.name()).toString()),
                 getLogFile(node));
-        recordPid(node.name(), process.pid());
-        return process;
+        directory.updateClusterFile(cluster -> cluster.withPids(Map.of(node.name(), process.pid())));
+        return process.toHandle();
     }
 
-    /** Several start-node commands may run at once, so the update holds a file lock. */
-    private void recordPid(String name, long pid) throws IOException {
-        synchronized (LocalCluster.class) {
-            try (FileChannel channel = FileChannel.open(
-                            directory.resolve("cluster.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-                    var _ = channel.lock()) {
-                ClusterFile cluster = readClusterFile();
-                List<Node> nodes = cluster.nodes().stream()
-                        .map(node -> node.name().equals(name) ? node.withPid(pid) : node)
-                        .toList();
-                JsonFiles.write(getClusterFile(), new ClusterFile(cluster.token(), cluster.caFile(), nodes));
-            }
-        }
-    }
-
-    private Optional<String> findUnhealthyReason(HttpClient client, Node node, @Nullable Process process)
+    private Optional<String> findUnhealthyReason(ClusterClient client, Node node, ProcessHandle process)
             throws IOException, InterruptedException {
-        if (process != null && !process.isAlive()) {
+        if (!process.isAlive()) {
             throw new CarpoolException(
                     ErrorCode.CANNOT_CONNECT_NOW,
-                    "%s exited with status %d. %s"
-                            .formatted(node.name(), process.exitValue(), Processes.readLogTail(getLogFile(node))));
+                    "%s has exited. %s".formatted(node.name(), Processes.readLogTail(getLogFile(node))));
         }
-        try {
-            HttpResponse<String> response = client.send(
-                    HttpRequest.newBuilder(URI.create(node.httpUrl() + "/health"))
-                            .timeout(Duration.ofSeconds(2))
-                            .build(),
-                    HttpResponse.BodyHandlers.ofString());
-            return response.statusCode() == 200
-                    ? Optional.empty()
-                    : Optional.of(response.body().strip());
-        } catch (IOException _) {
-            return Optional.of("starting");
-        }
+        return client.findUnhealthyReason(node);
     }
 
     private List<ProcessHandle> findProcesses() throws IOException {

@@ -3,18 +3,25 @@ package dev.carpool.cli.cluster;
 import dev.carpool.cli.cluster.ClusterSpec.Machine;
 import dev.carpool.cli.cluster.ClusterSpec.Site;
 import dev.carpool.cli.wan.LinkProfile;
+import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.core.config.Settings;
 import dev.carpool.core.config.SiteLink;
+import dev.carpool.storage.schema.SchemaParser;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -29,7 +36,8 @@ final class LocalSpecBuilder {
 
     private LocalSpecBuilder() {}
 
-    static ClusterSpec build(LocalClusterOptions options, Path schemaFile, Path ownerFile) throws IOException {
+    static ClusterSpec build(LocalClusterOptions options, Path schemaFile, Path ownerFile, Consumer<String> progress)
+            throws IOException {
         Map<Integer, Path> importDirectories = findSiteDirectories(options.dataDirectory());
         SortedSet<Integer> siteIds = new TreeSet<>(importDirectories.keySet());
         siteIds.add(SiteLink.REFERENCE_SITE_ID);
@@ -72,7 +80,7 @@ final class LocalSpecBuilder {
         }
         return new ClusterSpec(
                 schemaFile,
-                findReferenceTables(options, importDirectories),
+                findReferenceTables(options, importDirectories, progress),
                 coordinators,
                 hubs,
                 sites,
@@ -96,7 +104,8 @@ final class LocalSpecBuilder {
     }
 
     /** Returns the tables that have a file under site_0, and those that the reference_tables setting names. */
-    private static List<String> findReferenceTables(LocalClusterOptions options, Map<Integer, Path> importDirectories)
+    private static List<String> findReferenceTables(
+            LocalClusterOptions options, Map<Integer, Path> importDirectories, Consumer<String> progress)
             throws IOException {
         SortedSet<String> tables = new TreeSet<>();
         Path directory = importDirectories.get(SiteLink.REFERENCE_SITE_ID);
@@ -105,7 +114,47 @@ final class LocalSpecBuilder {
         }
         Optional.ofNullable(options.settings().get("reference_tables"))
                 .ifPresent(names -> tables.addAll(List.of(names.strip().split("\\s*,\\s*"))));
+        if (tables.isEmpty()) {
+            tables.addAll(inferReferenceTables(options, importDirectories.values()));
+            if (!tables.isEmpty()) {
+                progress.accept(
+                        "Site 0 has no files, so the reference tables are inferred: %s. --set reference_tables=... overrides this."
+                                .formatted(String.join(", ", tables)));
+            }
+        }
         return List.copyOf(tables);
+    }
+
+    /**
+     * Returns the tables that no site has a file of and that lack a site column. If site 0 follows a database, they include
+     * a table of the sites themselves, whose primary key is the site column.
+     */
+    private static List<String> inferReferenceTables(LocalClusterOptions options, Collection<Path> importDirectories)
+            throws IOException {
+        Settings settings = new Settings(options.settings());
+        boolean hasReferenceSource =
+                settings.find("source." + SiteLink.REFERENCE_SITE_ID).isPresent();
+        if (!hasReferenceSource && options.settings().keySet().stream().anyMatch(SOURCE_SETTING.asMatchPredicate())) {
+            // The table's rows may be in the sites' databases, with a site column of another name.
+            return List.of();
+        }
+        Set<String> importedTables = new HashSet<>();
+        for (Path directory : importDirectories) {
+            matchEntries(directory, TABLE_FILE).forEach(match -> importedTables.add(match.group(1)));
+        }
+        List<TableSchema> tables =
+                SchemaParser.parseTables(Files.readString(Objects.requireNonNull(options.schemaFile())));
+        List<String> names = tables.stream()
+                .filter(table -> {
+                    String siteColumn = SchemaParser.getSiteColumnName(table.name(), settings);
+                    return table.columns().stream()
+                                    .noneMatch(column -> column.name().equals(siteColumn))
+                            || (hasReferenceSource && table.primaryKey().equals(List.of(siteColumn)));
+                })
+                .map(TableSchema::name)
+                .filter(name -> !importedTables.contains(name))
+                .toList();
+        return names.size() < tables.size() ? names : List.of();
     }
 
     private static List<Matcher> matchEntries(Path directory, Pattern pattern) throws IOException {

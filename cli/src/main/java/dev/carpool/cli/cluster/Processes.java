@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Starts and stops detached {@code carpool} processes. */
@@ -37,8 +38,17 @@ final class Processes {
     static Optional<ProcessHandle> find(@Nullable Long pid, Path argumentFile) {
         return Optional.ofNullable(pid)
                 .flatMap(ProcessHandle::of)
-                .filter(process -> List.of(process.info().arguments().orElse(new String[0]))
-                        .contains(argumentFile.toString()));
+                .filter(process -> Stream.of(process.info().arguments().orElse(new String[0]))
+                        .anyMatch(argument -> isSameFile(argument, argumentFile)));
+    }
+
+    /** The cluster may have been started through another path to its directory, such as a symbolic link. */
+    private static boolean isSameFile(String argument, Path file) {
+        try {
+            return argument.startsWith("/") && Files.isSameFile(Path.of(argument), file);
+        } catch (IOException _) {
+            return false;
+        }
     }
 
     static void stop(List<ProcessHandle> processes) throws InterruptedException {

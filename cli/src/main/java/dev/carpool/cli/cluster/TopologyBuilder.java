@@ -11,9 +11,10 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Names the nodes of a specification, and gives each site its order of hubs. */
@@ -39,6 +40,26 @@ final class TopologyBuilder {
         return new Topology(toAddresses(spec.coordinators(), Role.COORDINATOR), hubs, links, spec.backboneMbit());
     }
 
+    /**
+     * Builds the topology of a running cluster. A site keeps its hubs, which hold its aggregates, unless a new hub becomes
+     * its primary. The old primary is then its standby, from which the new one copies.
+     */
+    static Topology rebuild(ClusterSpec spec, Topology current) {
+        Topology fresh = build(spec);
+        Set<String> currentHubs = Topology.getNames(current.hubs());
+        return fresh.withSites(fresh.sites().stream()
+                .map(site -> site.withHubs(Stream.of(
+                                site.hubs().stream().limit(1).filter(hub -> !currentHubs.contains(hub)),
+                                current.getHubsOfSite(site.siteId()).stream()
+                                        .map(NodeAddress::name)
+                                        .filter(site.hubs()::contains),
+                                site.hubs().stream())
+                        .flatMap(Function.identity())
+                        .distinct()
+                        .toList()))
+                .toList());
+    }
+
     /** Primaries rotate over the hubs of the site's region. Standbys rotate too, so a failed hub's load spreads out. */
     private static List<String> orderHubs(List<NodeAddress> hubs, String region, int ordinal) {
         List<NodeAddress> regional =
@@ -58,8 +79,7 @@ final class TopologyBuilder {
     private static List<NodeAddress> toAddresses(List<Machine> machines, Role role) {
         List<NodeAddress> addresses = new ArrayList<>();
         for (Machine machine : machines) {
-            String name = Objects.requireNonNullElse(
-                    machine.name(), role.name().toLowerCase(Locale.ROOT) + "-" + (addresses.size() + 1));
+            String name = Objects.requireNonNull(machine.name());
             int raftPort = role == Role.COORDINATOR ? machine.port() + 2 : 0;
             addresses.add(new NodeAddress(name, machine.host(), machine.port() + 1, raftPort, machine.region()));
         }

@@ -29,6 +29,9 @@ import org.slf4j.LoggerFactory;
 
 /** Follows a PostgreSQL database: an initial copy, then logical replication. It reconnects and copies again as needed. */
 public final class PostgresSource implements SiteSource {
+    static final String COPY_PREFIX = "initial copy: ";
+
+    private static final String COPY_ERROR_PREFIX = "The last copy failed: ";
     private static final Logger LOGGER = LoggerFactory.getLogger(PostgresSource.class);
     private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(500);
     private static final Duration MAX_RETRY_DELAY = Duration.ofMinutes(30);
@@ -79,6 +82,11 @@ public final class PostgresSource implements SiteSource {
         return source;
     }
 
+    /** Returns whether the reason in a site's health report is a copy that has not failed, and so will end by itself. */
+    public static boolean isCopying(String unavailableReason) {
+        return unavailableReason.contains(COPY_PREFIX) && !unavailableReason.contains(COPY_ERROR_PREFIX);
+    }
+
     @Override
     public VersionedStore getStore() {
         return store;
@@ -89,7 +97,7 @@ public final class PostgresSource implements SiteSource {
         String reason = Stream.of(
                         store.findUnavailableReason(),
                         heartbeats.findOutageReason().map(outage -> "PostgreSQL at %s: %s".formatted(address, outage)),
-                        Optional.ofNullable(copyError).map(error -> "The last copy failed: " + error))
+                        Optional.ofNullable(copyError).map(error -> COPY_ERROR_PREFIX + error))
                 .flatMap(Optional::stream)
                 .collect(Collectors.joining(" "));
         return reason.isEmpty() ? Optional.empty() : Optional.of(reason);

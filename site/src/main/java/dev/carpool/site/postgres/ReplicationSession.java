@@ -53,7 +53,12 @@ final class ReplicationSession {
             SourceCatalog catalog = Preflight.prepare(control, options.getTables(), slot.name(), copiedTables);
             Connection replication = register(address.connectForReplication());
             if (store.findUnavailableReason().isPresent()) {
-                new InitialCopy(control, catalog, options, heartbeats::setOutageReason).run(replication, slot, store);
+                new InitialCopy(
+                                control,
+                                catalog,
+                                options,
+                                step -> heartbeats.setOutageReason(PostgresSource.COPY_PREFIX + step))
+                        .run(replication, slot, store);
             }
             control.setNetworkTimeout(Runnable::run, CONTROL_TIMEOUT_MILLIS);
             followStream(control, replication, catalog);

@@ -62,13 +62,7 @@ public final class SchemaParser {
 
     /** Parses a script. Every table outside {@code referenceTables} is a site table. */
     public static Catalog parse(String ddl, Set<String> referenceTables, Settings settings) {
-        SchemaParser parser = new SchemaParser(ddl);
-        while (!parser.tokens.isAtEnd()) {
-            parser.readStatement();
-        }
-        if (parser.tables.isEmpty()) {
-            throw createConfigurationError("The schema has no CREATE TABLE statement");
-        }
+        SchemaParser parser = readSchema(ddl);
         for (String name : referenceTables) {
             if (!parser.tables.containsKey(name)) {
                 throw createConfigurationError("Reference table \"%s\" is not in the schema".formatted(name));
@@ -87,6 +81,28 @@ public final class SchemaParser {
                 .map(table ->
                         buildTable(table, referenceTables.contains(table.name) ? null : getSiteColumn(table, settings)))
                 .toList());
+    }
+
+    /** Returns the tables without deciding which are site tables, so each as a reference table. */
+    public static List<TableSchema> parseTables(String ddl) {
+        return readSchema(ddl).tables.values().stream()
+                .map(table -> buildTable(table, null))
+                .toList();
+    }
+
+    public static String getSiteColumnName(String tableName, Settings settings) {
+        return settings.find(SITE_COLUMN_PREFIX + tableName).orElse(DEFAULT_SITE_COLUMN);
+    }
+
+    private static SchemaParser readSchema(String ddl) {
+        SchemaParser parser = new SchemaParser(ddl);
+        while (!parser.tokens.isAtEnd()) {
+            parser.readStatement();
+        }
+        if (parser.tables.isEmpty()) {
+            throw createConfigurationError("The schema has no CREATE TABLE statement");
+        }
+        return parser;
     }
 
     private void readStatement() {
@@ -249,13 +265,13 @@ public final class SchemaParser {
     }
 
     private static String getSiteColumn(TableDefinition table, Settings settings) {
-        String column = settings.find(SITE_COLUMN_PREFIX + table.name).orElse(DEFAULT_SITE_COLUMN);
+        String column = getSiteColumnName(table.name, settings);
         SqlType type = table.columns.get(column);
         if (type == null
                 || !List.of(SqlType.SMALLINT, SqlType.INTEGER, SqlType.BIGINT).contains(type)) {
             throw createConfigurationError(
                     ("Table \"%1$s\" has no integer column \"%2$s\". Name its site column with --set %3$s%1$s=COLUMN, or put"
-                                    + " its data under site_0 to make it a reference table.")
+                                    + " its data under site_0 or its name in the setting reference_tables to make it a reference table.")
                             .formatted(table.name, column, SITE_COLUMN_PREFIX));
         }
         return column;

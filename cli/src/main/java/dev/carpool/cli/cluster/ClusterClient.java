@@ -1,0 +1,138 @@
+package dev.carpool.cli.cluster;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.carpool.coordinator.membership.MembershipStatus;
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.Json;
+import dev.carpool.core.config.Role;
+import dev.carpool.core.config.SiteLink;
+import dev.carpool.core.config.Topology;
+import dev.carpool.gateway.http.MembershipRoutes;
+import dev.carpool.transport.security.TlsContexts;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** The operator's HTTP calls to the nodes of a cluster. */
+final class ClusterClient implements AutoCloseable {
+    /** The reason of a node that does not listen yet. */
+    static final String STARTING = "starting";
+
+    private static final Duration HEALTH_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration RETRY_PERIOD = Duration.ofSeconds(30);
+
+    private final ClusterFile cluster;
+    private final HttpClient client;
+
+    ClusterClient(ClusterFile cluster) {
+        this.cluster = cluster;
+        HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
+        Optional.ofNullable(cluster.caFile())
+                .map(TlsContexts::createJdkClientContext)
+                .ifPresent(builder::sslContext);
+        client = builder.build();
+    }
+
+    Optional<String> findUnhealthyReason(ClusterFile.Node node) throws InterruptedException {
+        try {
+            HttpResponse<byte[]> response =
+                    send(node, "/health", HttpRequest.newBuilder().timeout(HEALTH_TIMEOUT));
+            return response.statusCode() == 200 ? Optional.empty() : Optional.of(readErrorMessage(response));
+        } catch (ConnectException _) {
+            return Optional.of(STARTING);
+        } catch (IOException e) {
+            return Optional.of("no answer: " + e.getMessage());
+        }
+    }
+
+    /** Returns why the leader cannot read every site yet, if so. */
+    Optional<String> findUnreadyReason() throws IOException, InterruptedException {
+        JsonNode status = callCoordinator("/v1/status", HttpRequest.newBuilder(), JsonNode.class);
+        if (!status.has("sites")) {
+            return Optional.of(status.path("unavailable_reason").asText());
+        }
+        return Stream.concat(
+                        status.path("hubs")
+                                .valueStream()
+                                .filter(hub -> !hub.path("live").asBoolean())
+                                .map(hub -> hub.path("name").asText()),
+                        status.path("sites")
+                                .valueStream()
+                                .filter(site -> !site.path("connected").asBoolean())
+                                .map(site -> SiteLink.getNodeName(
+                                        site.path("site_id").asInt())))
+                .findFirst()
+                .map(name -> "the leader does not reach " + name);
+    }
+
+    MembershipStatus getMembership() throws IOException, InterruptedException {
+        return callCoordinator("/v1/membership", HttpRequest.newBuilder(), MembershipStatus.class);
+    }
+
+    MembershipStatus changeTopology(long expectedVersion, Topology topology) throws IOException, InterruptedException {
+        byte[] body = Json.MAPPER.writeValueAsBytes(new MembershipRoutes.Change(expectedVersion, topology));
+        return callCoordinator(
+                "/v1/membership",
+                HttpRequest.newBuilder().PUT(HttpRequest.BodyPublishers.ofByteArray(body)),
+                MembershipStatus.class);
+    }
+
+    @Override
+    public void close() {
+        client.close();
+    }
+
+    /** Repeats an idempotent request at the coordinators in turn, through an election. */
+    private <T> T callCoordinator(String path, HttpRequest.Builder request, Class<T> replyType)
+            throws IOException, InterruptedException {
+        request.timeout(REQUEST_TIMEOUT).header("Authorization", "Bearer " + cluster.token());
+        long deadlineNanos = System.nanoTime() + RETRY_PERIOD.toNanos();
+        Map<String, String> failures = new TreeMap<>();
+        boolean isAnyListening;
+        do {
+            isAnyListening = false;
+            for (ClusterFile.Node node : cluster.getNodes(Role.COORDINATOR)) {
+                HttpResponse<byte[]> response;
+                try {
+                    response = send(node, path, request);
+                } catch (IOException e) {
+                    isAnyListening |= !(e instanceof ConnectException);
+                    failures.put(node.name(), e instanceof ConnectException ? "not running" : e.toString());
+                    continue;
+                }
+                if (response.statusCode() == 200) {
+                    return Json.MAPPER.readValue(response.body(), replyType);
+                }
+                ClusterSpec.require(response.statusCode() >= 500, readErrorMessage(response));
+                isAnyListening = true;
+                failures.put(node.name(), readErrorMessage(response));
+            }
+            Thread.sleep(200);
+        } while (isAnyListening && System.nanoTime() - deadlineNanos < 0);
+        throw new CarpoolException(ErrorCode.CANNOT_CONNECT_NOW, "No coordinator answers " + path + ": " + failures);
+    }
+
+    private HttpResponse<byte[]> send(ClusterFile.Node node, String path, HttpRequest.Builder request)
+            throws IOException, InterruptedException {
+        return client.send(
+                request.uri(URI.create(node.httpUrl() + path)).build(), HttpResponse.BodyHandlers.ofByteArray());
+    }
+
+    private static String readErrorMessage(HttpResponse<byte[]> response) throws IOException {
+        return Json.MAPPER
+                .readTree(response.body())
+                .at("/error/message")
+                .asText(new String(response.body(), StandardCharsets.UTF_8));
+    }
+}

@@ -1,0 +1,99 @@
+package dev.carpool.cli.cluster;
+
+import dev.carpool.coordinator.membership.MembershipStatus;
+import dev.carpool.core.config.Membership;
+import dev.carpool.core.config.NodeAddress;
+import dev.carpool.core.config.SiteLink;
+import dev.carpool.core.config.Topology;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Applies a changed specification to a running cluster. */
+public final class ClusterUpdate {
+    private final ClusterDirectory directory;
+
+    public ClusterUpdate(ClusterDirectory directory) {
+        this.directory = directory;
+    }
+
+    /**
+     * Commits the specification's topology, and rewrites the node directories for it. The new nodes may start
+     * afterwards. It returns the names of the added and the removed nodes.
+     */
+    public Difference apply(ClusterSpec spec) throws IOException, InterruptedException {
+        ClusterDirectory.parseCatalog(spec);
+        try (ClusterClient client = new ClusterClient(directory.readClusterFile())) {
+            Membership current = client.getMembership().membership();
+            Topology topology = TopologyBuilder.rebuild(spec, current.topology());
+            MembershipStatus status = client.changeTopology(current.version(), topology);
+            for (String name : Topology.getNames(topology.coordinators())) {
+                Path marker = directory.getNodeDirectory(name).resolve(ClusterDirectory.BOOTSTRAP_MARKER);
+                if (!status.voters().contains(name) && !Files.exists(marker)) {
+                    // With a marker, the node treats its empty log as lost, so it cannot found a second cluster.
+                    Files.createDirectories(directory.getNodeDirectory(name));
+                    Files.createFile(marker);
+                }
+            }
+            directory.write(spec, topology, (_, hubHost) -> hubHost);
+            return new Difference(subtract(topology, current.topology()), subtract(current.topology(), topology));
+        }
+    }
+
+    /** The names of nodes. */
+    public record Difference(List<String> added, List<String> removed) {}
+
+    /** Returns what the cluster still has to do to reach its topology, one line for each node. */
+    public List<String> describePending() throws IOException, InterruptedException {
+        try (ClusterClient client = new ClusterClient(directory.readClusterFile())) {
+            return findPending(client.getMembership()).stream()
+                    .map(ProgressWait.Pending::toString)
+                    .toList();
+        }
+    }
+
+    static List<ProgressWait.Pending> findPending(MembershipStatus status) {
+        Membership membership = status.membership();
+        Topology topology = membership.topology();
+        return Stream.of(
+                        describe(
+                                membership.getJoiningSites().stream().mapToObj(SiteLink::getNodeName),
+                                "joins once a hub can read it"),
+                        describe(
+                                topology.hubs().stream()
+                                        .map(NodeAddress::name)
+                                        .filter(name -> !status.reachableNodes().contains(name)),
+                                "is not reachable"),
+                        describe(
+                                topology.coordinators().stream()
+                                        .map(NodeAddress::name)
+                                        .filter(name -> !status.voters().contains(name)),
+                                "votes once it has caught up"),
+                        describe(
+                                membership.leavingCoordinators().stream().map(NodeAddress::name),
+                                "votes until the added coordinators do and a majority of the others is reachable"))
+                .flatMap(Function.identity())
+                .toList();
+    }
+
+    private static Stream<ProgressWait.Pending> describe(Stream<String> names, String reason) {
+        return names.map(name -> new ProgressWait.Pending(name, reason, false));
+    }
+
+    private static List<String> subtract(Topology left, Topology right) {
+        Set<String> excluded = streamNames(right).collect(Collectors.toSet());
+        return streamNames(left).filter(name -> !excluded.contains(name)).toList();
+    }
+
+    private static Stream<String> streamNames(Topology topology) {
+        return Stream.concat(
+                Stream.concat(topology.coordinators().stream(), topology.hubs().stream())
+                        .map(NodeAddress::name),
+                topology.getSiteIds().stream().mapToObj(SiteLink::getNodeName));
+    }
+}

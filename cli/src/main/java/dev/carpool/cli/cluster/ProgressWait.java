@@ -1,0 +1,73 @@
+package dev.carpool.cli.cluster;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/** Polls a condition, reports what it waits for, and gives up once that has stopped changing. */
+final class ProgressWait {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+    private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(5);
+    private static final Duration STALL_TIMEOUT = Duration.ofSeconds(30);
+    private static final int MAX_LISTED_COUNT = 5;
+
+    private ProgressWait() {}
+
+    /**
+     * Something that is not ready.
+     *
+     * @param isWorking whether it ends by itself, however long it takes, as an import does
+     */
+    record Pending(String name, String reason, boolean isWorking) {
+        @Override
+        public String toString() {
+            return name + ": " + reason;
+        }
+    }
+
+    /** Returns what is not ready. */
+    @FunctionalInterface
+    interface Check {
+        List<Pending> findPending() throws IOException, InterruptedException;
+    }
+
+    /** Throws OBJECT_NOT_IN_PREREQUISITE_STATE, with the reasons and then the advice, if the wait stalls. */
+    static void waitUntilReady(Check check, Consumer<String> progress, String advice)
+            throws IOException, InterruptedException {
+        Set<Pending> seen = new HashSet<>();
+        long changedAtNanos = System.nanoTime();
+        long reportedAtNanos = changedAtNanos;
+        for (List<Pending> pending; !(pending = check.findPending()).isEmpty(); Thread.sleep(POLL_INTERVAL)) {
+            long nowNanos = System.nanoTime();
+            // A reason that alternates with another, as in a retry loop, is no progress.
+            if (seen.addAll(pending) || pending.stream().anyMatch(Pending::isWorking)) {
+                changedAtNanos = nowNanos;
+            }
+            if (nowNanos - changedAtNanos > STALL_TIMEOUT.toNanos()) {
+                throw new CarpoolException(
+                        ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "No progress for %d s.\n%s\n%s"
+                                .formatted(
+                                        STALL_TIMEOUT.toSeconds(),
+                                        pending.stream()
+                                                .limit(MAX_LISTED_COUNT)
+                                                .map(Pending::toString)
+                                                .collect(Collectors.joining("\n")),
+                                        advice));
+            }
+            if (nowNanos - reportedAtNanos > PROGRESS_INTERVAL.toNanos()) {
+                reportedAtNanos = nowNanos;
+                progress.accept("Waiting for %s%s"
+                        .formatted(
+                                pending.getLast(),
+                                pending.size() > 1 ? " (and " + (pending.size() - 1) + " more)" : ""));
+            }
+        }
+    }
+}
