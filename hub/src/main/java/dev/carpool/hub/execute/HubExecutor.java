@@ -89,10 +89,7 @@ public final class HubExecutor implements AutoCloseable {
                 new ResultReplicator(config.name(), resultLog, peers));
         // A window's queries all wait for its filters, so they overtake the queued residuals.
         filters = new FilterEvaluator(
-                config.catalog(),
-                databases.parallel,
-                sources.references,
-                pool.getExecutor(Duration.ofMinutes(-1)));
+                config.catalog(), databases.parallel, sources.references, pool.getExecutor(Duration.ofMinutes(-1)));
         inventory = new HubInventory(gateway, sources.store, traffic);
         Metrics.gauge("carpool.hub.connected_sites", gateway, sites ->
                 (double) sites.getConnectedSites().getSize());
@@ -104,9 +101,8 @@ public final class HubExecutor implements AutoCloseable {
     /** Registers the methods, each for the role that calls it. A site may call none of them. */
     public void registerMethods(RpcHandlers handlers) {
         handlers.addListener(traffic);
-        RpcHandlers forCoordinators =
-                handlers.restrictTo(topology::isCoordinator);
-PublishTopology.register(handlers, topology, gateway::getConnectedSites);
+        RpcHandlers forCoordinators = handlers.restrictTo(topology::isCoordinator);
+        PublishTopology.register(handlers, topology, gateway::getConnectedSites);
         forCoordinators.register(HubMethods.HEARTBEAT, (request, _) -> handleHeartbeat(request));
         forCoordinators.register(HubMethods.GET_INVENTORY, (request, _) -> inventory.getInventory(request));
         forCoordinators.registerAsync(HubMethods.RESOLVE_FILTERS, (request, _) -> filters.resolveFilters(request));
