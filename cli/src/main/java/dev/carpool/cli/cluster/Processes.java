@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,9 +25,9 @@ final class Processes {
         command.add(
                 Path.of(System.getProperty("carpool.home"), "bin", "carpool").toString());
         command.addAll(arguments);
-        Files.createDirectories(logFile.getParent());
+        Path logDirectory = Files.createDirectories(Objects.requireNonNull(logFile.getParent()));
         ProcessBuilder builder = new ProcessBuilder(command)
-                .directory(logFile.getParent().toFile())
+                .directory(logDirectory.toFile())
                 .redirectInput(Path.of("/dev/null").toFile())
                 .redirectErrorStream(true)
                 .redirectOutput(Redirect.appendTo(logFile.toFile()));
