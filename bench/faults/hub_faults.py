@@ -1,0 +1,81 @@
+"""The hub with the most queries is killed, paused or wiped in a cold burst, and again in a warm one."""
+
+import time
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+
+from cluster import Cluster, Environment, start_cluster, wait_until
+from replay import BURST_PREFIX, Case, Replay, get_max_wait_s
+
+DURATION_S = 20
+OUTAGE_S = 10
+# A restarted hub copies its peers' cells in this time, and sites leave their surplus hubs later.
+REFILL_S = 10
+
+
+def kill_hub(cluster: Cluster, hub: str) -> None:
+    cluster.kill(hub)
+    time.sleep(OUTAGE_S)
+    cluster.start(hub)
+
+
+def pause_hub(cluster: Cluster, hub: str) -> None:
+    with cluster.pause(hub):
+        time.sleep(OUTAGE_S)
+
+
+def wipe_hub(cluster: Cluster, hub: str) -> None:
+    cluster.kill(hub)
+    cluster.wipe_disk(hub)
+    cluster.start(hub)
+
+
+def wait_for_busiest_hub(replay: Replay, min_finished_count: int) -> str:
+    """Returns a hub that holds 300 unfinished queries, once min_finished_count queries of the burst have finished."""
+    cluster = replay.cluster
+    leader = cluster.get_leader()
+    ids_by_hub: dict[str, set[str]] = defaultdict(set)
+    window_ids = {window["window_id"] for window in cluster.get_json(leader, "/v1/windows")}
+
+    def find_hub() -> bool:
+        for window in cluster.get_json(leader, "/v1/windows"):
+            if window["window_id"] not in window_ids and window["query_count"] >= 10:
+                window_ids.add(window["window_id"])
+                plan = cluster.get_json(leader, f"/v1/windows/{window['window_id']}")
+                for query in plan["queries"]:
+                    hubs = {hub for index in query["fragment_indexes"] for hub in plan["fragments"][index]["hubs"]}
+                    for hub in hubs | {query["merge_hub"]}:
+                        ids_by_hub[hub].update(query["query_ids"])
+        unfinished_ids = replay.get_unfinished_ids()
+        count, hub = max(((len(ids & unfinished_ids), hub) for hub, ids in ids_by_hub.items()), default=(0, ""))
+        replay.case.figures |= {"hub": hub, "queries_on_hub": count}
+        finished_count = sum(query.finished_at is not None for query in replay.get_queries(BURST_PREFIX))
+        return count >= 300 and finished_count >= min_finished_count
+
+    wait_until(find_hub, "a hub with 300 unfinished queries")
+    return str(replay.case.figures["hub"])
+
+
+def replay_bursts(environment: Environment, name: str, fault: Callable[[Cluster, str], None] | None) -> Iterator[Replay]:
+    with start_cluster(environment, name) as cluster:
+        # In a cold burst, the fault comes after the first transfers have crossed the links.
+        for phase, min_finished_count in (("cold", environment.burst_size // 10), ("warm", 0)):
+            with Replay(cluster, f"{name}-{phase}", DURATION_S, [3]) as replay:
+                if fault:
+                    fault(cluster, wait_for_busiest_hub(replay, min_finished_count))
+            replay.require_no_failure()
+            replay.case.figures["link_bytes"] = replay.get_link_bytes()
+            yield replay
+            time.sleep(REFILL_S)
+
+
+def run_hub_faults(environment: Environment) -> Iterator[Case]:
+    controls = list(replay_bursts(environment, "hub-control", None))
+    yield from (control.case for control in controls)
+    for name, fault in (("hub-killed", kill_hub), ("hub-paused", pause_hub), ("hub-wiped", wipe_hub)):
+        for replay, control in zip(replay_bursts(environment, name, fault), controls, strict=True):
+            extra_wait_s = get_max_wait_s(replay.get_queries()) - get_max_wait_s(control.get_queries())
+            replay.case.require_at_most("extra_wait_s", extra_wait_s, 5)
+            extra_bytes_percent = 100 * (replay.get_link_bytes() / control.get_link_bytes() - 1)
+            replay.case.require_at_most("extra_bytes_percent", extra_bytes_percent, 10)
+            yield replay.case

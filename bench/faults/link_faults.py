@@ -1,0 +1,136 @@
+"""Sites that keep committing behind a link that is cut or congested."""
+
+import time
+from collections.abc import Iterator
+
+from cluster import Cluster, Environment, start_cluster
+from replay import BURST_PREFIX, Case, Probe, Query, Replay, get_max_wait_s
+
+CUT_LINK = "20mbit,40ms,100%"
+SITE_ID = 2
+OUTAGE_START_S = 15
+OUTAGE_END_S = 135
+DURATION_S = 165
+QUERY_TIMEOUT_S = 30
+
+ALL_SITES_SQL = "SELECT site_id, count(*), sum(net_amount) FROM sales GROUP BY site_id ORDER BY site_id"
+OTHER_SITES_SQL = f"SELECT count(*), sum(quantity) FROM sales WHERE site_id <> {SITE_ID}"
+REFERENCE_SQL = """SELECT p.department, sum(s.net_amount) FROM sales s JOIN products p USING (product_id)
+GROUP BY 1 ORDER BY 1"""
+UNCOVERED_SQL = "SELECT sum(receipt_id % 97 * line_number) FROM sales"
+BULK_SQL = f"""SELECT count(*), sum(previous) FROM (SELECT lag(net_amount) OVER (ORDER BY sold_at, product_id,
+customer_id, quantity, receipt_id, line_number) AS previous FROM sales WHERE site_id = {SITE_ID}) AS ordered"""
+
+PROBES = {"all_sites": ALL_SITES_SQL, "other_sites": OTHER_SITES_SQL, "reference": REFERENCE_SQL}
+
+
+def create_probes(duration_s: int) -> list[Probe]:
+    return [Probe(name, sql, 0, duration_s) for name, sql in PROBES.items()]
+
+
+def warm_up(cluster: Cluster) -> Case:
+    with Replay(cluster, f"{cluster.directory.name}-warm-up", 20, [3], create_probes(20)) as replay:
+        pass
+    replay.require_no_failure()
+    return replay.case
+
+
+def require_answers(case: Case, name: str, queries: list[Query], lagging_site_id: int | None) -> None:
+    """The queries must be stale and name lagging_site_id, or be fresh if that is None."""
+    expected = (False, []) if lagging_site_id is None else (True, [lagging_site_id])
+    count = sum(
+        bool(query.answer) and (query.answer["stale"], query.answer["lagging_sites"]) == expected for query in queries
+    )
+    case.figures[name] = f"{count}/{len(queries)}"
+    case.require(queries and count == len(queries), f"every query counts as {name}")
+
+
+def cut_off_site(cluster: Cluster, name: str, site_id: int, kills_hub: bool) -> Case:
+    """Cuts a link for two minutes. The burst arrives 75 s into the outage, when every old snapshot is stale."""
+    site = f"site-{site_id}"
+    hub = cluster.get_primary_hub(site_id)
+    probes = [*create_probes(DURATION_S), Probe("uncovered", UNCOVERED_SQL.replace("97", str(len(name))), 60, 60)]
+    with Replay(cluster, name, DURATION_S, [90], probes, ["--timeout", QUERY_TIMEOUT_S]) as replay:
+        replay.sleep_until(OUTAGE_START_S)
+        with cluster.shape_link(site_id, CUT_LINK):
+            cut_at = time.time()
+            if kills_hub:
+                replay.sleep_until(45)
+                cluster.kill(hub)
+            replay.sleep_until(OUTAGE_END_S)
+            bytes_before = cluster.get_link_bytes(site)
+        replay.sleep_until(DURATION_S)
+        bytes_after = cluster.get_link_bytes(site)
+    if kills_hub:
+        cluster.start(hub)
+    case = replay.case
+    stale_interval = (cut_at + 62, replay.started_at + OUTAGE_END_S - 10)
+    stale_probe, fresh_probe = ("reference", "all_sites") if site_id == 0 else ("all_sites", "other_sites")
+    require_answers(case, "covered_stale", replay.get_queries(stale_probe, *stale_interval), site_id)
+    require_answers(case, "others_fresh", replay.get_queries(fresh_probe, *stale_interval), None)
+    require_answers(case, "fresh_after_return", replay.get_queries(stale_probe, replay.started_at + DURATION_S - 6), None)
+    burst = replay.get_queries(BURST_PREFIX)
+    case.figures["burst_answered"] = f"{sum(bool(query.answer) for query in burst)}/{len(burst)}"
+    case.figures["covered_max_wait_s"] = round(get_max_wait_s(replay.get_queries(stale_probe)), 2)
+    case.figures["others_max_wait_s"] = round(get_max_wait_s(replay.get_queries(fresh_probe)), 2)
+    case.figures["site_bytes_before_return"] = bytes_before
+    case.figures["site_bytes_after_return"] = bytes_after - bytes_before
+    case.require(all(query.answer for query in replay.get_queries(stale_probe)), "no covered query fails")
+    case.require(
+        all(query.error.get("code") == "08006" and str(site_id) in query.error["message"].rpartition("site")[2]
+            for query in replay.get_failed_queries()),
+        "every error is 08006 and names the site",
+    )  # fmt: skip
+    case.require(
+        all(site_id in query.answer["lagging_sites"] for query in replay.get_queries()
+            if query.answer and query.answer["stale"]),
+        "every stale answer names the site",
+    )  # fmt: skip
+    if site_id != 0:
+        (uncovered,) = replay.get_queries("uncovered")
+        case.require(uncovered.error and uncovered.get_wait_s() >= QUERY_TIMEOUT_S, "an uncovered query waits and fails")
+        case.figures["covered_catch_up_bytes"] = get_query_bytes(replay, site, stale_probe, cut_at)
+    return case
+
+
+def get_query_bytes(replay: Replay, site: str, template: str, start: float) -> int:
+    query_ids = {query.query_id for query in replay.get_queries(template, start)}
+    entries = replay.cluster.get_json(site, "/v1/bytes/queries")
+    return int(sum(entry["bytes_sent"] for entry in entries if entry["query_id"] in query_ids))
+
+
+def run_offline_faults(environment: Environment) -> Iterator[Case]:
+    with start_cluster(environment, "offline") as cluster:
+        yield warm_up(cluster)
+        yield cut_off_site(cluster, "site-offline", SITE_ID, kills_hub=False)
+        yield cut_off_site(cluster, "site-offline-hub-killed", SITE_ID, kills_hub=True)
+
+
+def run_head_office_faults(environment: Environment) -> Iterator[Case]:
+    with start_cluster(environment, "head-office") as cluster:
+        yield warm_up(cluster)
+        yield cut_off_site(cluster, "head-office-offline", 0, kills_hub=False)
+
+
+def run_slow_link_faults(environment: Environment) -> Iterator[Case]:
+    """The same probes run for 20 s on a good link, and then while a bulk transfer fills a bad one."""
+    with start_cluster(environment, "slow-link", min_lines_per_day=1000) as cluster:
+        yield warm_up(cluster)
+        probes = [*create_probes(70), Probe("bulk", BULK_SQL, 24, 24)]
+        with Replay(cluster, "slow-link", 70, [62], probes) as replay:
+            replay.sleep_until(20)
+            with cluster.shape_link(SITE_ID, "1mbit,40ms,2%"):
+                replay.process.wait()
+        replay.require_no_failure()
+        (bulk,) = replay.get_queries("bulk")
+        case = replay.case
+        case.figures["bulk_wait_s"] = round(bulk.get_wait_s(), 2)
+        case.figures["bulk_bytes"] = get_query_bytes(replay, f"site-{SITE_ID}", "bulk", 0)
+        # The burst is left out of the comparison, since it delays the probes on any link.
+        bulk_interval = (bulk.scheduled_at, min(bulk.scheduled_at + bulk.get_wait_s(), replay.started_at + 60))
+        for name in ("all_sites", "other_sites"):
+            before_s = get_max_wait_s(replay.get_queries(name, 0, replay.started_at + 18))
+            during = replay.get_queries(name, *bulk_interval)
+            case.require_at_most(f"{name}_extra_wait_s", get_max_wait_s(during) - before_s, 2)
+            case.require_at_most(f"{name}_staleness_s", max(query.answer["staleness_ms"] for query in during) / 1000, 20)
+        yield case

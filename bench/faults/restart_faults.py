@@ -1,0 +1,129 @@
+"""Coordinators and sites that fail, or return with an empty or old disk, and a crash of every node."""
+
+import itertools
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+
+from cluster import Cluster, Environment, start_cluster, wait_until
+from replay import Case, Replay
+
+DURATION_S = 15
+
+
+def require_resumption(replay: Replay, leader: str) -> None:
+    """Measures the time from the leader's failure, which is now, until a new query is acknowledged and answered."""
+    started_at = time.monotonic()
+    cluster = replay.cluster
+    request = {"sql": "SELECT 1", "idempotency_key": f"resume-{time.time_ns()}"}
+    for coordinator in itertools.cycle(name for name in cluster.get_names("coordinator") if name != leader):
+        status, body = cluster.send_request(coordinator, "/v1/queries", request)
+        if status == 202 or time.monotonic() - started_at > 60:
+            break
+        time.sleep(0.02)
+    replay.case.require_at_most("first_acknowledgement_s", time.monotonic() - started_at, 3)
+    outcome = cluster.get_json(coordinator, f"/v1/queries/{body['query_id']}?wait_ms=25000")
+    replay.case.require(outcome["state"] == "succeeded", "the first query after the failure succeeds")
+    replay.case.require_at_most("first_answer_s", time.monotonic() - started_at, 3)
+
+
+def fail_leader(cluster: Cluster, is_paused: bool) -> Case:
+    leader = cluster.get_leader()
+    with Replay(cluster, "leader-paused" if is_paused else "leader-killed", DURATION_S, [3]) as replay:
+        replay.wait_for_burst()
+        if is_paused:
+            with cluster.pause(leader):
+                require_resumption(replay, leader)
+                time.sleep(5)
+        else:
+            cluster.kill(leader)
+            require_resumption(replay, leader)
+            cluster.start(leader)
+    replay.require_no_failure()
+    replay.require_same_outcomes(leader)
+    return replay.case
+
+
+def restore_coordinator(cluster: Cluster, is_empty: bool) -> Case:
+    """A follower returns without acknowledged queries. The leader is then killed, so that its vote is needed."""
+    name = "coordinator-empty-disk" if is_empty else "coordinator-old-disk"
+    leader = cluster.get_leader()
+    follower = next(other for other in cluster.get_names("coordinator") if other != leader)
+    if not is_empty:
+        with cluster.pause(follower):
+            cluster.save_disk(follower, name)
+    with Replay(cluster, name, DURATION_S, [3]) as replay, ThreadPoolExecutor() as threads:
+        replay.wait_for_burst()
+        query_id = min(replay.get_unfinished_ids())
+        cluster.kill(follower)
+        if is_empty:
+            cluster.wipe_disk(follower)
+        else:
+            cluster.restore_disk(follower, name)
+        start = threads.submit(cluster.start, follower)
+        statuses: set[int] = set()
+        wait_until(
+            lambda: statuses.add(cluster.send_request(follower, f"/v1/queries/{query_id}")[0]) or 200 in statuses,
+            f"query_id={query_id} at {follower}",
+        )
+        start.result()
+        replay.case.require(statuses <= {0, 200, 503}, f"the node denies no acknowledged query; statuses={statuses}")
+        cluster.kill(leader)
+        cluster.start(leader)
+    replay.require_no_failure()
+    replay.require_same_outcomes(follower)
+    return replay.case
+
+
+def kill_every_node(cluster: Cluster) -> Case:
+    with Replay(cluster, "every-node-killed", DURATION_S, [5]) as replay:
+        replay.wait_for_burst()
+        cluster.kill(*cluster.get_names())
+        replay.case.figures["unfinished_at_kill"] = len(replay.get_unfinished_ids())
+        replay.case.figures["commits_before_kill"] = len(replay.commits)
+        cluster.run_command("up")
+    replay.require_no_failure()
+    replay.require_same_outcomes("coordinator-1")
+    return replay.case
+
+
+def restore_site(cluster: Cluster, is_empty: bool) -> Case:
+    """A store returns without acknowledged commits during a burst. The operator then restores its complete disk."""
+    name = "site-empty-disk" if is_empty else "site-old-disk"
+    site = "site-1"
+    if not is_empty:
+        with cluster.pause(site):
+            cluster.save_disk(site, name)
+    with Replay(cluster, name, 45, [15, 30]) as replay:
+        replay.wait_for_burst()
+        cluster.kill(site)
+        cluster.save_disk(site, "complete")
+        if is_empty:
+            cluster.wipe_disk(site)
+        else:
+            cluster.restore_disk(site, name)
+        cluster.start(site)
+        status, reason = cluster.send_request(site, "/health")
+        replay.case.figures["health"] = reason
+        replay.case.require(status == 503 and "/v1/recovery" in str(reason), "/health is 503 and says how to recover")
+        cluster.kill(site)
+        cluster.restore_disk(site, "complete")
+        cluster.start(site)
+        cluster.wait_until_healthy(site)
+    replay.require_no_failure()
+    return replay.case
+
+
+def run_coordinator_faults(environment: Environment) -> Iterator[Case]:
+    with start_cluster(environment, "coordinator") as cluster:
+        yield restore_coordinator(cluster, is_empty=True)
+        yield restore_coordinator(cluster, is_empty=False)
+        yield fail_leader(cluster, is_paused=False)
+        yield fail_leader(cluster, is_paused=True)
+
+
+def run_disk_faults(environment: Environment) -> Iterator[Case]:
+    with start_cluster(environment, "disk") as cluster:
+        yield kill_every_node(cluster)
+        yield restore_site(cluster, is_empty=True)
+        yield restore_site(cluster, is_empty=False)
