@@ -19,6 +19,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.duckdb.DuckDBChunkedResult;
+import org.duckdb.DuckDBConnection;
 import org.duckdb.DuckDBDataChunkReader;
 import org.duckdb.DuckDBFunctions;
 import org.duckdb.DuckDBPreparedStatement;
@@ -90,6 +91,13 @@ public final class ChunkIo {
 
     /** Passes the rows of a query, in their order and cast to types, to consumer. Returns the row count. */
     public static long exportBatches(
+            Connection connection, String selectSql, List<SqlType> types, Consumer<ColumnBatch> consumer)
+            throws SQLException {
+        return Database.callInTransaction(
+                connection.unwrap(DuckDBConnection.class), _ -> readBatches(connection, selectSql, types, consumer));
+    }
+
+    private static long readBatches(
             Connection connection, String selectSql, List<SqlType> types, Consumer<ColumnBatch> consumer)
             throws SQLException {
         List<VectorLayout> layouts = types.stream().map(VectorLayout::of).toList();

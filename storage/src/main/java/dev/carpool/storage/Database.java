@@ -168,11 +168,41 @@ public final class Database implements AutoCloseable {
 
     /** Runs a task in one transaction, which commits unless the task throws. */
     public void runInTransaction(ConnectionTask task) {
-        run(connection -> {
-            execute(connection, "BEGIN");
+        callInTransaction(connection -> {
             task.run(connection);
-            execute(connection, "COMMIT");
+            return true;
         });
+    }
+
+    /** Like {@link #runInTransaction}, with a result. */
+    public <T extends @Nullable Object> T callInTransaction(ConnectionFunction<T> function) {
+        return call(connection -> callInTransaction(connection, function));
+    }
+
+    /**
+     * Calls a function in the connection's transaction, or in a new one. Every prepared statement needs one: DuckDB
+     * drops filters and scans by the table statistics at the time of the prepare, so a plan that runs in a later
+     * transaction misreads the rows that were committed in between.
+     */
+    static <T extends @Nullable Object> T callInTransaction(DuckDBConnection connection, ConnectionFunction<T> function)
+            throws SQLException {
+        if (!connection.getAutoCommit()) {
+            return function.apply(connection);
+        }
+        connection.setAutoCommit(false);
+        try {
+            T result = function.apply(connection);
+            connection.setAutoCommit(true);
+            return result;
+        } catch (SQLException | RuntimeException e) {
+            try {
+                connection.rollback();
+                connection.setAutoCommit(true);
+            } catch (SQLException rollbackError) {
+                e.addSuppressed(rollbackError);
+            }
+            throw e;
+        }
     }
 
     /** Executes one or more statements. */
@@ -199,6 +229,13 @@ public final class Database implements AutoCloseable {
 
     /** Returns the rows of a small result on a given connection. */
     public static <T> List<T> query(Connection connection, String sql, RowMapper<T> mapper, Object... parameters)
+            throws SQLException {
+        return connection instanceof DuckDBConnection duckDb
+                ? callInTransaction(duckDb, _ -> readRows(connection, sql, mapper, parameters))
+                : readRows(connection, sql, mapper, parameters);
+    }
+
+    private static <T> List<T> readRows(Connection connection, String sql, RowMapper<T> mapper, Object... parameters)
             throws SQLException {
         try (PreparedStatement statement = connection.prepareStatement(sql)) {
             for (int index = 0; index < parameters.length; index++) {

@@ -6,7 +6,13 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.catalog.SqlType;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,6 +37,47 @@ class DatabaseTest {
             CarpoolException error = catchThrowableOfType(CarpoolException.class, () -> database.execute(sql));
             assertThat(error.getCode()).as(error.getMessage()).isEqualTo(expectedCode);
             assertThat(error.getMessage()).doesNotContain("LINE 1");
+        }
+    }
+
+    /** Each transaction moves one row from a table to its history, where statistics exclude it until then. */
+    @Test
+    void plansAndExecutesAQueryOnTheSameSnapshot() {
+        int rowCount = 400;
+        try (Database database = Database.openInMemory()) {
+            database.execute(
+                    "CREATE TABLE live AS SELECT range AS id FROM range(%d); CREATE TABLE history AS SELECT -1::BIGINT AS id"
+                            .formatted(rowCount));
+            AtomicInteger version = new AtomicInteger();
+            CompletableFuture<Void> writer = CompletableFuture.runAsync(() -> {
+                for (int id = 0; id < rowCount; id = version.incrementAndGet()) {
+                    String sql = "INSERT INTO history VALUES (%1$d); DELETE FROM live WHERE id = %1$d".formatted(id);
+                    database.runInTransaction(connection -> Database.execute(connection, sql));
+                }
+            });
+            do {
+                int firstId = version.get();
+                String sql = "SELECT id FROM live UNION ALL SELECT id FROM history WHERE id >= " + firstId;
+                long exportedRowCount = database.call(
+                        connection -> ChunkIo.exportBatches(connection, sql, List.of(SqlType.BIGINT), _ -> {}));
+                assertThat(exportedRowCount).isEqualTo(rowCount - firstId);
+                assertThat(database.query(sql, row -> row.getLong(1))).hasSize(rowCount - firstId);
+            } while (!writer.isDone());
+            writer.join();
+        }
+    }
+
+    @Test
+    void leavesAConnectionUsableAfterAFailedQuery() throws SQLException {
+        try (Database database = Database.openInMemory();
+                Connection connection = database.openConnection()) {
+            for (String sql : List.of("SELEC", "FROM missing", "SELECT error('22000: failed')")) {
+                assertThatThrownBy(() -> Database.query(connection, sql, _ -> true))
+                        .isInstanceOf(SQLException.class);
+                assertThat(connection.getAutoCommit()).isTrue();
+                assertThat(Database.query(connection, "SELECT 1", row -> row.getInt(1)))
+                        .containsExactly(1);
+            }
         }
     }
 

@@ -129,11 +129,9 @@ public final class ReferenceReplica {
         }
 
         private Copy createCopy(long incarnation, ProjectionChanges changes) {
-            HistoryTable table = database.call(connection -> {
-                Database.execute(connection, "BEGIN");
+            HistoryTable table = database.callInTransaction(connection -> {
                 HistoryTable created = schema.createTable(connection, projection.getColumnSchemas(catalog));
                 created.applyChanges(connection, changes.chunks(), 0);
-                Database.execute(connection, "COMMIT");
                 return created;
             });
             Copy replaced = current;

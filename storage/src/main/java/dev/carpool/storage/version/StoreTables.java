@@ -207,11 +207,9 @@ final class StoreTables {
     /** Runs a transaction that also saves the state that {@code body} returns. */
     private void write(Database.ConnectionFunction<StoreState> body) {
         try {
-            state = database.call(connection -> {
-                Database.execute(connection, "BEGIN");
+            state = database.callInTransaction(connection -> {
                 StoreState newState = body.apply(connection);
                 Database.execute(connection, "UPDATE store.state SET json = " + SqlText.quoteLiteral(toJson(newState)));
-                Database.execute(connection, "COMMIT");
                 return newState;
             });
         } catch (RuntimeException e) {
