@@ -5,7 +5,10 @@ import dev.carpool.core.expression.Expression.Column;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The columns of an aggregate's output: the keys {@code k0..}, {@code row_count}, then the measures {@code m0..}. */
+/**
+ * The columns of an aggregate's output: the keys {@code k0..}, {@code row_count}, then the measures {@code m0..}. Keys
+ * match by {@link SqlType#toIdentitySql}, so 1 day and 24 hours are in different cells.
+ */
 public final class Cells {
     /**
      * The id of the site that holds a row. Expressions of a definition use it instead of the table's site column. It

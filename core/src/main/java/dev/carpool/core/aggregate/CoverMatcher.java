@@ -91,7 +91,8 @@ final class CoverMatcher {
     }
 
     private static boolean isEqualityWithLiteral(Expression conjunct, Expression key) {
-        return conjunct instanceof Call call
+        return !key.type().hasDistinctEqualValues()
+                && conjunct instanceof Call call
                 && call.name().equals("=")
                 && call.arguments().contains(key)
                 && call.arguments().stream().anyMatch(Expression.Literal.class::isInstance);

@@ -94,10 +94,17 @@ public record Rollup(
         String where = " WHERE " + joins.toConjunctionSql(predicate);
         String groupBy = keys.isEmpty()
                 ? ""
-                : IntStream.rangeClosed(1, keys.size())
-                        .mapToObj(Integer::toString)
+                : IntStream.range(0, keys.size())
+                        .mapToObj(index -> toGroupingSql(index, joins))
                         .collect(Collectors.joining(", ", " GROUP BY ", ""));
         return "SELECT " + String.join(", ", outputs) + joins.getFromSql(inputSql) + where + groupBy;
+    }
+
+    private String toGroupingSql(int keyIndex, LookupJoins joins) {
+        Expression key = keys.get(keyIndex);
+        return key.type().hasDistinctEqualValues()
+                ? (keyIndex + 1) + ", " + key.type().toIdentitySql(joins.toSql(key))
+                : Integer.toString(keyIndex + 1);
     }
 
     private String toTermSql(Term term, Column output, LookupJoins joins) {

@@ -90,6 +90,21 @@ public record SqlType(
         return kind.duckDbName;
     }
 
+    /** Returns whether DuckDB treats some values with different text as equal: 0 and -0, or 1 day and 24 hours. */
+    public boolean hasDistinctEqualValues() {
+        return kind == Kind.REAL || kind == Kind.DOUBLE || kind == Kind.INTERVAL;
+    }
+
+    /** Returns an expression that is equal for two values of valueSql only if no query can tell them apart. */
+    public String toIdentitySql(String valueSql) {
+        return hasDistinctEqualValues() ? "CAST(" + valueSql + " AS VARCHAR)" : valueSql;
+    }
+
+    /** Returns the GROUP BY items that group by the identity of valueSql, and let the query select it. */
+    public String toGroupingSql(String valueSql) {
+        return hasDistinctEqualValues() ? valueSql + ", " + toIdentitySql(valueSql) : valueSql;
+    }
+
     /** Returns whether DuckDB sums values of this type exactly, in any order. */
     public boolean isExactNumber() {
         return kind == Kind.SMALLINT

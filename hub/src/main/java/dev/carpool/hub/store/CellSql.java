@@ -1,9 +1,11 @@
 package dev.carpool.hub.store;
 
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.SqlText;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Cells;
 import dev.carpool.core.aggregate.DateRanges;
+import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression.Column;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,11 +48,12 @@ final class CellSql {
                         .map(Segment::dates)
                         .reduce(IntRanges.EMPTY, IntRanges::union)
                         .intersect(dates);
-        List<String> identity = getIdentityColumns(table.definition);
+        List<Column> identity = getIdentityColumns(table.definition);
         String baseSql = selectRows(table, bases, patchedDates);
         String patchSql = selectRows(table, patches, patchedDates);
         String sameKeys = identity.stream()
-                .map(column -> "b.%1$s IS NOT DISTINCT FROM p.%1$s".formatted(column))
+                .map(column -> column.type().toIdentitySql("b." + toSql(column)) + " IS NOT DISTINCT FROM "
+                        + column.type().toIdentitySql("p." + toSql(column)))
                 .collect(Collectors.joining(" AND "));
         String changedRowsSql = table.definition.isAdditive()
                 ? "(FROM %s b SEMI JOIN %s p ON %s UNION ALL FROM %s)".formatted(baseSql, patchSql, sameKeys, patchSql)
@@ -80,7 +83,8 @@ final class CellSql {
                 .collect(Collectors.joining(", "));
         String rowsSql = "(FROM %s JOIN (VALUES %s) mapping(input_id, output_id, is_base) ON %s = input_id)"
                 .formatted(selectRows(table, inputs, IntRanges.ALL), mapping, CellTable.SEGMENT_SQL);
-        List<String> identity = new ArrayList<>(List.of("is_base", "output_id"));
+        List<Column> identity = new ArrayList<>(
+                List.of(new Column("is_base", SqlType.BOOLEAN), new Column("output_id", SqlType.BIGINT)));
         identity.addAll(getIdentityColumns(table.definition));
         // A replacement patch keeps its removals, which still apply to the base.
         String isEffective =
@@ -97,7 +101,7 @@ final class CellSql {
     /** Returns a SELECT of the cells that cancel those of another. */
     static String negateCells(AggregateDefinition definition, String cellsSql) {
         return Stream.concat(
-                        getKeyColumns(definition).stream(),
+                        getKeyColumns(definition).stream().map(CellSql::toSql),
                         getValueColumns(definition).stream().map(column -> "-" + column))
                 .collect(Collectors.joining(", ", "SELECT ", " FROM (" + cellsSql + ")"));
     }
@@ -111,15 +115,22 @@ final class CellSql {
 
     /** Returns one row for each identity: the sum of signed rows, or the replacement from the last segment. */
     private static String consolidate(
-            AggregateDefinition definition, String rowsSql, List<String> identity, List<Segment> segments) {
+            AggregateDefinition definition, String rowsSql, List<Column> identity, List<Segment> segments) {
         String order =
                 "list_position([%s], %s)".formatted(CellTable.joinIds(Segment.getIds(segments)), CellTable.SEGMENT_SQL);
         Stream<String> values = getValueColumns(definition).stream()
                 .map(column -> definition.isAdditive()
                         ? "sum(%1$s) AS %1$s".formatted(column)
                         : "arg_max_null(%1$s, %2$s) AS %1$s".formatted(column, order));
-        return Stream.concat(identity.stream(), values)
-                .collect(Collectors.joining(", ", "SELECT ", " FROM " + rowsSql + " GROUP BY ALL"));
+        String groupingSql = identity.stream()
+                .map(column -> column.type().toGroupingSql(toSql(column)))
+                .collect(Collectors.joining(", "));
+        return Stream.concat(identity.stream().map(CellSql::toSql), values)
+                .collect(Collectors.joining(", ", "SELECT ", " FROM " + rowsSql + " GROUP BY (" + groupingSql + ")"));
+    }
+
+    private static String toSql(Column column) {
+        return SqlText.quoteIdentifier(column.name());
     }
 
     private static String toDateSql(CellTable table, IntRanges dates) {
@@ -128,16 +139,13 @@ final class CellSql {
                 : DateRanges.toPredicateSql(table.dateKey.name(), dates);
     }
 
-    private static List<String> getIdentityColumns(AggregateDefinition definition) {
-        return Stream.concat(Stream.of(CellTable.SITE_SQL), getKeyColumns(definition).stream())
+    private static List<Column> getIdentityColumns(AggregateDefinition definition) {
+        return Stream.concat(Stream.of(Cells.SITE), getKeyColumns(definition).stream())
                 .toList();
     }
 
-    private static List<String> getKeyColumns(AggregateDefinition definition) {
-        return Cells.getColumns(definition).stream()
-                .limit(definition.keys().size())
-                .map(Column::name)
-                .toList();
+    private static List<Column> getKeyColumns(AggregateDefinition definition) {
+        return Cells.getColumns(definition).subList(0, definition.keys().size());
     }
 
     private static List<String> getValueColumns(AggregateDefinition definition) {

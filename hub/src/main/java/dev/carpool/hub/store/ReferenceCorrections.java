@@ -233,7 +233,17 @@ final class ReferenceCorrections {
         }
     }
 
+    /** Returns the table's rows in a form in which EXCEPT finds every change, also from 1 day to 24 hours. */
     private static String getRelationSql(FragmentScan scan, TableSchema table) {
-        return DefinitionInputs.getTableSql(scan.references()).apply(table.name());
+        String columnsSql = table.columns().stream()
+                .map(column -> {
+                    String nameSql = SqlText.quoteIdentifier(column.name());
+                    return column.type().toIdentitySql(nameSql) + " AS " + nameSql;
+                })
+                .collect(Collectors.joining(", "));
+        return "(SELECT %s FROM %s)"
+                .formatted(
+                        columnsSql,
+                        DefinitionInputs.getTableSql(scan.references()).apply(table.name()));
     }
 }

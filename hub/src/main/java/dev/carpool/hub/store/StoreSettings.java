@@ -35,7 +35,7 @@ record StoreSettings(
                         << 20,
                 Duration.ofSeconds(settings.getLong("retention.history_s", 3600)),
                 Duration.ofSeconds(settings.getLong("retention.subscription_timeout_s", 600)),
-                200_000,
+                settings.getLong("retention.min_rollup_cells", 200_000),
                 Duration.ofMinutes(1));
     }
 }

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 /** Combines SELECTs of one definition's cells, key by key. Each result has the columns of {@link Cells}. */
 final class CellAlgebra {
     private final AggregateDefinition definition;
-    private final List<String> keyNames;
+    private final List<Column> keys;
     private final List<Value> values = new ArrayList<>();
 
     /** The row count or a measure. */
@@ -29,12 +29,21 @@ final class CellAlgebra {
             String sql = "min(c.%s) FILTER (WHERE operand = %d)".formatted(column.name(), operand);
             return isExtremum() ? sql : "coalesce(" + sql + ", 0)";
         }
+
+        /** Returns the comparison by which an added extremum replaces a removed one. An equal one may differ in text. */
+        String getReplacementOperator() {
+            return (kind == Kind.MIN ? "<" : ">") + (column.type().hasDistinctEqualValues() ? "" : "=");
+        }
+
+        String getIdentitySql(int operand) {
+            return column.type().toIdentitySql(getSql(operand));
+        }
     }
 
     CellAlgebra(AggregateDefinition definition) {
         this.definition = definition;
-        keyNames = IntStream.range(0, definition.keys().size())
-                .mapToObj(index -> Cells.getKeyColumn(definition, index).name())
+        keys = IntStream.range(0, definition.keys().size())
+                .mapToObj(index -> Cells.getKeyColumn(definition, index))
                 .toList();
         values.add(new Value(Cells.ROW_COUNT, Kind.COUNT));
         for (int index = 0; index < definition.measures().size(); index++) {
@@ -50,7 +59,7 @@ final class CellAlgebra {
                 List.of(oldSql, newSql),
                 value -> definition.isAdditive() ? value.getSql(1) + " - " + value.getSql(0) : value.getSql(1),
                 values.stream()
-                        .map(value -> value.getSql(0) + " IS DISTINCT FROM " + value.getSql(1))
+                        .map(value -> value.getIdentitySql(0) + " IS DISTINCT FROM " + value.getIdentitySql(1))
                         .collect(Collectors.joining(" OR ")));
     }
 
@@ -76,11 +85,7 @@ final class CellAlgebra {
         String conditionSql = values.stream()
                 .filter(Value::isExtremum)
                 .map(value -> "(%1$s = %2$s AND (%3$s %4$s %1$s) IS NOT TRUE)"
-                        .formatted(
-                                value.getSql(0),
-                                value.getSql(1),
-                                value.getSql(2),
-                                value.kind() == Kind.MIN ? "<=" : ">="))
+                        .formatted(value.getSql(0), value.getSql(1), value.getSql(2), value.getReplacementOperator()))
                 .collect(Collectors.joining(" OR "));
         return conditionSql.isEmpty()
                 ? Optional.empty()
@@ -97,12 +102,14 @@ final class CellAlgebra {
                                 value.column().name()));
         return "SELECT %s FROM (%s) AS c GROUP BY (%s) HAVING %s"
                 .formatted(
-                        Stream.concat(keyNames.stream(), outputs).collect(Collectors.joining(", ")),
+                        Stream.concat(keys.stream().map(Column::name), outputs).collect(Collectors.joining(", ")),
                         IntStream.range(0, operands.size())
                                 .mapToObj(index ->
                                         "SELECT *, %d AS operand FROM (%s)".formatted(index, operands.get(index)))
                                 .collect(Collectors.joining(" UNION ALL ")),
-                        String.join(", ", keyNames),
+                        keys.stream()
+                                .map(key -> key.type().toGroupingSql(key.name()))
+                                .collect(Collectors.joining(", ")),
                         havingSql);
     }
 }

@@ -67,11 +67,7 @@ public final class HistoryTable {
 
     /** Returns grouping expressions that also separate equal values with different text: 0 and -0, 1 day and 24 hours. */
     public static String getIdentitySql(ColumnSchema column) {
-        String nameSql = quoteIdentifier(column.name());
-        return switch (column.type().kind()) {
-            case REAL, DOUBLE, INTERVAL -> "%1$s, CAST(%1$s AS VARCHAR)".formatted(nameSql);
-            default -> nameSql;
-        };
+        return column.type().toGroupingSql(quoteIdentifier(column.name()));
     }
 
     /** Returns signed rows that insert a snapshot at baseVersion, followed by later changes. */
