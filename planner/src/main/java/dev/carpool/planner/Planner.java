@@ -117,7 +117,7 @@ public final class Planner {
 
     /** Calibrates the cost model with the bytes that a cover transferred. */
     public void observeTransfer(Cover cover, long actualBytes) {
-search.completeTransfer(cover.slice());
+        search.completeTransfer(cover.slice());
         costModel
                 .getEstimate(cover.slice().definition())
                 .observe((double) cover.estimatedBytes(), (double) actualBytes, (int)

@@ -50,6 +50,7 @@ public final class TestingBodega {
         TestingDatabases databases = new TestingDatabases(
                 Files.readString(RESOURCE_DIRECTORY.resolve("schema.sql")),
                 Set.of("sites", "suppliers", "products", "promotions", "calendar"),
+                Map.of(),
                 SITE_COUNT);
         TestingBodega generator = new TestingBodega();
         generator.insertReferenceRows(databases);

@@ -55,23 +55,52 @@ public final class TestingDatabases implements AutoCloseable {
     private final DuckDBConnection duckDb = database.openConnection();
     private final Catalog catalog;
     private final SqlCompiler compiler;
+    private final String schemaSql;
+    private final Map<String, String> settings;
     private final int siteCount;
 
     /** The sites have the ids 1 to siteCount. */
-    public TestingDatabases(String schemaSql, Set<String> referenceTables, int siteCount) throws SQLException {
-        this.catalog = SchemaParser.parse(schemaSql, referenceTables, new Settings(Map.of()));
+    public TestingDatabases(String schemaSql, Set<String> referenceTables, Map<String, String> settings, int siteCount)
+            throws SQLException {
+        this.catalog = SchemaParser.parse(schemaSql, referenceTables, new Settings(settings));
+        this.schemaSql = schemaSql;
+        this.settings = settings;
         this.compiler = new SqlCompiler(catalog);
         this.siteCount = siteCount;
-        this.postgres = server.connect();
-        Database.execute(postgres, "SET TimeZone = 'UTC';" + schemaSql);
+        this.postgres = connectToPostgres();
+        Database.execute(postgres, schemaSql);
         PostgresFunctions.install(duckDb);
         Database.execute(duckDb, "CREATE SCHEMA stored");
         for (TableSchema table : catalog.tables()) {
             String columns = table.columns().stream()
-                    .map(column -> column.name() + " " + column.type().getDuckDbType())
+                    .map(column -> SqlText.quoteIdentifier(column.name()) + " "
+                            + column.type().getDuckDbType())
                     .collect(Collectors.joining(", "));
-            Database.execute(duckDb, "CREATE TABLE stored.%s (%s)".formatted(table.name(), columns));
+            Database.execute(
+                    duckDb, "CREATE TABLE stored.%s (%s)".formatted(SqlText.quoteIdentifier(table.name()), columns));
         }
+    }
+
+    public Catalog getCatalog() {
+        return catalog;
+    }
+
+    public String getSchemaSql() {
+        return schemaSql;
+    }
+
+    public Map<String, String> getSettings() {
+        return settings;
+    }
+
+    public int getSiteCount() {
+        return siteCount;
+    }
+
+    public Connection connectToPostgres() throws SQLException {
+        Connection connection = server.connect();
+        Database.execute(connection, "SET TimeZone = 'UTC'");
+        return connection;
     }
 
     /** Each value is inserted as its string form. */
@@ -109,11 +138,17 @@ public final class TestingDatabases implements AutoCloseable {
         CompiledQuery query = compile(sql);
         List<String> expected = queryPostgres(sql);
         List<String> actual = execute(query);
-        boolean isOrdered = sql.matches("(?s).*ORDER BY (?:[^()]|\\([^()]*\\))*");
-        assertThat(isOrdered ? actual : actual.stream().sorted().toList())
+        assertThat(sortUnlessOrdered(sql, actual))
                 .as("%s%n%s%n%s", sql, describe(query), query.residualSql())
-                .isEqualTo(isOrdered ? expected : expected.stream().sorted().toList());
+                .isEqualTo(sortUnlessOrdered(sql, expected));
         return query;
+    }
+
+    /** Returns rows in a comparable order: unchanged if the last clause of sql orders them, and else sorted. */
+    public static List<String> sortUnlessOrdered(String sql, List<String> rows) {
+        return sql.matches("(?s).*ORDER BY (?:[^()]|\\([^()]*\\))*")
+                ? rows
+                : rows.stream().sorted().toList();
     }
 
     /** Throws a {@link CarpoolException} whose cause has PostgreSQL's SQLSTATE. */
@@ -206,7 +241,7 @@ public final class TestingDatabases implements AutoCloseable {
                 : "(SELECT * FROM stored.%s WHERE %s = %d)".formatted(name, table.siteColumn(), site);
     }
 
-    private static List<String> queryRows(Connection connection, String sql) throws SQLException {
+    public static List<String> queryRows(Connection connection, String sql) throws SQLException {
         try (Statement statement = connection.createStatement();
                 ResultSet resultSet = statement.executeQuery(sql)) {
             List<String> rows = new ArrayList<>();

@@ -10,14 +10,14 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Generates valid queries over {@link TestingBodega} whose rows do not depend on the evaluation order. */
-final class TestingQueryGenerator {
+public final class TestingQueryGenerator {
     private static final List<String> DATES =
             List.of("2025-12-31", "2026-01-01", "2026-02-01", "2026-06-01", "2026-06-30");
 
     private final Random random;
     private int aliasCount;
 
-    TestingQueryGenerator(long seed) {
+    public TestingQueryGenerator(long seed) {
         this.random = new Random(new SplittableRandom(seed).nextLong());
     }
 
@@ -39,7 +39,7 @@ final class TestingQueryGenerator {
     /** A FROM item. The key fields are those on which joins to it are many-to-one. */
     private record Input(String sql, List<Field> fields, List<Field> key) {}
 
-    String generateQuery() {
+    public String generateQuery() {
         return generateSelect(2).sql();
     }
 

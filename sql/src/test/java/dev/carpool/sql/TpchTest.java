@@ -3,21 +3,8 @@ package dev.carpool.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.carpool.core.query.CompiledQuery;
-import io.trino.tpch.LineItem;
-import io.trino.tpch.Order;
-import io.trino.tpch.TpchColumn;
-import io.trino.tpch.TpchEntity;
-import io.trino.tpch.TpchTable;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -27,54 +14,11 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Compares the 22 TPC-H queries with PostgreSQL, with orders and lineitem spread over sites by customer. */
 class TpchTest {
-    private static final double SCALE_FACTOR = 0.01;
-    private static final int SITE_COUNT = 3;
-    private static final Map<String, String> PRIMARY_KEYS = Map.of(
-            "customer",
-            "c_custkey",
-            "orders",
-            "o_orderkey",
-            "lineitem",
-            "l_orderkey, l_linenumber",
-            "part",
-            "p_partkey",
-            "partsupp",
-            "ps_partkey, ps_suppkey",
-            "supplier",
-            "s_suppkey",
-            "nation",
-            "n_nationkey",
-            "region",
-            "r_regionkey");
-    private static final Set<String> REFERENCE_TABLES =
-            Set.of("customer", "part", "partsupp", "supplier", "nation", "region");
-
     private static TestingDatabases databases;
 
     @BeforeAll
     static void startDatabases() throws IOException, SQLException {
-        String schema =
-                TpchTable.getTables().stream().map(TpchTest::toCreateSql).collect(Collectors.joining());
-        databases = new TestingDatabases(schema, REFERENCE_TABLES, SITE_COUNT);
-        Map<Long, Long> sitesByOrder = new HashMap<>();
-        TpchTable.ORDERS
-                .createGenerator(SCALE_FACTOR, 1, 1)
-                .forEach(order -> sitesByOrder.put(order.orderKey(), 1 + order.customerKey() % SITE_COUNT));
-        for (TpchTable<?> table : TpchTable.getTables()) {
-            List<List<Object>> rows = new ArrayList<>();
-            for (TpchEntity entity : table.createGenerator(SCALE_FACTOR, 1, 1)) {
-                List<Object> row = new ArrayList<>(List.of(entity.toLine().split("\\|", 0)));
-                if (entity instanceof Order order) {
-                    row.add(sitesByOrder.get(order.orderKey()));
-                } else if (entity instanceof LineItem item) {
-                    row.add(sitesByOrder.get(item.orderKey()));
-                }
-                rows.add(row);
-            }
-            databases.insert(table.getTableName(), rows);
-        }
-        // Without this index, PostgreSQL scans lineitem once per part in queries 17 and 20.
-        databases.executeOnPostgres("CREATE INDEX ON lineitem (l_partkey)");
+        databases = TestingTpch.start();
     }
 
     @AfterAll
@@ -83,13 +27,13 @@ class TpchTest {
     }
 
     static IntStream getQueryNumbers() {
-        return IntStream.rangeClosed(1, 22);
+        return IntStream.rangeClosed(1, TestingTpch.QUERY_COUNT);
     }
 
     @ParameterizedTest
     @MethodSource("getQueryNumbers")
     void answersQuery(int number) throws IOException {
-        String sql = readQuery(number);
+        String sql = TestingTpch.readQuery(number);
         databases.assertSameRows(sql);
         assertThat(databases.queryPostgres(sql)).isNotEmpty();
     }
@@ -99,39 +43,9 @@ class TpchTest {
     void looksUpOrdersAtTheSiteOfTheLineItem() {
         CompiledQuery query = databases.assertSameRows("""
         SELECT o_orderpriority, sum(l_quantity)
-        FROM lineitem l LEFT JOIN orders o ON o_orderkey = l_orderkey AND o.site_id = l.site_id
+        FROM lineitem l LEFT JOIN orders o ON o_orderkey = l_orderkey AND o_site = l_site
         GROUP BY 1""");
         assertThat(TestingDatabases.describe(query))
                 .isEqualTo("lineitem by[orders[l_orderkey].o_orderpriority] measures[SUM(l_quantity)]");
-    }
-
-    private static String readQuery(int number) throws IOException {
-        try (InputStream stream = TpchTable.class.getResourceAsStream("queries/q" + number + ".sql")) {
-            return new String(stream.readAllBytes(), StandardCharsets.UTF_8)
-                    .replaceAll("(?s)CREATE OR REPLACE VIEW (\\w+) AS(.*?);", "WITH $1 AS ($2)");
-        }
-    }
-
-    private static String toCreateSql(TpchTable<?> table) {
-        String name = table.getTableName();
-        String columns = table.getColumns().stream()
-                .map(column -> column.getColumnName() + " " + toTypeSql(column) + " NOT NULL, ")
-                .collect(Collectors.joining());
-        return "CREATE TABLE %s (%s%sPRIMARY KEY (%s));"
-                .formatted(
-                        name,
-                        columns,
-                        REFERENCE_TABLES.contains(name) ? "" : "site_id integer NOT NULL, ",
-                        PRIMARY_KEYS.get(name));
-    }
-
-    private static String toTypeSql(TpchColumn<?> column) {
-        return switch (column.getType().getBase()) {
-            case IDENTIFIER -> "bigint";
-            case INTEGER -> "integer";
-            case DATE -> "date";
-            case DOUBLE -> "numeric(15, 2)";
-            case VARCHAR -> "varchar(" + column.getType().getPrecision().orElseThrow() + ")";
-        };
     }
 }

@@ -56,7 +56,8 @@ public final class SizeEstimate {
         double magnitudeBits = Distribution.log2(Math.max(1, groupRows / groupCells));
         double cellBits = Math.max(1, keyBits - Distribution.log2(Math.max(1, groupCells)) + 2)
                 + (1 + magnitudeBits / 2)
-                + Math.min(1, measureCount) * (FIRST_MEASURE_BITS + magnitudeBits) + Math.max(0, measureCount - 1) * (FURTHER_MEASURE_BITS + 1.3 * magnitudeBits);
+                + Math.min(1, measureCount) * (FIRST_MEASURE_BITS + magnitudeBits)
+                + Math.max(0, measureCount - 1) * (FURTHER_MEASURE_BITS + 1.3 * magnitudeBits);
         double cellCount = volume.nonEmptySiteCount() * groupCount * groupCells * cellFraction;
         return bytes + cellCount * cellBits / 8 * calibration.getFactor();
     }

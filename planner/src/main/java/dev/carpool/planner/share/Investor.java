@@ -7,8 +7,8 @@ import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.planner.cost.CostModel;
-import dev.carpool.planner.cost.TableProfile;
 import dev.carpool.planner.cost.SizeEstimate;
+import dev.carpool.planner.cost.TableProfile;
 import dev.carpool.planner.share.CandidateGenerator.Candidate;
 import dev.carpool.planner.share.Need.Family;
 import dev.carpool.planner.share.RentLedger.Account;
@@ -39,7 +39,7 @@ final class Investor {
     private static final double MIN_MEASURE_SHARE = 0.01;
 
     private static final double NARROW_PRICE_FACTOR = Double.parseDouble(System.getProperty("carpool.narrow", "1.3"));
-private static final int DECAY_CHARGE_COUNT = 10_000;
+    private static final int DECAY_CHARGE_COUNT = 10_000;
     private static final int MAX_ACCOUNT_COUNT = 500;
     private static final int MAX_FAMILY_COUNT = 1_000;
 
@@ -93,7 +93,7 @@ private static final int DECAY_CHARGE_COUNT = 10_000;
 
         private final Map<Account, SizeEstimate> narrowestEstimates = new HashMap<>();
 
-private Market(Family family, BooleanSupplier isExpired) {
+        private Market(Family family, BooleanSupplier isExpired) {
             this.family = family;
             ledger = getLedger(family);
             Map<Need, Double> weights = new LinkedHashMap<>();
@@ -133,7 +133,7 @@ private Market(Family family, BooleanSupplier isExpired) {
             TableProfile profile = costModel.getProfile(family.source());
             TableProfile.SiteVolume demandVolume = profile.getVolume(ledger.getSites());
             Map<Account, Double> values = new HashMap<>();
-Group best = null;
+            Group best = null;
             double bestSurplus = 0;
             for (AggregateDefinition definition : definitions) {
                 Slice cover = PushDown.withDefinition(request.fragment, definition);
@@ -143,9 +143,10 @@ Group best = null;
                         ? request.days
                         : profile.toDayIndexes(cover.dates().subtract(holding.getDates()));
                 double valueBytes = 0;
-for (Account account : getServedAccounts(definition)) {
-valueBytes += values.computeIfAbsent(account, _ -> getValueBytes(account, request.days, demandVolume));
-}
+                for (Account account : getServedAccounts(definition)) {
+                    valueBytes +=
+                            values.computeIfAbsent(account, _ -> getValueBytes(account, request.days, demandVolume));
+                }
                 double price = newDays.isEmpty()
                         ? 0
                         : costModel.getEstimate(definition).getBytes(demandVolume, newDays.cardinality());
@@ -170,17 +171,21 @@ valueBytes += values.computeIfAbsent(account, _ -> getValueBytes(account, reques
         }
 
         /** A need is worth its future rent, but not much more than the narrowest aggregate that would end that rent. */
-private double getValueBytes(Account account, BitSet days, TableProfile.SiteVolume volume) {
-double futureRentBytes = account.getRentBytes(days) * RENT_MULTIPLIER;
-if (futureRentBytes == 0) {
-return 0;
-}
-SizeEstimate narrowest = narrowestEstimates.computeIfAbsent(account, _ -> costModel.getEstimate(
-generator.getSeeds(family, account.need.attributes()).getFirst().getDatedDefinition(account.need.measures())));
-return Math.min(futureRentBytes, NARROW_PRICE_FACTOR * narrowest.getBytes(volume, days.cardinality()));
-}
+        private double getValueBytes(Account account, BitSet days, TableProfile.SiteVolume volume) {
+            double futureRentBytes = account.getRentBytes(days) * RENT_MULTIPLIER;
+            if (futureRentBytes == 0) {
+                return 0;
+            }
+            SizeEstimate narrowest = narrowestEstimates.computeIfAbsent(
+                    account,
+                    _ -> costModel.getEstimate(generator
+                            .getSeeds(family, account.need.attributes())
+                            .getFirst()
+                            .getDatedDefinition(account.need.measures())));
+            return Math.min(futureRentBytes, NARROW_PRICE_FACTOR * narrowest.getBytes(volume, days.cardinality()));
+        }
 
-private boolean isDated(AggregateDefinition definition) {
+        private boolean isDated(AggregateDefinition definition) {
             return costModel.hasDateKey(definition)
                     || costModel.getProfile(family.source()).getDateColumn() == null;
         }
@@ -191,7 +196,8 @@ private boolean isDated(AggregateDefinition definition) {
             return Stream.concat(candidates.stream(), generator.getSeeds(family, need.attributes()).stream())
                     .distinct()
                     .filter(candidate -> candidate.covers(need.attributes()))
-                    .flatMap(candidate -> Stream.of(measures, need.measures()).distinct().map(candidate::getDatedDefinition))
+                    .flatMap(candidate ->
+                            Stream.of(measures, need.measures()).distinct().map(candidate::getDatedDefinition))
                     .toList();
         }
 

@@ -9,14 +9,12 @@ import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.planner.cost.CostModel;
 import dev.carpool.planner.cost.TableProfile;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.LinkedHashMap;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -38,7 +36,6 @@ final class RetainedIndex {
     private final Map<Bucket, List<Holding>> buckets = new HashMap<>();
     private final Map<Slice, Integer> remainingReportCounts = new LinkedHashMap<>();
 
-
     private List<Slice> reported = List.of();
 
     RetainedIndex(Catalog catalog, CostModel costModel) {
@@ -50,11 +47,12 @@ final class RetainedIndex {
     void add(Slice cover) {
         if (getHolding(cover).add(cover)) {
             remainingReportCounts.put(cover, IN_FLIGHT_REPORT_COUNT);
-}}
+        }
+    }
 
-void complete(Slice cover) {
-remainingReportCounts.computeIfPresent(cover, (_, _) -> COMPLETED_REPORT_COUNT);
-}
+    void complete(Slice cover) {
+        remainingReportCounts.computeIfPresent(cover, (_, _) -> COMPLETED_REPORT_COUNT);
+    }
 
     /** Returns the number of covers that are assumed to be in flight. */
     int getPlannedCount() {
@@ -70,10 +68,10 @@ remainingReportCounts.computeIfPresent(cover, (_, _) -> COMPLETED_REPORT_COUNT);
     }
 
     void replace(List<Slice> retained) {
-reported = retained;
-remainingReportCounts.replaceAll((_, count) -> count - 1);
-remainingReportCounts.values().removeIf(count -> count < 0);
-rebuildHoldings();
+        reported = retained;
+        remainingReportCounts.replaceAll((_, count) -> count - 1);
+        remainingReportCounts.values().removeIf(count -> count < 0);
+        rebuildHoldings();
     }
 
     /** Forgets the covers of a source that rely on determined keys. */
@@ -82,14 +80,15 @@ rebuildHoldings();
                 definition -> definition.source().equals(source)
                         && !definition.determinedKeys().isEmpty();
         remainingReportCounts.keySet().removeIf(slice -> isRejected.test(slice.definition()));
-removeIf(holding -> isRejected.test(holding.definition));
-}
+        removeIf(holding -> isRejected.test(holding.definition));
+    }
 
-private void removeIf(Predicate<Holding> isRemoved) {
-if (holdings.values().removeIf(isRemoved)) {
-buckets.values().forEach(bucket -> bucket.removeIf(isRemoved));
-buckets.values().removeIf(List::isEmpty);
-}}
+    private void removeIf(Predicate<Holding> isRemoved) {
+        if (holdings.values().removeIf(isRemoved)) {
+            buckets.values().forEach(bucket -> bucket.removeIf(isRemoved));
+            buckets.values().removeIf(List::isEmpty);
+        }
+    }
 
     /**
      * Returns the holdings that can compute the fragment, whether or not they have its sites and dates yet. Only
@@ -115,10 +114,11 @@ buckets.values().removeIf(List::isEmpty);
     }
 
     private void rebuildHoldings() {
-holdings.values().forEach(holding -> holding.sitesByDates = new HashMap<>());
-Stream.concat(reported.stream(), remainingReportCounts.keySet().stream()).forEach(slice -> getHolding(slice).add(slice));
-removeIf(holding -> holding.sitesByDates.isEmpty());
-}
+        holdings.values().forEach(holding -> holding.sitesByDates = new HashMap<>());
+        Stream.concat(reported.stream(), remainingReportCounts.keySet().stream())
+                .forEach(slice -> getHolding(slice).add(slice));
+        removeIf(holding -> holding.sitesByDates.isEmpty());
+    }
 
     private Holding getHolding(Slice cover) {
         return holdings.computeIfAbsent(getIdentity(cover), identity -> {

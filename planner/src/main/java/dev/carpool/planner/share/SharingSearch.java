@@ -67,10 +67,10 @@ public final class SharingSearch {
     }
 
     public void completeTransfer(Slice cover) {
-retained.complete(cover);
-}
+        retained.complete(cover);
+    }
 
-public void replaceRetained(List<Slice> slices) {
+    public void replaceRetained(List<Slice> slices) {
         retained.replace(slices);
         sourcesWithViolation.forEach(retained::removeDetermined);
     }

@@ -1,0 +1,150 @@
+package dev.carpool.cli.differential;
+
+import dev.carpool.core.SharingMode;
+import dev.carpool.sql.TestingBodega;
+import dev.carpool.sql.TestingDatabases;
+import dev.carpool.sql.TestingQueryGenerator;
+import dev.carpool.sql.TestingTpch;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Compares a real cluster with PostgreSQL on batches of overlapping queries, with commits between and during them. The
+ * properties {@code carpool.seed}, {@code carpool.roundCount} and {@code carpool.batchSize} select a longer run, and
+ * {@code carpool.set.<key>} adds a cluster setting.
+ */
+class DifferentialIT {
+    private static final Logger LOGGER = LoggerFactory.getLogger(DifferentialIT.class);
+    private static final long SEED = Long.getLong("carpool.seed", 0);
+    private static final int ROUND_COUNT = Integer.getInteger("carpool.roundCount", 3);
+    private static final int BATCH_SIZE = Integer.getInteger("carpool.batchSize", 40);
+    private static final String SETTING_PREFIX = "carpool.set.";
+    private static final int COMMITS_PER_ROUND = 8;
+
+    private final Random random = new Random(new SplittableRandom(SEED).nextLong());
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path directory;
+
+    @Test
+    void answersBodegaQueriesWithRetention() throws Exception {
+        checkBodega(SharingMode.FULL, ROUND_COUNT);
+    }
+
+    @Test
+    void answersBodegaQueriesFromWideCovers() throws Exception {
+        TestingGrammar grammar = new TestingGrammar("bodega.txt", random);
+        try (TestingDatabases databases = TestingBodega.start()) {
+            databases.executeOnPostgres(TestingGrammar.readResource("dense-rows.sql"));
+            try (TestingMirroredCluster cluster = startCluster(databases, SharingMode.FULL)) {
+                runRounds(cluster, grammar, List.of(), () -> grammar.generateSql("query"), ROUND_COUNT);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"NONE", "WINDOW"})
+    void answersBodegaQueriesWithoutRetention(SharingMode mode) throws Exception {
+        checkBodega(mode, Math.ceilDiv(ROUND_COUNT, 3));
+    }
+
+    @Test
+    void answersQueriesOverAnIrregularSchema() throws Exception {
+        TestingGrammar grammar = new TestingGrammar("clinic.txt", random);
+        try (TestingDatabases databases = new TestingDatabases(
+                TestingGrammar.readResource("clinic-schema.sql"),
+                Set.of("Drug Codes", "tariffs"),
+                Map.of("site_column.Visits", "Clinic No"),
+                3)) {
+            databases.executeOnPostgres(TestingGrammar.readResource("clinic-rows.sql"));
+            try (TestingMirroredCluster cluster = startCluster(databases, SharingMode.FULL)) {
+                runRounds(cluster, grammar, List.of(), () -> grammar.generateSql("query"), ROUND_COUNT);
+            }
+        }
+    }
+
+    @Test
+    void answersTpchQueriesAsOneBatchAndAlone() throws Exception {
+        List<String> queries = new ArrayList<>();
+        for (int number = 1; number <= TestingTpch.QUERY_COUNT; number++) {
+            queries.add(TestingTpch.readQuery(number));
+        }
+        try (TestingDatabases databases = TestingTpch.start();
+                TestingMirroredCluster cluster = startCluster(databases, SharingMode.FULL)) {
+            queries.forEach(cluster::submitQuery);
+            cluster.assertSameAnswers();
+            cluster.commitDml("DELETE FROM lineitem WHERE l_site = 1 AND l_partkey % 50 = 0");
+            cluster.commitDml(
+                    "UPDATE orders SET o_orderdate = o_orderdate + 400 WHERE o_site = 2 AND o_orderkey % 20 = 0");
+            cluster.commitDml("UPDATE supplier SET s_nationkey = 20 WHERE s_suppkey % 10 = 0");
+            for (String sql : queries) {
+                cluster.submitQuery(sql);
+                cluster.assertSameAnswers();
+            }
+        }
+    }
+
+    private void checkBodega(SharingMode mode, int roundCount) throws Exception {
+        List<String> regressions = List.of(Files.readString(TestingBodega.RESOURCE_DIRECTORY.resolve("regressions.sql"))
+                .replaceAll("(?m)^--.*$", "")
+                .strip()
+                .split(";\\s*", 0));
+        TestingGrammar grammar = new TestingGrammar("bodega.txt", random);
+        Supplier<String> queries = () -> random.nextInt(4) == 0
+                ? new TestingQueryGenerator(random.nextLong()).generateQuery()
+                : grammar.generateSql("query");
+        try (TestingDatabases databases = TestingBodega.start();
+                TestingMirroredCluster cluster = startCluster(databases, mode)) {
+            runRounds(cluster, grammar, regressions, queries, roundCount);
+        }
+    }
+
+    /** Most queries of a round repeat the previous round's, so they read what the hubs retained before the commits. */
+    private void runRounds(
+            TestingMirroredCluster cluster,
+            TestingGrammar grammar,
+            List<String> fixedQueries,
+            Supplier<String> queries,
+            int roundCount)
+            throws Exception {
+        List<String> batch =
+                new ArrayList<>(Stream.generate(queries).limit(BATCH_SIZE).toList());
+        for (int roundIndex = 0; roundIndex < roundCount; roundIndex++) {
+            fixedQueries.forEach(cluster::submitQuery);
+            batch.forEach(cluster::submitQuery);
+            for (int commitIndex = 0; commitIndex < COMMITS_PER_ROUND; commitIndex++) {
+                cluster.commitDml(grammar.generateSql("transaction"));
+                random.ints(BATCH_SIZE / 16, 0, BATCH_SIZE).mapToObj(batch::get).forEach(cluster::submitQuery);
+            }
+            cluster.assertSameAnswers();
+            random.ints(BATCH_SIZE / 8, 0, BATCH_SIZE).forEach(index -> batch.set(index, queries.get()));
+        }
+        LOGGER.info("Hub store metrics: {}", cluster.getClient().readHubMetrics("carpool_store"));
+    }
+
+    private TestingMirroredCluster startCluster(TestingDatabases databases, SharingMode mode) throws Exception {
+        Map<String, String> settings = new TreeMap<>(
+                Map.of("sharing", mode.name().toLowerCase(Locale.ROOT), "retention.min_rollup_cells", "1"));
+        System.getProperties().stringPropertyNames().stream()
+                .filter(name -> name.startsWith(SETTING_PREFIX))
+                .forEach(name -> settings.put(name.substring(SETTING_PREFIX.length()), System.getProperty(name)));
+        return new TestingMirroredCluster(databases, directory, settings);
+    }
+}

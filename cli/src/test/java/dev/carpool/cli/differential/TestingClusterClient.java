@@ -1,0 +1,97 @@
+package dev.carpool.cli.differential;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.carpool.bench.history.Change;
+import dev.carpool.cli.cluster.ClusterFile;
+import dev.carpool.core.Json;
+import dev.carpool.core.config.Role;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Queries and transactions over the HTTP API of a local cluster. */
+final class TestingClusterClient implements AutoCloseable {
+    private static final int QUERY_TIMEOUT_MS = 120_000;
+
+    /** A failed query has an error, version 0 and no rows. */
+    record Answer(long version, List<String> rows, @Nullable String error) {}
+
+    private final HttpClient client =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private final ClusterFile cluster;
+
+    TestingClusterClient(ClusterFile cluster) {
+        this.cluster = cluster;
+    }
+
+    Answer runQuery(String sql, long minVersion) throws IOException, InterruptedException {
+        String url = cluster.getNode("coordinator-1").httpUrl();
+        JsonNode page = sendRequest(
+                url + "/v1/queries", Map.of("sql", sql, "min_version", minVersion, "timeout_ms", QUERY_TIMEOUT_MS));
+        String queryUrl = url + "/v1/queries/" + page.path("query_id").asText() + "?wait_ms=10000";
+        while (!page.hasNonNull("error") && !page.path("state").asText().equals("succeeded")) {
+            page = sendRequest(queryUrl, null);
+        }
+        long version = page.path("snapshot_version").asLong();
+        List<String> rows = new ArrayList<>();
+        while (!page.hasNonNull("error")) {
+            page.path("rows")
+                    .forEach(row -> rows.add(
+                            row.valueStream().map(JsonNode::textValue).toList().toString()));
+            if (!page.hasNonNull("next_url")) {
+                return new Answer(version, rows, null);
+            }
+            page = sendRequest(url + page.path("next_url").asText(), null);
+        }
+        return new Answer(0, List.of(), page.path("error").toString());
+    }
+
+    /** Returns the commit version. */
+    long commitTransaction(int siteId, List<Change> changes, long minVersion) throws IOException, InterruptedException {
+        JsonNode response = sendRequest(
+                cluster.getNode("site-" + siteId).httpUrl() + "/v1/transactions",
+                Map.of("idempotency_key", UUID.randomUUID().toString(), "min_version", minVersion, "changes", changes));
+        if (!response.has("commit_version")) {
+            throw new IOException("siteId=%d refused changes=%s: %s".formatted(siteId, changes, response));
+        }
+        return response.path("commit_version").asLong();
+    }
+
+    /** Returns the lines of the hubs' metrics that start with prefix. */
+    List<String> readHubMetrics(String prefix) throws IOException, InterruptedException {
+        List<String> lines = new ArrayList<>();
+        for (ClusterFile.Node hub : cluster.getNodes(Role.HUB)) {
+            client.send(createRequest(hub.httpUrl() + "/metrics").build(), HttpResponse.BodyHandlers.ofString())
+                    .body()
+                    .lines()
+                    .filter(line -> line.startsWith(prefix))
+                    .forEach(lines::add);
+        }
+        return lines;
+    }
+
+    @Override
+    public void close() {
+        client.shutdownNow();
+    }
+
+    private JsonNode sendRequest(String url, @Nullable Object body) throws IOException, InterruptedException {
+        HttpRequest.Builder request = createRequest(url);
+        if (body != null) {
+            request.POST(HttpRequest.BodyPublishers.ofByteArray(Json.MAPPER.writeValueAsBytes(body)));
+        }
+        return Json.MAPPER.readTree(client.send(request.build(), HttpResponse.BodyHandlers.ofByteArray())
+                .body());
+    }
+
+    private HttpRequest.Builder createRequest(String url) {
+        return HttpRequest.newBuilder(URI.create(url)).header("Authorization", "Bearer " + cluster.token());
+    }
+}
