@@ -154,8 +154,12 @@ public final class ClusterDirectory {
         void write(String name, Role role, String host, int port, @Nullable Site site, Topology topology)
                 throws IOException {
             Path nodeDirectory = getNodeDirectory(name);
-            TlsFiles tls = authority.issue(name, List.of(host), nodeDirectory.resolve("tls"));
-            Path caCopy = Files.write(nodeDirectory.resolve("tls/ca.pem"), Files.readAllBytes(tls.caFile()));
+            TlsFiles tls = authority.loadOrIssue(name, List.of(host), nodeDirectory.resolve("tls"));
+            Path caCopy = nodeDirectory.resolve("tls/ca.pem");
+            // A running node reads its TLS files again when it dials a new peer, so current ones are not rewritten.
+            if (!Files.exists(caCopy) || Files.mismatch(caCopy, tls.caFile()) >= 0) {
+                Files.write(caCopy, Files.readAllBytes(tls.caFile()));
+            }
             boolean isLoopback = host.equals(LOOPBACK);
             int postgresPort = role == Role.COORDINATOR ? port + 3 : 0;
             // A source URL holds a password, so only its own site receives it.

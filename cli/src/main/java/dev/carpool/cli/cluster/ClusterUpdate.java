@@ -27,6 +27,8 @@ public final class ClusterUpdate {
      * afterwards. It returns the names of the added and the removed nodes.
      */
     public Difference apply(ClusterSpec spec) throws IOException, InterruptedException {
+        ClusterSpec.require(
+                !new WanNamespace(directory).isConfigured(), "The nodes of a cluster with --wan cannot be changed");
         ClusterDirectory.parseCatalog(spec);
         try (ClusterClient client = new ClusterClient(directory.readClusterFile())) {
             Membership current = client.getMembership().membership();

@@ -167,8 +167,7 @@ public final class LocalMembership {
     }
 
     private ClusterSpec readSpec() throws IOException {
-        ClusterSpec.require(
-                !new WanNamespace(directory).isConfigured(), "The nodes of a cluster with --wan cannot be changed");
+
         return ClusterSpec.read(directory.getSpecFile());
     }
 

@@ -25,7 +25,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The life of a cluster of real processes, in which every node but site 0 is replaced while clients query it. */
+/** The life of a cluster of real processes, in which a site, a hub and the leader are replaced while clients query it. */
 class MembershipIT {
     private static final int CLIENT_COUNT = 3;
 
@@ -36,13 +36,16 @@ class MembershipIT {
     void everyAnswerCoversTheSitesOfItsVersion(@TempDir Path directory) throws Exception {
         try (TestingCluster testing = new TestingCluster(directory);
                 ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-            testing.start(1, 1, 1, 2);
+            testing.start(1, 2, 1, 2);
             List<Future<Boolean>> clients = Stream.generate(() -> executor.submit(() -> runQueries(testing)))
                     .limit(CLIENT_COUNT)
                     .toList();
             try {
                 replaceSite(testing);
-                assertThat(testing.membership.addMachine(Role.HUB)).isEqualTo("hub-2");
+                assertThat(testing.membership.addMachine(Role.HUB)).isEqualTo("hub-3");
+                testing.membership.removeNode("hub-1");
+                assertThatThrownBy(() -> testing.membership.removeNode("hub-2"))
+                        .hasMessageContaining("results have no copy");
                 assertThat(testing.membership.addMachine(Role.COORDINATOR)).isEqualTo("coordinator-2");
                 testing.membership.removeNode("coordinator-1");
                 assertThat(testing.querySum()).isEqualTo(5);
@@ -52,7 +55,6 @@ class MembershipIT {
             for (Future<Boolean> client : clients) {
                 client.get();
             }
-            testing.membership.removeNode("hub-1");
             testing.killNodeAndDeleteData("hub-2");
             testing.cluster.startNode("hub-2");
             assertThat(testing.querySum()).isEqualTo(5);

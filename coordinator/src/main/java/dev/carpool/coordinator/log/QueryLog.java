@@ -5,6 +5,7 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
+import dev.carpool.core.config.Topology;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
@@ -37,6 +38,7 @@ public final class QueryLog implements AutoCloseable {
     private final Map<Long, Watch> watchesByQueryId = new ConcurrentHashMap<>();
     private final NavigableMap<Long, CompletableFuture<Boolean>> waitersByIndex = new TreeMap<>();
     private final Semaphore entrySignal = new Semaphore(0);
+    private final String nodeName;
     private final ProgressMarker marker;
     private final RaftNode raft;
     private final CommandBatcher batcher;
@@ -68,6 +70,7 @@ public final class QueryLog implements AutoCloseable {
 
     private QueryLog(NodeConfig config, LiveTopology topology) throws IOException {
         long snapshotEntryCount = config.settings().getLong("raft.snapshot_entries", 20_000);
+        nodeName = config.name();
         marker = new ProgressMarker(config.bootstrapMarker());
         raft = new RaftNode(
                 config,
@@ -162,12 +165,15 @@ public final class QueryLog implements AutoCloseable {
 
     /** Returns the error after which this replica takes no part in the group until it is started again. */
     public Optional<String> findFailure() {
-        return raft.isAlive()
+        return raft.isAlive() || isRemoved()
                 ? Optional.empty()
                 : Optional.of("The query log has stopped after an error; see this node's log");
     }
 
     public Optional<String> findUnavailableReason() {
+        if (isRemoved()) {
+            return Optional.of("This coordinator has been removed from the cluster");
+        }
         if (!raft.isAlive()) {
             return findFailure();
         }
@@ -189,6 +195,15 @@ public final class QueryLog implements AutoCloseable {
         } catch (IOException e) {
             LOG.warn("Cannot close the query log", e);
         }
+    }
+
+    /** Ratis closes a leader that has committed its own removal. */
+    private boolean isRemoved() {
+        return table.findMembership()
+                        .filter(membership -> Topology.getNames(membership.leavingCoordinators())
+                                .contains(nodeName))
+                        .isPresent()
+                && !raft.getVoters().contains(nodeName);
     }
 
     private void catchUp() {

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The deterministic state machine of the query log. It reads no clock and does no I/O. */
@@ -59,6 +60,14 @@ public final class QueryTable {
             }
             case Command.Barrier _ -> Optional.empty();
         };
+    }
+
+    /** Returns the number of unexpired results whose list of hubs matches. */
+    public synchronized long countResults(Predicate<List<String>> hubFilter) {
+        return finishedQueries.values().stream()
+                .filter(query -> query.outcome() instanceof Outcome.Succeeded succeeded
+                        && hubFilter.test(succeeded.answer().result().hubs()))
+                .count();
     }
 
     /** Returns the membership, once the first leader has committed it. */

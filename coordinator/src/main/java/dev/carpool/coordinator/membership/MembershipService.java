@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -76,6 +77,7 @@ public final class MembershipService implements AutoCloseable {
         Membership current = getStatus().membership();
         if (current.version() == expectedVersion && !current.topology().equals(requested)) {
             TopologyChecks.checkChange(current.getConnectedTopology(), requested);
+            checkResultsRemain(Topology.getNames(requested.hubs()));
             Set<String> names = Topology.getNames(requested.coordinators());
             List<NodeAddress> leaving = current.getConnectedTopology().coordinators().stream()
                     .filter(node -> !names.contains(node.name()))
@@ -95,6 +97,20 @@ public final class MembershipService implements AutoCloseable {
     @Override
     public void close() {
         thread.interrupt();
+    }
+
+    /** A result is not copied when its hub is removed. A hub that is down has none to lose. */
+    private void checkResultsRemain(Set<String> remainingHubs) {
+        Set<String> reachable = publisher.getCurrentNodes(0);
+        long resultCount = log.getTable()
+                .countResults(
+                        hubs -> Collections.disjoint(hubs, remainingHubs) && !Collections.disjoint(hubs, reachable));
+        if (resultCount > 0) {
+            throw new CarpoolException(
+                    ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "%d results have no copy on the remaining hubs %s. Retry once they have expired, after query.retention_ms, or stop the hub first to discard them"
+                            .formatted(resultCount, new TreeSet<>(remainingHubs)));
+        }
     }
 
     private Membership getMembership() {

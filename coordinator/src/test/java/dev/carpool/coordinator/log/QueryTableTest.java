@@ -10,6 +10,9 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.config.Membership;
+import dev.carpool.core.config.SiteLink;
+import dev.carpool.core.config.Topology;
 import dev.carpool.core.query.QueryContext;
 import dev.carpool.core.query.ResultColumn;
 import java.io.ByteArrayInputStream;
@@ -18,6 +21,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -28,6 +32,40 @@ class QueryTableTest {
             new QueryOutcome(77, 61_000, IntRanges.of(3), new ResultHandle("r1", List.of("hub-1"), 1, 1, 9)));
 
     private final QueryTable table = new QueryTable();
+
+    @Test
+    void changeOfSitesStartsAboveEveryAnswerAndFencesEarlierAttempts() throws IOException {
+        table.apply(createChange(0, 0, 1), 1);
+        table.apply(createSubmit("ann", "answered"), 1);
+        table.apply(createSubmit("ann", "running"), 1);
+        table.apply(new Command.Finish(1, 1, 1, SUCCESS), 1);
+        ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
+        LogFormat.writeSnapshot(table.createSnapshot(), snapshot);
+        QueryTable restored = new QueryTable();
+        restored.restoreSnapshot(LogFormat.readSnapshot(new ByteArrayInputStream(snapshot.toByteArray())));
+
+        restored.apply(createChange(1, 0, 1, 2), 1);
+        restored.apply(createChange(1, 0, 3), 1);
+
+        Membership membership = restored.findMembership().orElseThrow();
+        assertThat(membership.findSites(77)).contains(IntRanges.of(0, 1));
+        assertThat(membership.findSites(78)).contains(IntRanges.of(0, 1, 2));
+        assertThat(restored.apply(new Command.Finish(2, 1, 1, SUCCESS), 1)).isEmpty();
+        assertThat(restored.apply(new Command.Finish(2, 1, membership.version(), SUCCESS), 1))
+                .isPresent();
+    }
+
+    @Test
+    void returningSiteIsNotReadAtVersionsBeforeItsRemoval() {
+        table.apply(createChange(0, 0, 1), 1);
+        table.apply(createChange(1, 0), 1);
+        table.apply(createChange(2, 0, 1), 1);
+
+        Membership membership = table.findMembership().orElseThrow();
+        assertThat(membership.getSitesAbsentSince(0).contains(1)).isTrue();
+        assertThat(membership.getSitesAbsentSince(membership.getSitesVersion()).isEmpty())
+                .isTrue();
+    }
 
     @Test
     void idempotencyKeysAreScopedToTheUser() {
@@ -108,6 +146,14 @@ class QueryTableTest {
         assertThatThrownBy(() -> LogFormat.decodeEntry(new ByteArrayInputStream(new byte[] {9})))
                 .isInstanceOfSatisfying(
                         CarpoolException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.DATA_CORRUPTED));
+    }
+
+    private static Command createChange(long expectedVersion, int... siteIds) {
+        List<SiteLink> sites = IntStream.of(siteIds)
+                .mapToObj(siteId -> new SiteLink(siteId, "north", 20, 10, List.of()))
+                .toList();
+        return new Command.ChangeMembership(
+                expectedVersion, 0, new Topology(List.of(), List.of(), sites, 1000), List.of(), IntRanges.of(siteIds));
     }
 
     private static Command createSubmit(String userName, String key) {

@@ -35,6 +35,7 @@ import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.CertException;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
@@ -43,6 +44,7 @@ import org.bouncycastle.openssl.PEMParser;
 import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.operator.jcajce.JcaContentVerifierProviderBuilder;
 import org.bouncycastle.util.io.pem.PemObject;
 import org.bouncycastle.util.io.pem.PemWriter;
 
@@ -96,13 +98,7 @@ public final class CertificateAuthority {
      * @param hosts the host names and IP addresses at which peers reach the node
      */
     public TlsFiles issue(String nodeName, List<String> hosts, Path outputDirectory) {
-        Path directory = outputDirectory.toAbsolutePath();
-        TlsFiles files =
-                new TlsFiles(caFile, directory.resolve(nodeName + ".pem"), directory.resolve(nodeName + ".key"));
-        GeneralName[] alternativeNames = Stream.concat(Stream.of(nodeName), hosts.stream())
-                .distinct()
-                .map(CertificateAuthority::createAlternativeName)
-                .toArray(GeneralName[]::new);
+        TlsFiles files = getFiles(nodeName, outputDirectory);
         KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
         try {
             KeyPair keys = generateKeyPair();
@@ -110,7 +106,7 @@ public final class CertificateAuthority {
                             certificate.getSubject(), createName(nodeName), keys.getPublic())
                     .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                     .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
-                    .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(alternativeNames))
+                    .addExtension(Extension.subjectAlternativeName, false, createAlternativeNames(nodeName, hosts))
                     .addExtension(
                             Extension.authorityKeyIdentifier,
                             false,
@@ -123,6 +119,38 @@ public final class CertificateAuthority {
             throw new CarpoolException(
                     ErrorCode.IO_ERROR, "Cannot issue %s: %s".formatted(files.certificateFile(), e), e);
         }
+    }
+
+    /** Like {@link #issue}, but keeps a certificate that this authority has issued for the same names. */
+    public TlsFiles loadOrIssue(String nodeName, List<String> hosts, Path outputDirectory) {
+        TlsFiles files = getFiles(nodeName, outputDirectory);
+        if (Files.exists(files.certificateFile()) && Files.exists(files.keyFile())) {
+            try (PEMParser parser = new PEMParser(Files.newBufferedReader(files.certificateFile()))) {
+                if (parser.readObject() instanceof X509CertificateHolder existing
+                        && createAlternativeNames(nodeName, hosts)
+                                .equals(GeneralNames.fromExtensions(
+                                        existing.getExtensions(), Extension.subjectAlternativeName))
+                        && existing.isSignatureValid(new JcaContentVerifierProviderBuilder().build(certificate))) {
+                    return files;
+                }
+            } catch (IOException | GeneralSecurityException | OperatorCreationException | CertException e) {
+                throw new CarpoolException(
+                        ErrorCode.IO_ERROR, "Cannot read %s: %s".formatted(files.certificateFile(), e), e);
+            }
+        }
+        return issue(nodeName, hosts, outputDirectory);
+    }
+
+    private TlsFiles getFiles(String nodeName, Path outputDirectory) {
+        Path directory = outputDirectory.toAbsolutePath();
+        return new TlsFiles(caFile, directory.resolve(nodeName + ".pem"), directory.resolve(nodeName + ".key"));
+    }
+
+    private static GeneralNames createAlternativeNames(String nodeName, List<String> hosts) {
+        return new GeneralNames(Stream.concat(Stream.of(nodeName), hosts.stream())
+                .distinct()
+                .map(CertificateAuthority::createAlternativeName)
+                .toArray(GeneralName[]::new));
     }
 
     private static GeneralName createAlternativeName(String host) {

@@ -1,0 +1,115 @@
+package dev.carpool.cli.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.carpool.cli.cluster.ClusterSpec.Machine;
+import dev.carpool.cli.cluster.ClusterSpec.Site;
+import dev.carpool.core.config.LiveTopology;
+import dev.carpool.core.config.Topology;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ClusterConfigurationTest {
+    @TempDir
+    Path directory;
+
+    private Path writeSchema() throws IOException {
+        return Files.writeString(directory.resolve("schema.sql"), """
+                CREATE TABLE products (product_id integer PRIMARY KEY);
+                CREATE TABLE stores (site_id integer PRIMARY KEY);
+                CREATE TABLE sales (site_id integer, sale_id integer, PRIMARY KEY (site_id, sale_id));
+                """);
+    }
+
+    @Test
+    void referenceTablesAreInferredOnlyIfSiteZeroCanHoldThem() throws IOException {
+        String url = "postgresql://store.example/till";
+
+        assertThat(findReferenceTables(Map.of("source.0", url, "source.1", url)))
+                .containsExactly("products", "stores");
+        assertThat(findReferenceTables(Map.of("source.1", url))).isEmpty();
+        assertThat(findReferenceTables(Map.of("source.0", url, "source.1", url, "reference_tables", "products")))
+                .containsExactly("products");
+    }
+
+    @Test
+    void siteKeepsAHubThatHoldsItsAggregates() throws IOException {
+        Topology initial = TopologyBuilder.build(createSpec(4, 0, "a.example"));
+
+        Topology withoutSite = TopologyBuilder.rebuild(createSpec(4, 1, "a.example"), initial);
+        Topology withHub = TopologyBuilder.rebuild(createSpec(5, 0, "a.example"), initial);
+
+        assertThat(initial.sites()).containsAll(withoutSite.sites());
+        assertThat(withHub.sites())
+                .filteredOn(site -> site.hubs().getFirst().equals("hub-5"))
+                .hasSize(4);
+        assertThat(withHub.sites())
+                .allSatisfy(site -> assertThat(site.hubs().subList(0, 2))
+                        .contains(
+                                initial.getHubsOfSite(site.siteId()).getFirst().name()));
+    }
+
+    @Test
+    void certificateIsReplacedOnlyIfItsHostChanges() throws IOException {
+        ClusterDirectory cluster = new ClusterDirectory(directory.resolve("cluster"));
+        cluster.write(createSpec(1, 19, "a.example"));
+        Path file = NodeFile.read(cluster.getNodeFile("hub-1")).tls().certificateFile();
+        String certificate = Files.readString(file);
+
+        cluster.write(createSpec(2, 19, "a.example"));
+        assertThat(Files.readString(file)).isEqualTo(certificate);
+
+        cluster.write(createSpec(2, 19, "b.example"));
+        assertThat(Files.readString(file)).isNotEqualTo(certificate);
+    }
+
+    @Test
+    void nodeRestartsOnTheReceivedTopologyAndOnAReplacedConfiguration() throws IOException {
+        ClusterDirectory cluster = new ClusterDirectory(directory.resolve("cluster"));
+        Path nodeFile = cluster.getNodeFile("site-0");
+        cluster.write(createSpec(1, 19, "a.example"));
+        Topology received = TopologyBuilder.build(createSpec(3, 19, "a.example"));
+        new LiveTopology(NodeFile.read(nodeFile)).update(new LiveTopology.Versioned(50, received));
+
+        LiveTopology restarted = new LiveTopology(NodeFile.read(nodeFile));
+        restarted.update(new LiveTopology.Versioned(49, NodeFile.read(nodeFile).topology()));
+        assertThat(restarted.get()).isEqualTo(received);
+
+        cluster.write(createSpec(2, 19, "a.example"));
+        LiveTopology reconfigured = new LiveTopology(NodeFile.read(nodeFile));
+        assertThat(reconfigured.get().getHubsOfSite(0)).hasSize(3);
+        assertThat(reconfigured.getVersioned().version()).isLessThan(50);
+    }
+
+    private List<String> findReferenceTables(Map<String, String> settings) throws IOException {
+        Path schemaFile = writeSchema();
+        return LocalSpecBuilder.build(
+                        new LocalClusterOptions(schemaFile, null, 1, 1, null, settings), schemaFile, directory, _ -> {})
+                .referenceTables();
+    }
+
+    /** Returns sites 0 to 19, without those from 1 to lastRemovedSiteId. */
+    private ClusterSpec createSpec(int hubCount, int lastRemovedSiteId, String host) throws IOException {
+        Machine machine = new Machine(null, host, 0, "north");
+        List<Site> sites = IntStream.range(0, 20)
+                .filter(siteId -> siteId == 0 || siteId > lastRemovedSiteId)
+                .mapToObj(siteId -> new Site(siteId, host, 0, "north", 0, 0, null))
+                .toList();
+        return new ClusterSpec(
+                writeSchema(),
+                List.of("products"),
+                List.of(machine),
+                Collections.nCopies(hubCount, machine),
+                sites,
+                List.of(),
+                Map.of(),
+                0);
+    }
+}
