@@ -74,6 +74,9 @@ final class TestingScheduler implements ResultReader, AutoCloseable {
             }
 
             @Override
+            public void setRunningLimit(int queryCount) {}
+
+            @Override
             public int getBlockedQueryCount() {
                 return 0;
             }

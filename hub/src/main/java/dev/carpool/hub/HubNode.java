@@ -87,7 +87,8 @@ public final class HubNode implements Node {
         long threadCount = settings.getLong(
                 "hub.threads",
                 Math.min(MAX_DEFAULT_THREADS, Runtime.getRuntime().availableProcessors()));
-        long memoryMib = settings.getLong("hub.memory_mib", 4096);
+        long memoryMib =
+                settings.getLong("hub.memory_mib", (Runtime.getRuntime().maxMemory() >> 20) * 3 / 2);
         Database database =
                 openDatabase(threadCount, memoryMib, config.dataDirectory().resolve("spill"));
         Database serialDatabase =

@@ -124,6 +124,11 @@ public final class Planner {
                         cover.slice().sites().getSize());
     }
 
+    /** Stops counting on a cover whose transfer may have been abandoned, unless the hubs report it. */
+    public void forgetCover(Cover cover) {
+        search.forgetCover(cover.slice());
+    }
+
     /** Replaces the planner's view of what the hubs retain with their reports. */
     public void replaceRetained(List<Slice> retained) {
         search.replaceRetained(retained);

@@ -85,6 +85,20 @@ class PlannerTest {
     }
 
     @Test
+    void explainedAndAbandonedCoversDoNotCountAsRetained() {
+        Planner planner = new Planner(CATALOG, SharingMode.FULL);
+        Slice fragment = sumBy(SITES, 7, List.of(), CHANNEL);
+        planner.explain(toQueries(List.of(fragment)), VIEW, UNLIMITED);
+
+        WindowPlan first = plan(planner, VIEW, fragment);
+        assertThat(getBytes(first)).isPositive();
+        assertThat(getBytes(plan(planner, VIEW, fragment))).isZero();
+
+        first.covers().forEach(planner::forgetCover);
+        assertThat(getBytes(plan(planner, VIEW, fragment))).isPositive();
+    }
+
+    @Test
     void differentGroupingsAndFiltersShareOneCover() {
         WindowPlan plan = plan(
                 new Planner(CATALOG, SharingMode.WINDOW),

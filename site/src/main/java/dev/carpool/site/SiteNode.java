@@ -116,7 +116,9 @@ public final class SiteNode implements Node {
         return new Database.Options(
                 config.dataDirectory().resolve("site.duckdb"),
                 Math.toIntExact(settings.getLong("site.thread_count", defaultThreadCount)),
-                settings.getLong("site.memory_limit_mib", 2048),
+                settings.getLong(
+                        "site.memory_limit_mib",
+                        Math.clamp((Runtime.getRuntime().maxMemory() >> 20) * 2, 256, 2048)),
                 config.dataDirectory().resolve("spill"));
     }
 

@@ -99,7 +99,7 @@ public final class SqlCompiler {
                 residualSql,
                 writer.getStoredColumns(),
                 bound.columns(),
-                keepsEveryRow(residual));
+                keepsEveryRow(residual) && !bound.columns().isEmpty());
     }
 
     private static boolean keepsEveryRow(Relation relation) {

@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** A cluster whose nodes are processes on this machine, listening on loopback. */
 public final class LocalCluster {
@@ -225,8 +226,13 @@ public final class LocalCluster {
     }
 
     private ProcessHandle launch(Node node, List<String> wrapper) throws IOException {
+        // The user's options come last, so they override the limit.
+        String javaOptions = "CARPOOL_JAVA_OPTIONS=-Xmx%dm %s"
+                .formatted(
+                        HeapLimits.computeHeapMib(readClusterFile(), node),
+                        System.getenv().getOrDefault("CARPOOL_JAVA_OPTIONS", ""));
         Process process = Processes.start(
-                wrapper,
+                Stream.concat(wrapper.stream(), Stream.of("env", javaOptions)).toList(),
                 List.of("node", "--config", directory.getNodeFile(node.name()).toString()),
                 getLogFile(node));
         directory.updateClusterFile(cluster -> cluster.withPids(Map.of(node.name(), process.pid())));

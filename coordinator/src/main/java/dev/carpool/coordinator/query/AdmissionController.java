@@ -4,6 +4,7 @@ import dev.carpool.core.config.Settings;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
@@ -76,6 +77,13 @@ final class AdmissionController {
         }
     }
 
+    /** Returns how many queries should run at once. Under overload the rest wait, so their snapshots do not age. */
+    synchronized int getRunningLimit() {
+        return isOverloaded
+                ? Math.max(MIN_CAPACITY, (int) estimator.estimateQueryCount(targetBacklog))
+                : Integer.MAX_VALUE;
+    }
+
     synchronized Duration getBacklog() {
         return backlog;
     }
@@ -92,11 +100,12 @@ final class AdmissionController {
         // The last fifth of the slots is left for users below their share.
         double capacity = maxSlotCount * 0.8;
         if (isOverloaded) {
-            capacity = Math.min(
-                    capacity, load.blockedCount + Math.max(MIN_CAPACITY, estimator.estimateQueryCount(targetBacklog)));
+            capacity = Math.min(capacity, (double) load.blockedCount + getRunningLimit());
         }
         if (totalSlots >= capacity && userSlots > 0) {
-            double share = computeFairShare(slotsByUser.values(), capacity);
+            // While a backlog above the capacity drains, the users that did not cause it are still admitted.
+            double share = Math.max(
+                    computeFairShare(slotsByUser.values(), capacity), Collections.max(slotsByUser.values()) / 2.0);
             if (userSlots >= share) {
                 throw createRefusal("The cluster is overloaded, and user %s has %d active queries; its share is %d"
                         .formatted(userName, userSlots, (long) Math.ceil(share)));

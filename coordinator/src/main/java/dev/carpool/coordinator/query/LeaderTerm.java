@@ -115,6 +115,7 @@ final class LeaderTerm implements AutoCloseable {
         Submission submission = query.submission();
         CompletableFuture<QueryScheduler.QueryOutcome> execution = scheduler.execute(new ScheduledQuery(
                 query.queryId(),
+                submission.userName(),
                 compiled,
                 submission.explainMode(),
                 submission.minVersion(),

@@ -40,6 +40,7 @@ import org.slf4j.LoggerFactory;
 public final class QueryService implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(QueryService.class);
     private static final Duration BACKLOG_POLL_INTERVAL = Duration.ofMillis(250);
+    private static final int HEAP_BYTES_PER_RETAINED_QUERY = 2048;
     private static final Duration PAGE_RETRY_PERIOD = Duration.ofSeconds(5);
     private static final Duration PAGE_RETRY_INTERVAL = Duration.ofMillis(100);
 
@@ -69,7 +70,8 @@ public final class QueryService implements AutoCloseable {
         this.resultReader = resultReader;
         this.clock = clock;
         maxClockSkew = Duration.ofSeconds(settings.getLong("query.max_clock_skew_s", 600));
-        maxRetainedCount = settings.getLong("query.max_retained", 1_000_000);
+        maxRetainedCount = settings.getLong(
+                "query.max_retained", Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_RETAINED_QUERY);
         admission = new AdmissionController(settings, log.getTable()::getActiveSlotsByUser, createLoad(log, 0));
         compiler = new CompilerPool(config.catalog());
         Duration retention = Duration.ofMillis(settings.getLong("query.retention_ms", 3_600_000));
@@ -267,6 +269,7 @@ public final class QueryService implements AutoCloseable {
             LOG.trace("The leader did not report; keeping blocked_count={}", blockedCount, e);
         }
         admission.observeLoad(createLoad(log, blockedCount));
+        runner.findScheduler().ifPresent(scheduler -> scheduler.setRunningLimit(admission.getRunningLimit()));
     }
 
     private static AdmissionController.Load createLoad(QueryLog log, int blockedCount) {

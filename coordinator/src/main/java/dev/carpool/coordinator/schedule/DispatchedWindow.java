@@ -284,6 +284,8 @@ final class DispatchedWindow {
             if (!incompleteCovers.get(coverIndex)
                     && openedHubs.containsAll(placed.assignSites(cover.slice()).keySet())) {
                 context.planner.observeTransfer(cover, placed.getActualBytes(coverIndex));
+            } else {
+                context.planner.forgetCover(cover);
             }
         }
         if (request.isLast()) {

@@ -36,6 +36,10 @@ final class PendingQuery {
     /** Whether the query waits for its lagging sites to reconnect. Any thread may read it. */
     volatile boolean isBlocked;
 
+    /** The query to run once {@link #compiled} has found that its result is not too large. */
+    @Nullable
+    CompiledQuery deferred;
+
     int retryCount;
     int errorCount;
     int rerunCount;

@@ -7,7 +7,6 @@ import dev.carpool.planner.ClusterView;
 import dev.carpool.planner.Planner;
 import dev.carpool.planner.QueryDemand;
 import dev.carpool.planner.WindowPlan;
-import dev.carpool.planner.protocol.Failure;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,14 +41,14 @@ final class PlannerQueue {
             ClusterView view,
             List<Slice> retained,
             Consumer<WindowPlan> onPlan,
-            Consumer<Map<Attempt, Failure>> onRefusals,
+            Consumer<Map<Attempt, TransferLimit.Verdict>> onVerdicts,
             Consumer<Throwable> onError) {
         if (!retained.equals(knownRetained)) {
             knownRetained = retained;
             executor.execute(() -> planner.replaceRetained(retained));
         }
         outstandingPlanCount++;
-        var _ = CompletableFuture.supplyAsync(() -> runPlanner(demands, view, onPlan, onRefusals), executor)
+        var _ = CompletableFuture.supplyAsync(() -> runPlanner(demands, view, onPlan, onVerdicts), executor)
                 .whenComplete((callback, error) -> loop.execute(() -> {
                     outstandingPlanCount--;
                     if (error == null) {
@@ -64,6 +63,10 @@ final class PlannerQueue {
         executor.execute(() -> planner.observeTransfer(cover, actualBytes));
     }
 
+    void forgetCover(WindowPlan.Cover cover) {
+        executor.execute(() -> planner.forgetCover(cover));
+    }
+
     void rejectDeterminedKeys(AggregateDefinition definition) {
         executor.execute(() -> planner.rejectDeterminedKeys(definition));
     }
@@ -73,18 +76,18 @@ final class PlannerQueue {
             Map<Attempt, QueryDemand> demands,
             ClusterView view,
             Consumer<WindowPlan> onPlan,
-            Consumer<Map<Attempt, Failure>> onRefusals) {
+            Consumer<Map<Attempt, TransferLimit.Verdict>> onVerdicts) {
         List<QueryDemand> queries = List.copyOf(demands.values());
         if (demands.keySet().iterator().next().key.explainMode() == ExplainMode.PLAN) {
             WindowPlan plan = planner.explain(queries, view, options.planningBudget());
             return () -> onPlan.accept(plan);
         }
-        Map<Attempt, Failure> refusals = new LinkedHashMap<>();
+        Map<Attempt, TransferLimit.Verdict> verdicts = new LinkedHashMap<>();
         demands.forEach((attempt, demand) -> options.transferLimit()
-                .findRefusal(demand.fragments(), attempt.key.compiled().returnsEveryCell(), planner, view)
-                .ifPresent(failure -> refusals.put(attempt, failure)));
-        if (!refusals.isEmpty()) {
-            return () -> onRefusals.accept(refusals);
+                .findVerdict(attempt.key.compiled(), demand.fragments(), planner, view)
+                .ifPresent(verdict -> verdicts.put(attempt, verdict)));
+        if (!verdicts.isEmpty()) {
+            return () -> onVerdicts.accept(verdicts);
         }
         WindowPlan plan = planner.plan(queries, view, options.planningBudget());
         return () -> onPlan.accept(plan);

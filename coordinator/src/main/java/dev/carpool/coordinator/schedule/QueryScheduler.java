@@ -20,6 +20,9 @@ public interface QueryScheduler extends AutoCloseable {
     /** Returns the number of queries that wait for an unreachable site. */
     int getBlockedQueryCount();
 
+    /** Limits the distinct queries that run at once. The others wait, and start in turn by user. */
+    void setRunningLimit(int queryCount);
+
     /** Returns the recent windows that planned a query, or all if queryId is 0, as the JSON of {@code GET /v1/windows}. */
     List<?> getWindows(long queryId);
 
@@ -56,6 +59,7 @@ public interface QueryScheduler extends AutoCloseable {
      */
     record ScheduledQuery(
             long queryId,
+            String userName,
             CompiledQuery compiled,
             ExplainMode explainMode,
             long minVersion,

@@ -161,6 +161,17 @@ final class QueryTracker {
         }
     }
 
+    /** Ends an attempt that may be too large, before it is planned. */
+    void applyVerdict(Attempt attempt, TransferLimit.Verdict verdict) {
+        switch (verdict) {
+            case TransferLimit.Refuse(Failure failure) -> failAttempt(attempt, failure);
+            case TransferLimit.CountFirst(CompiledQuery countQuery, CompiledQuery original) -> {
+                attempt.members.forEach(query -> query.deferred = original);
+                replaceQuery(attempt, countQuery);
+            }
+        }
+    }
+
     /** Runs the queries of an outdated attempt again, at a newer version. */
     void rerunAttempt(Attempt attempt, long latestCommitVersion) {
         Metrics.counter("carpool.scheduler.reruns").increment();
@@ -223,6 +234,13 @@ final class QueryTracker {
     }
 
     private void completeQuery(PendingQuery query, Attempt attempt, ResultHandle result) {
+        if (query.deferred != null) {
+            query.compiled = query.deferred;
+            query.explainMode = query.request.explainMode();
+            query.deferred = null;
+            enqueue(query);
+            return;
+        }
         answerCount.incrementAndGet();
         unsharedBytes.addAndGet(attempt.unsharedBytes);
         Metrics.counter("carpool.links.estimated_unshared.bytes").increment((double) attempt.unsharedBytes);

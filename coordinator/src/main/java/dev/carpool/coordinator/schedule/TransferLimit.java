@@ -1,23 +1,40 @@
 package dev.carpool.coordinator.schedule;
 
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.SqlText;
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.Fragment;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.config.Settings;
+import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.planner.ClusterView;
 import dev.carpool.planner.Planner;
 import dev.carpool.planner.protocol.Failure;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 
-/** Refuses a query by its estimated bytes, before any site scans for it. Sites and hubs also limit the actual bytes. */
+/**
+ * Stops a query that is too large before any site encodes its rows. The selectivity of a predicate can be a guess, so a
+ * filtered fragment is never refused by its estimate alone. Sites and hubs also limit the actual bytes.
+ */
 record TransferLimit(long maxSiteMib, long maxFragmentMib, long maxResultMib) {
-    /** A result counts each value as its text plus 4, which is more than this many times its compressed size. */
-    private static final int RESULT_EXPANSION = 4;
+    /** A result counts each value as its characters plus this many bytes. */
+    private static final int VALUE_OVERHEAD_BYTES = 4;
 
-    /** The selectivity of a predicate can be a guess, so such an estimate must exceed a limit by this factor. */
-    private static final int PREDICATE_MARGIN = 30;
+    /** Rows are counted first once their compressed size may be this share of the largest result. */
+    private static final int COUNT_THRESHOLD_DIVISOR = 16;
+
+    /** What to do with a query instead of planning it. */
+    sealed interface Verdict {}
+
+    record Refuse(Failure failure) implements Verdict {}
+
+    /** Runs a query that counts the rows and fails if there are too many, and then the original. */
+    record CountFirst(CompiledQuery countQuery, CompiledQuery original) implements Verdict {}
 
     static TransferLimit from(Settings settings) {
         return new TransferLimit(
@@ -27,31 +44,53 @@ record TransferLimit(long maxSiteMib, long maxFragmentMib, long maxResultMib) {
     }
 
     /** Runs on the planner's thread. A derived source, such as the first rows of each site, has no usable estimate. */
-    Optional<Failure> findRefusal(List<Slice> fragments, boolean returnsEveryCell, Planner planner, ClusterView view) {
-        return fragments.stream()
-                .filter(fragment -> fragment.definition().source() instanceof Source.Table)
-                .flatMap(fragment -> findRefusal(fragment, returnsEveryCell, planner, view).stream())
-                .findFirst();
+    Optional<Verdict> findVerdict(CompiledQuery query, List<Slice> fragments, Planner planner, ClusterView view) {
+        for (Slice fragment : fragments) {
+            if (!(fragment.definition().source() instanceof Source.Table)) {
+                continue;
+            }
+            if (query.returnsEveryRow()
+                    && planner.findEstimateAbove(fragment, view, (maxResultMib << 20) / COUNT_THRESHOLD_DIVISOR)
+                            .isPresent()) {
+                return Optional.of(createCountFirst(query));
+            }
+            long siteLimit = (maxSiteMib << 20) * fragment.sites().getSize();
+            long hubLimit = (maxFragmentMib << 20) * view.topology().hubs().size();
+            OptionalLong estimate = fragment.definition().predicate().isEmpty()
+                    ? planner.findEstimateAbove(fragment, view, Math.min(siteLimit, hubLimit))
+                    : OptionalLong.empty();
+            if (estimate.isPresent()) {
+                return Optional.of(new Refuse(Failure.of(
+                        ErrorCode.PROGRAM_LIMIT_EXCEEDED,
+                        "The query would transfer an estimated %d MiB from the sites, and exceed %s; add a filter or an aggregate"
+                                .formatted(
+                                        estimate.getAsLong() >> 20,
+                                        siteLimit < hubLimit
+                                                ? "query.max_site_transfer_mib=" + maxSiteMib
+                                                : "hub.max_fragment_mib=" + maxFragmentMib))));
+            }
+        }
+        return Optional.empty();
     }
 
-    private Optional<Failure> findRefusal(Slice fragment, boolean returnsEveryCell, Planner planner, ClusterView view) {
-        long siteLimit = (maxSiteMib << 20) * fragment.sites().getSize();
-        long hubLimit = (maxFragmentMib << 20) * view.topology().hubs().size();
-        long resultLimit = returnsEveryCell ? (maxResultMib << 20) / RESULT_EXPANSION : Long.MAX_VALUE;
-        long limit = Math.min(siteLimit, Math.min(hubLimit, resultLimit));
-        OptionalLong estimate = planner.findEstimateAbove(
-                fragment, view, fragment.definition().predicate().isEmpty() ? limit : limit * PREDICATE_MARGIN);
-        if (estimate.isEmpty()) {
-            return Optional.empty();
-        }
-        String setting = limit == resultLimit
-                ? "result.max_mib=" + maxResultMib
-                : limit == siteLimit
-                        ? "query.max_site_transfer_mib=" + maxSiteMib
-                        : "hub.max_fragment_mib=" + maxFragmentMib;
-        return Optional.of(Failure.of(
-                ErrorCode.PROGRAM_LIMIT_EXCEEDED,
-                "The query would transfer an estimated %d MiB of compressed rows, and exceed %s; add a filter, an aggregate or a LIMIT"
-                        .formatted(estimate.getAsLong() >> 20, setting)));
+    private CountFirst createCountFirst(CompiledQuery query) {
+        Fragment rows = query.fragments().getFirst();
+        Fragment count = new Fragment(
+                new AggregateDefinition(
+                        rows.definition().source(), rows.definition().predicate(), List.of(), List.of()),
+                rows.siteFilter(),
+                rows.dates(),
+                rows.dateFilter());
+        String sql = """
+                SELECT CASE WHEN sum(%1$s) > %2$d THEN error('%3$s: The result would have ' || sum(%1$s) \
+                || ' rows, and exceed result.max_mib=%4$d; add a filter, an aggregate or a LIMIT') ELSE '' END FROM %5$s""".formatted(
+                Cells.ROW_COUNT.name(),
+                (maxResultMib << 20) / VALUE_OVERHEAD_BYTES / query.columns().size(),
+                ErrorCode.PROGRAM_LIMIT_EXCEEDED.getSqlState(),
+                maxResultMib,
+                SqlText.quoteIdentifier(CompiledQuery.getFragmentName(0)));
+        return new CountFirst(
+                new CompiledQuery(List.of(count), sql, Map.of(), query.columns().subList(0, 1)),
+                new CompiledQuery(query.fragments(), query.residualSql(), query.referenceColumns(), query.columns()));
     }
 }

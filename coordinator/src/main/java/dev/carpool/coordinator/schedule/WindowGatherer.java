@@ -2,8 +2,11 @@ package dev.carpool.coordinator.schedule;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
 import java.util.SequencedSet;
 
 /**
@@ -16,7 +19,8 @@ final class WindowGatherer {
     private final EventLoop loop;
     private final SchedulerOptions options;
     private final Runnable onDue;
-    private final SequencedSet<PendingQuery> queries = new LinkedHashSet<>();
+    private final SequencedMap<String, SequencedSet<PendingQuery>> queriesByUser = new LinkedHashMap<>();
+    private int queryCount;
     private long firstArrivalNanos;
     private long lastArrivalNanos;
     private boolean isTimerSet;
@@ -30,35 +34,48 @@ final class WindowGatherer {
 
     void add(PendingQuery query) {
         lastArrivalNanos = loop.getNanos();
-        if (queries.isEmpty()) {
+        if (queryCount == 0) {
             firstArrivalNanos = lastArrivalNanos;
         }
-        queries.add(query);
+        if (queriesByUser
+                .computeIfAbsent(query.request.userName(), _ -> new LinkedHashSet<>())
+                .add(query)) {
+            queryCount++;
+        }
         if (!isTimerSet) {
             setTimer();
         }
     }
 
     void remove(PendingQuery query) {
-        queries.remove(query);
+        SequencedSet<PendingQuery> queries = queriesByUser.get(query.request.userName());
+        if (queries != null && queries.remove(query)) {
+            queryCount--;
+            if (queries.isEmpty()) {
+                queriesByUser.remove(query.request.userName());
+            }
+        }
     }
 
     boolean isDue() {
-        return !queries.isEmpty() && getRemainingNanos() <= 0;
+        return queryCount > 0 && getRemainingNanos() <= 0;
     }
 
-    /** Removes the oldest queries. */
+    /** Removes the oldest query of each user in turn. */
     List<PendingQuery> takeQueries(int maxCount) {
         List<PendingQuery> taken = new ArrayList<>();
-        while (taken.size() < maxCount && !queries.isEmpty()) {
-            taken.add(queries.removeFirst());
+        while (taken.size() < maxCount && queryCount > 0) {
+            Map.Entry<String, SequencedSet<PendingQuery>> user = queriesByUser.firstEntry();
+            queriesByUser.putLast(user.getKey(), user.getValue());
+            taken.add(user.getValue().getFirst());
+            remove(taken.getLast());
         }
         return taken;
     }
 
     private long getRemainingNanos() {
         long gapNanos = Math.clamp(
-                GAP_PER_QUERY.toNanos() * queries.size(),
+                GAP_PER_QUERY.toNanos() * queryCount,
                 options.minWindowGap().toNanos(),
                 options.maxWindowGap().toNanos());
         long now = loop.getNanos();
@@ -73,7 +90,7 @@ final class WindowGatherer {
             isTimerSet = false;
             if (isDue()) {
                 onDue.run();
-            } else if (!queries.isEmpty()) {
+            } else if (queryCount > 0) {
                 setTimer();
             }
         });

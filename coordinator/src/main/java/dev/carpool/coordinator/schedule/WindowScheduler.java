@@ -58,6 +58,7 @@ final class WindowScheduler implements QueryScheduler {
     private final Set<PendingQuery> pendingQueries = ConcurrentHashMap.newKeySet();
     private long nextWindowId;
     private volatile long currentVersion;
+    private volatile int runningLimit = Integer.MAX_VALUE;
     private volatile boolean isClosed;
 
     /**
@@ -108,6 +109,11 @@ final class WindowScheduler implements QueryScheduler {
             loop.execute(() -> tracker.submit(query));
         }
         return query.outcome;
+    }
+
+    @Override
+    public void setRunningLimit(int queryCount) {
+        runningLimit = queryCount;
     }
 
     @Override
@@ -187,7 +193,7 @@ final class WindowScheduler implements QueryScheduler {
 
     /** A due window keeps gathering while the planner is busy, no hub is live or too many attempts are running. */
     private void closeWindowIfDue() {
-        int capacity = options.maxRunningQueries() - tracker.getRunningAttemptCount();
+        int capacity = Math.min(options.maxRunningQueries(), runningLimit) - tracker.getRunningAttemptCount();
         if (gatherer.isDue() && capacity > 0 && !planner.isBusy() && monitor.isReady()) {
             List<Window> windows = tracker.createWindows(gatherer.takeQueries(capacity));
             currentVersion = versions.getCurrentVersion();
@@ -229,8 +235,8 @@ final class WindowScheduler implements QueryScheduler {
                     dispatchWindow(window, plan);
                     closeWindowIfDue();
                 },
-                refusals -> {
-                    refusals.forEach(tracker::failAttempt);
+                verdicts -> {
+                    verdicts.forEach(tracker::applyVerdict);
                     planWindow(window);
                 },
                 error -> bisectWindow(window, error));

@@ -65,6 +65,9 @@ final class TestingSimulation {
     private final Deque<Submission> unchecked = new ArrayDeque<>();
     private long term;
 
+    /** The user of the next submissions. */
+    String userName = "analyst";
+
     /** An acknowledged query. It outlives a leader, as it does in the query log. */
     static final class Submission {
         final ScheduledQuery query;
@@ -135,8 +138,8 @@ final class TestingSimulation {
     }
 
     Submission submit(CompiledQuery compiled, ExplainMode mode, long minVersion) {
-        Submission submission =
-                new Submission(new ScheduledQuery(submissions.size() + 1, compiled, mode, minVersion, 0, TIMEOUT));
+        Submission submission = new Submission(
+                new ScheduledQuery(submissions.size() + 1, userName, compiled, mode, minVersion, 0, TIMEOUT));
         submissions.add(submission);
         execute(submission);
         return submission;

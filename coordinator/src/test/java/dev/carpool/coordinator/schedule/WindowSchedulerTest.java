@@ -19,6 +19,7 @@ import dev.carpool.core.query.CompiledQuery;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -35,6 +36,49 @@ class WindowSchedulerTest {
         simulation.runFor(Duration.ofMillis(5));
 
         assertThat(simulation.scheduler.getWindows(0)).hasSize(1);
+    }
+
+    @Test
+    void startsTheQueriesOfEachUserInTurnUnderARunningLimit() {
+        simulation.scheduler.setRunningLimit(2);
+        List<Submission> heavy = IntStream.range(0, 40)
+                .mapToObj(index -> simulation.submit("SELECT " + index, Sites.ALL))
+                .toList();
+        simulation.userName = "light";
+        Submission light = simulation.submit("SELECT -1", Sites.ALL);
+        simulation.runFor(Duration.ofSeconds(20));
+
+        assertThat(heavy)
+                .allSatisfy(submission -> assertThat(submission.outcome).isCompleted());
+        assertThat(light.outcome).isCompleted();
+        assertThat(light.completedAtNanos).isLessThan(heavy.get(4).completedAtNanos);
+    }
+
+    @Test
+    void refusesAnOversizedTransferAndRunsTheRestOfItsWindow() {
+        TestingSimulation limited = new TestingSimulation(1, 3, Map.of("query.max_site_transfer_mib", "0"));
+        Submission oversized = limited.submit("SELECT 1", Sites.ALL);
+        Submission other = limited.submit("SELECT 2", Sites.NONE);
+        limited.runFor(SECOND);
+
+        assertThat(oversized.getError().getCode()).isEqualTo(ErrorCode.PROGRAM_LIMIT_EXCEEDED);
+        assertThat(other.outcome).isCompleted();
+        assertThat(limited.scheduler.getWindows(0))
+                .allSatisfy(window -> assertThat(window.coverCount()).isZero());
+    }
+
+    @Test
+    void countsTheRowsOfALargeResultFirstAndAnswersWithTheOriginalQuery() {
+        TestingSimulation limited = new TestingSimulation(1, 3, Map.of("result.max_mib", "0"));
+        CompiledQuery query = TestingSimulation.createQuery("SELECT 1", Sites.ALL, "a");
+        Submission submission = limited.submit(
+                new CompiledQuery(query.fragments(), query.residualSql(), Map.of(), query.columns(), true),
+                ExplainMode.NONE,
+                0);
+        limited.runFor(SECOND);
+
+        assertThat(limited.scheduler.getWindows(0)).hasSize(2);
+        assertThat(limited.getAnswer(submission).residualSql()).isEqualTo("SELECT 1");
     }
 
     @Test

@@ -13,14 +13,14 @@ import java.util.Map;
  *
  * @param residualSql returns one VARCHAR per column, in PostgreSQL's text format and in the answer's order
  * @param referenceColumns the reference columns that the residual reads, by table name
- * @param returnsEveryCell whether the answer is known to have at least one row for each cell of the only fragment
+ * @param returnsEveryRow whether the answer is known to have one row for each source row of the only fragment
  */
 public record CompiledQuery(
         List<Fragment> fragments,
         String residualSql,
         Map<String, List<String>> referenceColumns,
         List<ResultColumn> columns,
-        boolean returnsEveryCell) {
+        boolean returnsEveryRow) {
     /** A token in residualSql that the executor replaces with the snapshot version, as an integer literal. */
     public static final String SNAPSHOT_VERSION_TOKEN = "\0snapshot_version\0";
 

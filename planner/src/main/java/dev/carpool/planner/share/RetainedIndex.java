@@ -37,6 +37,7 @@ final class RetainedIndex {
     private final Map<Slice, Integer> remainingReportCounts = new LinkedHashMap<>();
 
     private List<Slice> reported = List.of();
+    private boolean isOutdated;
 
     RetainedIndex(Catalog catalog, CostModel costModel) {
         this.catalog = catalog;
@@ -61,10 +62,20 @@ final class RetainedIndex {
 
     /** Forgets the covers that were planned after the first plannedCount. */
     void truncatePlanned(int plannedCount) {
-        if (plannedCount < getPlannedCount()) {
-            remainingReportCounts.keySet().stream().skip(plannedCount).toList().forEach(remainingReportCounts::remove);
+        remainingReportCounts.keySet().stream().skip(plannedCount).toList().forEach(this::removePlanned);
+    }
+
+    void removePlanned(Slice cover) {
+        isOutdated |= remainingReportCounts.remove(cover) != null;
+    }
+
+    /** Applies the removals of planned covers, and returns whether there were any. */
+    boolean rebuildIfOutdated() {
+        boolean wasOutdated = isOutdated;
+        if (wasOutdated) {
             rebuildHoldings();
         }
+        return wasOutdated;
     }
 
     void replace(List<Slice> retained) {
@@ -114,6 +125,7 @@ final class RetainedIndex {
     }
 
     private void rebuildHoldings() {
+        isOutdated = false;
         holdings.values().forEach(holding -> holding.sitesByDates = new HashMap<>());
         Stream.concat(reported.stream(), remainingReportCounts.keySet().stream())
                 .forEach(slice -> getHolding(slice).add(slice));

@@ -82,8 +82,11 @@ public final class SharingSearch {
         return () -> {
             creditBytes = savedCreditBytes;
             retained.truncatePlanned(plannedCount);
-            sourcesWithViolation.forEach(retained::removeDetermined);
         };
+    }
+
+    public void forgetCover(Slice cover) {
+        retained.removePlanned(cover);
     }
 
     public void rejectDeterminedKeys(Source source) {
@@ -94,6 +97,9 @@ public final class SharingSearch {
 
     /** Returns a partition of the requests into groups. Once isExpired holds, the remaining requests stay unshared. */
     public List<Group> search(List<Request> requests, ClusterView view, BooleanSupplier isExpired) {
+        if (retained.rebuildIfOutdated()) {
+            sourcesWithViolation.forEach(retained::removeDetermined);
+        }
         WaitLimit waitLimit = WaitLimit.forTopology(view.topology());
         if (view.connectedSites().values().stream().anyMatch(sites -> sites.contains(SiteLink.REFERENCE_SITE_ID))) {
             return share(requests, waitLimit, isExpired);

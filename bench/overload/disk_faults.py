@@ -1,0 +1,125 @@
+#!/usr/bin/env python3
+"""Fills or corrupts the disk of one node at a time under a checked replay. Run it with `unshare --mount`, as root."""
+
+import argparse
+import contextlib
+import os
+import random
+import shutil
+import subprocess
+import sys
+import time
+from collections import Counter
+from collections.abc import Iterator
+from pathlib import Path
+
+from local_cluster import LocalCluster, add_cluster_arguments, print_figures, wait_until
+
+FAULT_DURATION_S = 20
+BLOCK_BYTES = 4096
+
+
+def move_to_tmpfs(cluster: LocalCluster, name: str) -> Path:
+    directory = Path(cluster.get_node(name)["data_directory"])
+    original = directory.rename(directory.with_name("original-data"))
+    directory.mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=256m", "tmpfs", str(directory)], check=True)
+    shutil.copytree(original, directory, dirs_exist_ok=True)
+    return directory
+
+
+def fill_disk(directory: Path) -> None:
+    with contextlib.suppress(OSError), (directory / "filler").open("ab", buffering=0) as file:
+        while True:
+            file.write(bytes(1 << 20))
+
+
+def corrupt_files(directory: Path, pattern: str) -> None:
+    """Inverts one byte in every block, after the headers of a DuckDB file."""
+    for path in directory.glob(pattern):
+        with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
+            for offset in range(3 * BLOCK_BYTES + 100, path.stat().st_size, BLOCK_BYTES):
+                os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 0xFF]), offset)
+
+
+def run_probe_query(cluster: LocalCluster, generator: random.Random) -> str:
+    """Needs a transfer that no hub holds, and takes 200 kB in the query log."""
+    sql = (
+        f"SELECT max(m) FROM (SELECT receipt_id, product_id, max(md5(sold_at::text || '{generator.randrange(10**6)}')) AS m "
+        f"FROM sales WHERE sale_date >= '2026-10-01' GROUP BY 1, 2) t -- {'x' * 200_000}"
+    )
+    outcome = cluster.run_query(sql, 10_000, "coordinator-3")
+    return str(outcome["error"]["code"] if outcome.get("error") else outcome["state"])
+
+
+def commit_empty_transaction(cluster: LocalCluster) -> int:
+    """Deletes missing rows, which fills the commit log and leaves the oracle's data unchanged."""
+    rows = [{"site_id": 1, "receipt_id": -index, "line_number": 1} for index in range(1, 2000)]
+    changes = [{"table": "sales", "operation": "delete", "row": row} for row in rows]
+    return cluster.send_request("site-1", "POST", "/v1/transactions", {"changes": changes}).status
+
+
+@contextlib.contextmanager
+def report_recovery(cluster: LocalCluster, case: str, name: str, outcomes: Counter[str]) -> Iterator[None]:
+    yield
+    health = cluster.send_request(name, "GET", "/health").text
+    (Path(cluster.get_node(name)["data_directory"]) / "filler").unlink(missing_ok=True)
+    generator = random.Random(case + " recovery")
+    recovery_s = wait_until(
+        lambda: cluster.send_request(name, "GET", "/health").status == 200
+        and run_probe_query(cluster, generator) == "succeeded",
+        60,
+    )
+    print_figures(case, outcomes=outcomes, health=health, recovery_s=recovery_s and round(recovery_s, 1))
+
+
+def run_case(cluster: LocalCluster, name: str, corrupt_pattern: str | None) -> None:
+    case = f"{name} full" if corrupt_pattern is None else f"{name} corrupt {corrupt_pattern}"
+    directory = Path(cluster.get_node(name)["data_directory"])
+    generator = random.Random(0 if corrupt_pattern else case)
+    outcomes: Counter[str] = Counter()
+    with report_recovery(cluster, case, name, outcomes):
+        deadline = time.monotonic() + FAULT_DURATION_S
+        while time.monotonic() < deadline:
+            if corrupt_pattern is None:
+                fill_disk(directory)
+            else:
+                corrupt_files(directory, corrupt_pattern)
+            outcomes[run_probe_query(cluster, generator)] += 1
+            outcomes[f"transaction_{commit_empty_transaction(cluster)}"] += 1
+
+
+def corrupt_site_database(cluster: LocalCluster) -> None:
+    """This loses data, so it runs last. The restart empties the site's buffer cache."""
+    cluster.kill_node("site-1")
+    cluster.run_cluster_command("start-node", "site-1")
+    corrupt_files(Path(cluster.get_node("site-1")["data_directory"]), "site.duckdb")
+    outcome = cluster.run_query("SELECT max(md5(s::text)) FROM (SELECT sold_at AS s FROM sales) t", 20_000)
+    health = cluster.send_request("site-1", "GET", "/health").text
+    print_figures("site-1 corrupt site.duckdb", error=outcome.get("error"), health=health)
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    add_cluster_arguments(parser)
+    cluster = LocalCluster(parser.parse_args())
+    with cluster.run_nodes({"raft.snapshot_entries": 100, "hub.memory_mib": 128, "retention.fragment_cache_mib": 1}):
+        cluster.run_cluster_command("down")
+        for name in ("hub-1", "site-1", "coordinator-1"):
+            move_to_tmpfs(cluster, name)
+        cluster.run_cluster_command("up")
+        replay = cluster.start_replay("--duration=210", "--rate=7200", "--write-multiplier=200")
+        time.sleep(10)
+        run_case(cluster, "hub-1", None)
+        run_case(cluster, "site-1", None)
+        run_case(cluster, "coordinator-1", None)
+        run_case(cluster, "site-1", "spool/*")
+        run_case(cluster, "hub-1", "cells.duckdb")
+        run_case(cluster, "hub-1", "results/*")
+        exit_code = replay.wait()
+        corrupt_site_database(cluster)
+        return exit_code
+
+
+if __name__ == "__main__":
+    sys.exit(main())

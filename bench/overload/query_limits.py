@@ -1,0 +1,162 @@
+#!/usr/bin/env python3
+"""Sends oversized, failing, cancelled and unread queries beside ordinary ones. Needs stores of realistic size."""
+
+import argparse
+import contextlib
+import json
+import socket
+import statistics
+import subprocess
+import time
+from collections import Counter
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from urllib.parse import urlsplit
+
+from local_cluster import Json, LocalCluster, add_cluster_arguments, print_figures, wait_until
+
+CONSUMER_COUNT = 300
+MILLION_ROWS_SQL = "SELECT * FROM sales WHERE site_id IN (1, 2) AND sale_date > '2026-12-14'"
+RAW_ROW_QUERIES = [
+    "SELECT * FROM sales",
+    "SELECT * FROM sales ORDER BY net_amount",
+    "SELECT * FROM sales JOIN products USING (product_id)",
+    "SELECT * FROM sales WHERE quantity <> 0.001",
+    "SELECT * FROM (SELECT *, rank() OVER (ORDER BY net_amount) AS r FROM sales) t WHERE r = 1",
+    "SELECT * FROM sales WHERE sold_at BETWEEN '2026-06-01 12:00' AND '2026-06-01 12:01'",
+    "SELECT * FROM sales LIMIT 10",
+]
+OVERSIZED_QUERIES = {
+    "2 MB of SQL": "SELECT 1 -- " + "x" * 2_000_000,
+    "5,000 parentheses": "SELECT " + "(" * 5000 + "1" + ")" * 5000,
+    "50,000 additions": "SELECT 1" + " + net_amount" * 50_000 + " FROM sales",
+    "2,000 columns": "SELECT 1" + ", 1" * 1999,
+    "cube of 13 keys": f"SELECT count(*) FROM sales GROUP BY CUBE ({', '.join(f'quantity + {n}' for n in range(13))})",
+    "a billion result rows": "SELECT repeat('x', 1000) || n FROM generate_series(1, 1000000000) n",
+}
+
+
+@contextlib.contextmanager
+def measure_case(cluster: LocalCluster, case: str) -> Iterator[Json]:
+    """Prints the figures that the body adds, with its duration and its bytes on site links."""
+    figures: Json = {}
+    start_bytes = cluster.count_link_bytes()
+    start = time.monotonic()
+    yield figures
+    seconds = round(time.monotonic() - start, 2)
+    print_figures(case, **figures, seconds=seconds, link_bytes=cluster.count_link_bytes() - start_bytes)
+
+
+def describe_outcome(outcome: Json) -> str:
+    return str(outcome["error"]["code"] if outcome.get("error") else outcome["state"])
+
+
+def run_consumers(cluster: LocalCluster, statements: list[str]) -> list[Json]:
+    with ThreadPoolExecutor(len(statements)) as pool:
+        return list(pool.map(cluster.run_query, statements))
+
+
+def check_size_limits(cluster: LocalCluster) -> None:
+    for case, sql in [*zip(RAW_ROW_QUERIES, RAW_ROW_QUERIES), *OVERSIZED_QUERIES.items()]:
+        with measure_case(cluster, case) as figures:
+            outcome = cluster.run_query(sql)
+            figures.update(error=outcome.get("error"), row_count=outcome.get("row_count"))
+    change = {"table": "sales", "operation": "delete", "row": {"site_id": 1, "receipt_id": -1, "line_number": 1}}
+    for change_count in (100_001, 200_000):
+        with measure_case(cluster, f"a transaction of {change_count} changes") as figures:
+            response = cluster.send_request("site-1", "POST", "/v1/transactions", {"changes": [change] * change_count})
+            figures.update(status=response.status, body=response.text)
+
+
+def check_million_rows(cluster: LocalCluster) -> str:
+    """Returns the query id."""
+    with measure_case(cluster, "a million rows") as figures:
+        page = first_page = cluster.run_query(MILLION_ROWS_SQL, 300_000)
+        read_count = len(page["rows"])
+        while page["next_url"]:
+            page = cluster.send_request("coordinator-1", "GET", page["next_url"]).parse_json()
+            read_count += len(page["rows"])
+        figures.update(row_count=first_page["row_count"], read_count=read_count)
+    return str(first_page["query_id"])
+
+
+def check_failing_expression(cluster: LocalCluster) -> None:
+    template = "SELECT sum(net_amount {} (line_number - 1)) + {} FROM sales WHERE sale_date > '2026-11-30'"
+    statements = [template.format("/" if index == 150 else "*", index) for index in range(CONSUMER_COUNT)]
+    with measure_case(cluster, "one failing expression") as figures:
+        outcomes = run_consumers(cluster, statements)
+        figures.update(outcomes=Counter(map(describe_outcome, outcomes)), failing=describe_outcome(outcomes[150]))
+
+
+def check_cancellation(cluster: LocalCluster) -> None:
+    template = (
+        "SELECT count(*) + {} FROM (SELECT customer_id, product_id FROM sales "
+        "WHERE sale_date BETWEEN '2026-{month}-01' AND '2026-{month}-28' GROUP BY 1, 2) t"
+    )
+    for month, survivor_count in (("03", 1), ("04", 0)):
+        with measure_case(cluster, f"a cancellation and a timeout, with {survivor_count} other consumer") as figures:
+            submissions = [
+                cluster.submit_query(template.format(index, month=month), 300 if index == 1 else 60_000)
+                for index in range(2 + survivor_count)
+            ]
+            time.sleep(0.2)
+            cluster.send_request("coordinator-1", "DELETE", f"/v1/queries/{submissions[0].parse_json()['query_id']}")
+            outcomes = [cluster.await_outcome(submission) for submission in submissions]
+            release_s = wait_until(lambda: cluster.read_metric("hub-1", "carpool_hub_open_windows") == 0, 30)
+            figures.update(states=[outcome["state"] for outcome in outcomes], release_s=release_s)
+            time.sleep(10)
+
+
+@contextlib.contextmanager
+def stall_clients(cluster: LocalCluster, query_id: str) -> Iterator[None]:
+    """An HTTP client requests 50 pages and reads none, and psql blocks on its output after the first rows."""
+    coordinator = cluster.get_node("coordinator-1")
+    address = urlsplit(coordinator["http_url"])
+    request = f"GET /v1/queries/{query_id}?page={{}} HTTP/1.1\r\nHost: {address.netloc}\r\n"
+    request += f"Authorization: Bearer {cluster.get_token()}\r\n\r\n"
+    command = ["psql", coordinator["postgres_url"], "-A", "-v", "FETCH_COUNT=1000", "-c", MILLION_ROWS_SQL]
+    with (
+        socket.create_connection((address.hostname, address.port or 80)) as connection,
+        subprocess.Popen(command, stdout=subprocess.PIPE) as psql,
+    ):
+        try:
+            connection.sendall("".join(map(request.format, range(50))).encode())
+            if psql.stdout is None or not psql.stdout.readline():
+                raise RuntimeError(f"psql returned no row: exit_code={psql.wait()}")
+            yield
+        finally:
+            psql.kill()
+
+
+def check_stalled_clients(cluster: LocalCluster, query_id: str) -> None:
+    template = "SELECT channel, sum(net_amount) + {} FROM sales WHERE sale_date > '2026-12-14' GROUP BY 1"
+    seconds: dict[bool, list[float]] = {False: [], True: []}
+    outcomes: Counter[str] = Counter()
+    for round_index, is_stalled in enumerate([False, False, True, False, True, False, True]):
+        with stall_clients(cluster, query_id) if is_stalled else contextlib.nullcontext():
+            for repeat in range(3):
+                offset = (3 * round_index + repeat) * CONSUMER_COUNT
+                start = time.monotonic()
+                answers = run_consumers(cluster, [template.format(offset + n) for n in range(CONSUMER_COUNT - 1)])
+                if round_index > 0:
+                    seconds[is_stalled].append(round(time.monotonic() - start, 2))
+                outcomes.update(map(describe_outcome, answers))
+    medians = {"normal_s": statistics.median(seconds[False]), "stalled_s": statistics.median(seconds[True])}
+    print_figures("stalled clients", **medians, runs=json.dumps(seconds), outcomes=outcomes)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    add_cluster_arguments(parser)
+    cluster = LocalCluster(parser.parse_args())
+    with cluster.run_nodes({}, "--coordinators=1"):
+        cluster.run_query("SELECT count(*) FROM sales")
+        check_size_limits(cluster)
+        check_failing_expression(cluster)
+        check_cancellation(cluster)
+        check_stalled_clients(cluster, check_million_rows(cluster))
+        print_figures("memory", peak_memory_mib=cluster.get_peak_memory_mib())
+
+
+if __name__ == "__main__":
+    main()
