@@ -39,7 +39,7 @@ def wait_for_busiest_hub(replay: Replay, min_finished_count: int) -> str:
 
     def find_hub() -> bool:
         for window in cluster.get_json(leader, "/v1/windows"):
-            if window["window_id"] not in window_ids and window["query_count"] >= 10:
+            if window["window_id"] not in window_ids:
                 window_ids.add(window["window_id"])
                 plan = cluster.get_json(leader, f"/v1/windows/{window['window_id']}")
                 for query in plan["queries"]:
@@ -50,6 +50,8 @@ def wait_for_busiest_hub(replay: Replay, min_finished_count: int) -> str:
         count, hub = max(((len(ids & unfinished_ids), hub) for hub, ids in ids_by_hub.items()), default=(0, ""))
         replay.case.figures |= {"hub": hub, "queries_on_hub": count}
         finished_count = sum(query.finished_at is not None for query in replay.get_queries(BURST_PREFIX))
+        if finished_count == cluster.environment.burst_size:
+            raise RuntimeError("The burst ended before a hub held 300 unfinished queries; increase --burst-size")
         return count >= 300 and finished_count >= min_finished_count
 
     wait_until(find_hub, "a hub with 300 unfinished queries")

@@ -76,16 +76,15 @@ def cut_off_site(cluster: Cluster, name: str, site_id: int, kills_hub: bool) -> 
     case.figures["site_bytes_before_return"] = bytes_before
     case.figures["site_bytes_after_return"] = bytes_after - bytes_before
     case.require(all(query.answer for query in replay.get_queries(stale_probe)), "no covered query fails")
-    case.require(
-        all(query.error.get("code") == "08006" and str(site_id) in query.error["message"].rpartition("site")[2]
-            for query in replay.get_failed_queries()),
-        "every error is 08006 and names the site",
-    )  # fmt: skip
-    case.require(
-        all(site_id in query.answer["lagging_sites"] for query in replay.get_queries()
-            if query.answer and query.answer["stale"]),
-        "every stale answer names the site",
-    )  # fmt: skip
+    for query in replay.get_failed_queries():
+        # A query that is running again when its timeout ends, after the site's return, fails with 57014.
+        has_returned = query.error.get("received_at_ms", 0) / 1000 > replay.started_at + OUTAGE_END_S
+        codes = ("08006", "57014") if has_returned else ("08006",)
+        is_explicit = query.error.get("code") in codes and f"site_ids=[{site_id}]" in query.error["message"]
+        case.require(is_explicit, "every error is a timeout that names the site")
+    for query in replay.get_queries():
+        if query.answer and query.answer["stale"]:
+            case.require(site_id in query.answer["lagging_sites"], "every stale answer names the site")
     if site_id != 0:
         (uncovered,) = replay.get_queries("uncovered")
         case.require(uncovered.error and uncovered.get_wait_s() >= QUERY_TIMEOUT_S, "an uncovered query waits and fails")

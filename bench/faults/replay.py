@@ -29,7 +29,7 @@ class Case:
     misses: list[str] = field(default_factory=list)
 
     def require(self, condition: object, requirement: str) -> None:
-        if not condition:
+        if not condition and requirement not in self.misses:
             self.misses.append(requirement)
 
     def require_at_most(self, figure: str, value: float, limit: float) -> None:

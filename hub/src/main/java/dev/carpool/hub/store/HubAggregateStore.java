@@ -141,17 +141,22 @@ public final class HubAggregateStore implements AggregateStore, AutoCloseable {
 
     private StandbyCopier startCopier(StandbyCopier copier) {
         BooleanSupplier isActive = () -> firstListings.containsKey(copier);
-        firstListings.put(copier, CompletableFuture.runAsync(copier::listOffers, background));
-        schedule(copier::listOffers, STANDBY_INTERVAL, isActive);
+        Runnable listOffers = () -> copier.listOffers(hasBudgetForCopies());
+        firstListings.put(copier, CompletableFuture.runAsync(listOffers, background));
+        schedule(listOffers, STANDBY_INTERVAL, isActive);
         schedule(
                 () -> {
-                    if (maintenance.getHeldBytes() < (1 - RESERVED_BUDGET_SHARE) * store.settings.budgetBytes()) {
+                    if (hasBudgetForCopies()) {
                         copier.copyAll();
                     }
                 },
                 STANDBY_INTERVAL,
                 isActive);
         return copier;
+    }
+
+    private boolean hasBudgetForCopies() {
+        return maintenance.getHeldBytes() < (1 - RESERVED_BUDGET_SHARE) * store.settings.budgetBytes();
     }
 
     private void copyFromPeers(AggregateDefinition definition) {

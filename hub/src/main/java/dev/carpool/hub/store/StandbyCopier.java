@@ -60,9 +60,11 @@ final class StandbyCopier {
         this.sharedSites = sharedSites;
     }
 
-    /** Learns which partitions the peer has gained since the last call, and copies its timelines.
-     * An unreachable peer offers nothing. */
-    void listOffers() {
+    /**
+     * Learns which partitions the peer has gained since the last call, and copies its timelines. With hasBudget, it
+     * also adopts the partitions whose chunks come with their offers. An unreachable peer offers nothing.
+     */
+    void listOffers(boolean hasBudget) {
         Map<Integer, Long> headVersions = sharedSites.stream()
                 .boxed()
                 .collect(Collectors.toMap(
@@ -73,16 +75,11 @@ final class StandbyCopier {
                     peer.get().call(StandbyProtocol.LIST_OFFERS, new OfferRequest(cursor, headVersions), LIST_TIMEOUT));
             list.timelines().forEach(offer -> store.getTimeline(offer.siteId()).adoptOffer(offer, requestedAtNanos));
             for (AggregateOffer aggregate : list.aggregates()) {
-                pending.compute(aggregate.definition(), (_, existing) -> {
-                    PendingOffers offers = existing != null
-                            ? existing
-                            : new PendingOffers(new ConcurrentHashMap<>(), new ReentrantLock());
-                    aggregate
-                            .partitions()
-                            .forEach(offer ->
-                                    offers.offers().put(new PartitionKey(offer.siteId(), offer.dates()), offer));
-                    return offers;
-                });
+                for (PartitionOffer offer : aggregate.partitions()) {
+                    if (!hasBudget || !adoptChunks(aggregate.definition(), offer)) {
+                        addPendingOffer(aggregate.definition(), offer.withoutChunks());
+                    }
+                }
             }
             cursor = list.cursor();
         } catch (CarpoolException e) {
@@ -119,6 +116,46 @@ final class StandbyCopier {
         }
     }
 
+    private void addPendingOffer(AggregateDefinition definition, PartitionOffer offer) {
+        pending.compute(definition, (_, existing) -> {
+            PendingOffers offers =
+                    existing != null ? existing : new PendingOffers(new ConcurrentHashMap<>(), new ReentrantLock());
+            offers.offers().put(new PartitionKey(offer.siteId(), offer.dates()), offer);
+            return offers;
+        });
+    }
+
+    /** Returns whether the offer has its chunks, and was adopted. They load like a transfer from the site. */
+    private boolean adoptChunks(AggregateDefinition definition, PartitionOffer offer) {
+        List<byte[]> chunks = offer.chunks();
+        if (chunks == null) {
+            return false;
+        }
+        List<Segment> segments = List.of(offer.segments().getFirst().withId(store.sequence.incrementAndGet()));
+        try (AggregateRegistry.Handle handle = registry.open(definition, 0);
+                Pin _ = handle.getAggregate().pin(segments)) {
+            StoredAggregate aggregate = handle.getAggregate();
+            if (!aggregate.canAdopt(offer.siteId(), offer.dates(), offer.incarnation())) {
+                return false;
+            }
+            aggregate.register(segments);
+            if (Segment.countRows(segments) > 0) {
+                aggregate.loader.add(segments.getFirst(), chunks);
+            }
+            adoptSegments(aggregate, offer, segments);
+            return true;
+        }
+    }
+
+    private static void adoptSegments(StoredAggregate aggregate, PartitionOffer offer, List<Segment> segments) {
+        aggregate.adopt(
+                offer.siteId(),
+                offer.dates(),
+                offer.incarnation(),
+                offer.transferBytes(),
+                new Revision(offer.version(), offer.referenceVersion(), segments));
+    }
+
     private void copyPartitions(StoredAggregate aggregate, Collection<PartitionOffer> offers) {
         Map<PartitionKey, Revision> held = new HashMap<>();
         List<Pin> pins = new ArrayList<>();
@@ -144,12 +181,7 @@ final class StandbyCopier {
             pins.add(aggregate.pin(List.copyOf(missing.values())));
             aggregate.register(List.copyOf(missing.values()));
             copySegments(aggregate.table, missing);
-            copies.forEach((offer, segments) -> aggregate.adopt(
-                    offer.siteId(),
-                    offer.dates(),
-                    offer.incarnation(),
-                    offer.transferBytes(),
-                    new Revision(offer.version(), offer.referenceVersion(), segments)));
+            copies.forEach((offer, segments) -> adoptSegments(aggregate, offer, segments));
         } finally {
             pins.forEach(Pin::close);
         }

@@ -8,6 +8,7 @@ import dev.carpool.transport.rpc.RpcMethod;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The calls with which a hub copies the partitions of the sites that it shares with another hub. */
 final class StandbyProtocol {
@@ -46,7 +47,11 @@ final class StandbyProtocol {
 
     record AggregateOffer(AggregateDefinition definition, List<PartitionOffer> partitions) {}
 
-    /** The newest revision of a partition. Segment ids are those of the offering hub. */
+    /**
+     * The newest revision of a partition. Segment ids are those of the offering hub.
+     *
+     * @param chunks the site's transfer, if that is small, recent and the revision's only segment
+     */
     record PartitionOffer(
             int siteId,
             IntRanges dates,
@@ -54,7 +59,13 @@ final class StandbyProtocol {
             long transferBytes,
             long version,
             long referenceVersion,
-            List<Segment> segments) {}
+            List<Segment> segments,
+            @Nullable List<byte[]> chunks) {
+        PartitionOffer withoutChunks() {
+            return new PartitionOffer(
+                    siteId, dates, incarnation, transferBytes, version, referenceVersion, segments, null);
+        }
+    }
 
     /** Selects the rows of some segments whose hash modulo pageCount is pageIndex. */
     record CellRequest(AggregateDefinition definition, Set<Long> globalIds, int pageIndex, int pageCount) {}

@@ -52,7 +52,12 @@ final class StandbyService {
                             partition.transferBytes,
                             newest.version(),
                             newest.referenceVersion(),
-                            newest.segments()));
+                            newest.segments(),
+                            newest.segments().size() == 1
+                                    ? store.recentTransfers
+                                            .takeChunks(newest.segments().getFirst())
+                                            .orElse(null)
+                                    : null));
                 }
             });
             if (!partitions.isEmpty()) {

@@ -26,6 +26,7 @@ final class StoreContext implements AutoCloseable {
     final SiteGateway gateway;
     final ReferenceStore references;
     final SqlWorkers workers;
+    final RecentTransfers recentTransfers = new RecentTransfers();
 
     /** Runs each task on a new virtual thread, which may block. */
     final Executor executor = task -> Thread.ofVirtual().name("aggregate-store").start(task);

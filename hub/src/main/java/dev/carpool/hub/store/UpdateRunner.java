@@ -94,6 +94,9 @@ final class UpdateRunner {
         }
         if (segment.isBase()) {
             update.partition.transferBytes = countBytes(transfer);
+            if (store.settings.isRetaining()) {
+                store.recentTransfers.addChunks(segment, transfer.chunks());
+            }
         }
         aggregate.publish(update, transfer.incarnation(), append(source, segment));
     }
@@ -128,6 +131,6 @@ final class UpdateRunner {
     }
 
     private static long countBytes(Transfer transfer) {
-        return transfer.chunks().stream().mapToLong(chunk -> chunk.length).sum();
+        return RecentTransfers.countBytes(transfer.chunks());
     }
 }

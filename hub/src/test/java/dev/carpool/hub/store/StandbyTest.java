@@ -17,6 +17,7 @@ import dev.carpool.transport.security.CertificateAuthority;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -53,6 +54,19 @@ class StandbyTest {
                 readWhileCommitting(restarted, 0);
                 assertThat(restarted.gateway.fetches).isEmpty();
             }
+        }
+    }
+
+    @Test
+    void smallTransfersArriveWithTheirOffers() {
+        try (TestingHub primary = createHub("primary");
+                TestingHub standby = createHub("standby")) {
+            readWhileCommitting(primary, 0);
+
+            runCopier(primary, standby, copier -> copier.listOffers(true));
+
+            readWhileCommitting(standby, 0);
+            assertThat(standby.gateway.fetches).isEmpty();
         }
     }
 
@@ -130,6 +144,13 @@ class StandbyTest {
     }
 
     private void copy(TestingHub from, TestingHub to) {
+        runCopier(from, to, copier -> {
+            copier.listOffers(true);
+            copier.copyAll();
+        });
+    }
+
+    private void runCopier(TestingHub from, TestingHub to, Consumer<StandbyCopier> action) {
         TlsFiles tls = CertificateAuthority.loadOrCreate(directory.resolve("ca"))
                 .issue("hub-1", List.of("127.0.0.1"), directory.resolve("tls"));
         RpcOptions options = RpcOptions.of("hub-1", tls);
@@ -141,9 +162,7 @@ class StandbyTest {
                         options,
                         new RpcHandlers())) {
             client.awaitConnection(Duration.ofSeconds(60)).join();
-            StandbyCopier copier = new StandbyCopier(to.context, to.store.getRegistry(), () -> client, SITES);
-            copier.listOffers();
-            copier.copyAll();
+            action.accept(new StandbyCopier(to.context, to.store.getRegistry(), () -> client, SITES));
         }
     }
 }

@@ -1,0 +1,42 @@
+package dev.carpool.hub.store;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The chunks of small base segments, from their arrival until they are offered to the standby hub. Copying them needs
+ * no SQL worker on either hub, so the standby keeps up while a burst occupies those.
+ */
+final class RecentTransfers {
+    /** A larger transfer is copied from its table, since the site links' format is slow to decode. */
+    private static final int MAX_TRANSFER_BYTES = 256 << 10;
+
+    /** This also bounds the size of one list of offers. */
+    private static final int MAX_TOTAL_BYTES = 16 << 20;
+
+    private static final int ENTRY_OVERHEAD_BYTES = 256;
+
+    private final Cache<Long, List<byte[]>> chunksByGlobalId = Caffeine.newBuilder()
+            .maximumWeight(MAX_TOTAL_BYTES)
+            .weigher((Long _, List<byte[]> chunks) -> ENTRY_OVERHEAD_BYTES + Math.toIntExact(countBytes(chunks)))
+            .expireAfterWrite(Duration.ofSeconds(30))
+            .executor(Runnable::run)
+            .build();
+
+    void addChunks(Segment base, List<byte[]> chunks) {
+        if (countBytes(chunks) <= MAX_TRANSFER_BYTES) {
+            chunksByGlobalId.put(base.globalId(), chunks);
+        }
+    }
+
+    Optional<List<byte[]>> takeChunks(Segment base) {
+        return Optional.ofNullable(chunksByGlobalId.asMap().remove(base.globalId()));
+    }
+
+    static long countBytes(List<byte[]> chunks) {
+        return chunks.stream().mapToLong(chunk -> chunk.length).sum();
+    }
+}
