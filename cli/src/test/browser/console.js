@@ -40,7 +40,7 @@ async function checkAnswerAndPlan(page) {
   await page.locator("dd a").click();
   await page.locator(".plan").waitFor();
   const [transfer, fragment, query] = await page.locator(".nodes").allInnerTexts();
-  assert.match(transfer, /Transfer 0 .*FROM sales.*→ hub-1/s);
+  assert.match(transfer, /Transfer 0 .*sales.*→ hub-1/s);
   assert.match(fragment, /Fragment 0.*on hub-1/s);
   assert.match(query, /Query \d+.*on hub-1/s);
   assert.ok(fragment.includes(MARKUP), fragment);

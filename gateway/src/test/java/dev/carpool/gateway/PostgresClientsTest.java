@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DatabaseMetaData;
 import java.sql.DriverManager;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -91,6 +92,40 @@ class PostgresClientsTest {
         assertThat(output.exitCode()).as(output.text()).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "PREPARE p (numeric(8, 2), text) AS SELECT $1 * 2, $2, $3::date; EXECUTE p (1.005 + 1, 'a,)''b', '2024-02-29')",
+                "PREPARE p AS SELECT 2 = ANY($1), $2 + 1; EXECUTE p (ARRAY[1, 2], NULL); DEALLOCATE p; EXECUTE p",
+                "PREPARE p AS SELECT 1; EXECUTE p; PREPARE p AS SELECT 2",
+                "PREPARE p (int) AS SELECT $1; EXECUTE p (1, 2)",
+                "PREPARE p (int) AS SELECT $1; EXECUTE p ('x')",
+                "PREPARE p (int) AS SELECT $1; EXECUTE p (1",
+                "SELECT pg_catalog.set_config('TimeZone', 'Asia/' || 'Tokyo', false) AS zone; SELECT timestamptz '2024-01-01Z'",
+                "BEGIN; SELECT set_config('a.b', 'x', true), set_config('a.c', 'y', false); COMMIT; SHOW a.c",
+                "BEGIN; SELECT set_config('TimeZone', 'Asia/Tokyo', true); COMMIT; SHOW TimeZone",
+                "SELECT set_config('unknown', '1', false)",
+                "SET SESSION AUTHORIZATION DEFAULT; RESET ALL; CLOSE ALL; UNLISTEN *; DISCARD SEQUENCES; DISCARD TEMP"
+            })
+    void sessionCommandsBehaveAsInPostgres(String sql) throws Exception {
+        String[] command = {
+            getPsql(), "-XAt", "-v", "VERBOSITY=sqlstate", "-c", "SET client_min_messages = warning", "-c", sql
+        };
+
+        assertThat(runClient(getCarpoolPort(), command)).isEqualTo(runClient(postgres.getPort(), command));
+    }
+
+    @Test
+    void setConfigTakesParameters() throws SQLException {
+        assertSameRows(connection -> {
+            PreparedStatement statement = connection.prepareStatement("SELECT set_config(?, ?, ?)");
+            statement.setString(1, "application_name");
+            statement.setString(2, "it's");
+            statement.setBoolean(3, false);
+            return statement.executeQuery();
+        });
+    }
+
     @Test
     void psqlRunsSeveralStatementsOverVerifiedTls() throws Exception {
         String target =
@@ -146,6 +181,12 @@ class PostgresClientsTest {
                         + " FROM pg_catalog.pg_tables WHERE schemaname !~ '^pg_' AND schemaname <> 'information_schema'",
                 "SELECT attname, attrelid::regclass, atttypid::regtype FROM pg_attribute"
                         + " WHERE attrelid = 'public.items'::regclass AND attnum > 0 ORDER BY attnum",
+                // The privileges in Metabase's sync, whose column names are keywords.
+                "WITH t AS (SELECT tablename AS table, has_table_privilege(tablename, 'select') AS select, false AS update,"
+                        + " false AS delete FROM pg_tables WHERE schemaname = 'public') SELECT t.*, t.update FROM t",
+                // Relations and functions that DBeaver's navigator reads.
+                "SELECT policyname FROM pg_policies UNION ALL SELECT conname FROM pg_conversion WHERE contoencoding < 0"
+                        + " UNION ALL SELECT pg_get_ruledef(oid) FROM pg_rewrite WHERE ev_class = 'items'::regclass",
                 // The table list of Grafana's query builder.
                 """
         SELECT quote_ident(table_name) AS "table" FROM information_schema.tables WHERE quote_ident(table_schema) IN (

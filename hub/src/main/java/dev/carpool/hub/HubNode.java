@@ -98,7 +98,7 @@ public final class HubNode implements Node {
         HubConnections peers = addComponent(new HubConnections(config, topology));
         SiteLinks links = addComponent(new SiteLinks(config, topology, database, handlers, peers::getClient));
         ObservedSiteGateway gateway = new ObservedSiteGateway(links.getGateway());
-        ReferenceStore references = links.getReferenceStore();
+        ReferenceStore references = gateway.observeReferences(links.getReferenceStore());
         HubAggregateStore store = addComponent(
                 new HubAggregateStore(config, topology, database, gateway, references, handlers, peers::getClient));
         HubExecutor executor = addComponent(new HubExecutor(

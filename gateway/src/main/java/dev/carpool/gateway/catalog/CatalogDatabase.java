@@ -34,6 +34,7 @@ import java.util.concurrent.Executors;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -150,13 +151,19 @@ public final class CatalogDatabase implements AutoCloseable {
         }
     }
 
+    /** Such a word is a column's name after AS or a dot, as in Metabase's query for privileges. */
+    private static boolean isWriteKeyword(SqlToken token, SqlToken previous) {
+        return Stream.of("insert", "update", "delete", "merge").anyMatch(token::matches)
+                && !previous.matches("as")
+                && !previous.matches(".");
+    }
+
     private <T> T runStatement(Connection connection, CatalogQuery query, StatementReader<T> reader)
             throws SQLException {
         List<SqlToken> tokens = SqlLexer.tokenize(query.sql());
         if (Stream.of("select", "with", "values", "table", "(").noneMatch(tokens.getFirst()::matches)
-                || tokens.stream()
-                        .anyMatch(token ->
-                                Stream.of("insert", "update", "delete", "merge").anyMatch(token::matches))) {
+                || IntStream.range(1, tokens.size())
+                        .anyMatch(index -> isWriteKeyword(tokens.get(index), tokens.get(index - 1)))) {
             throw new CarpoolException(ErrorCode.FEATURE_NOT_SUPPORTED, "the catalog supports only SELECT");
         }
         String sql = CatalogTranslator.translateQuery(query, forbiddenNames);

@@ -14,13 +14,16 @@ import dev.carpool.gateway.session.SessionStatement.Declare;
 import dev.carpool.gateway.session.SessionStatement.DiscardAll;
 import dev.carpool.gateway.session.SessionStatement.Empty;
 import dev.carpool.gateway.session.SessionStatement.End;
+import dev.carpool.gateway.session.SessionStatement.Execute;
 import dev.carpool.gateway.session.SessionStatement.Fetch;
 import dev.carpool.gateway.session.SessionStatement.NoOperation;
+import dev.carpool.gateway.session.SessionStatement.Prepare;
 import dev.carpool.gateway.session.SessionStatement.Query;
 import dev.carpool.gateway.session.SessionStatement.Release;
 import dev.carpool.gateway.session.SessionStatement.ResetAll;
 import dev.carpool.gateway.session.SessionStatement.RollbackTo;
 import dev.carpool.gateway.session.SessionStatement.Savepoint;
+import dev.carpool.gateway.session.SessionStatement.SetConfig;
 import dev.carpool.gateway.session.SessionStatement.Show;
 import dev.carpool.gateway.session.SessionStatement.ShowAll;
 import dev.carpool.gateway.types.Argument;
@@ -30,6 +33,7 @@ import dev.carpool.sql.QueryDescription;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -124,7 +128,11 @@ public final class Session {
             throw new CarpoolException(
                     ErrorCode.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
         }
-        SessionStatement statement = parsed.getFirst();
+        return describeStatement(parsed.getFirst(), declaredTypes, sql.length());
+    }
+
+    private PreparedQuery describeStatement(
+            SessionStatement statement, List<@Nullable WireType> declaredTypes, int sqlLength) {
         checkUsable(statement);
         List<Argument> placeholders =
                 declaredTypes.stream().map(type -> new Argument(null, type)).toList();
@@ -132,6 +140,15 @@ public final class Session {
             case Query query -> describeQuery(query, placeholders);
             case Declare declare ->
                 new Signature(describeQuery(declare.query(), placeholders).parameterTypes(), null);
+            case Execute execute ->
+                new Signature(List.of(), statements.get(execute.name()).fields());
+            case SetConfig calls ->
+                new Signature(
+                        Collections.nCopies(
+                                createCatalogQuery(calls.arguments(), placeholders)
+                                        .getParameterCount(),
+                                WireType.TEXT),
+                        createTextFields(calls.columnNames()));
             case Show _, ShowAll _ ->
                 new Signature(List.of(), executeStatement(statement, List.of()).fields());
             case Fetch fetch
@@ -154,7 +171,7 @@ public final class Session {
                     : WireType.TEXT;
             parameterTypes.add(Objects.requireNonNullElse(allDeclaredTypes.get(index), inferred));
         }
-        return new PreparedQuery(statement, allDeclaredTypes, parameterTypes, signature.fields(), sql.length());
+        return new PreparedQuery(statement, allDeclaredTypes, parameterTypes, signature.fields(), sqlLength);
     }
 
     public Result executeStatement(SessionStatement statement, List<Argument> arguments) {
@@ -190,6 +207,9 @@ public final class Session {
                 runCommand(
                         command.name() == null ? "DEALLOCATE ALL" : "DEALLOCATE",
                         () -> statements.removeOneOrAll(command.name()));
+            case Prepare prepare -> runCommand("PREPARE", () -> addPreparedQuery(prepare));
+            case Execute execute -> executePreparedQuery(execute);
+            case SetConfig calls -> executeSetConfig(calls, arguments);
             case Declare declare -> declareCursor(declare, arguments);
             case Fetch fetch -> fetchRows(fetch);
             case Close command ->
@@ -231,6 +251,40 @@ public final class Session {
         }
         CatalogDatabase.Answer answer = catalog.executeQuery(createCatalogQuery(query, arguments));
         return Result.ofSelect(answer.fields(), answer.rows().iterator(), List.of());
+    }
+
+    private void addPreparedQuery(Prepare prepare) {
+        List<@Nullable WireType> declaredTypes = ParameterLists.resolveTypes(clusterQueries, prepare);
+        statements.add(
+                prepare.name(),
+                describeStatement(
+                        prepare.query(), declaredTypes, prepare.query().sql().length()));
+    }
+
+    private Result executePreparedQuery(Execute execute) {
+        PreparedQuery prepared = statements.get(execute.name());
+        if (!(prepared.statement() instanceof Query query)) {
+            throw new CarpoolException(
+                    ErrorCode.FEATURE_NOT_SUPPORTED,
+                    "prepared statement \"%s\" is not a query".formatted(execute.name()));
+        }
+        return executeQuery(query, ParameterLists.evaluateArguments(clusterQueries, execute, prepared));
+    }
+
+    private Result executeSetConfig(SetConfig calls, List<Argument> arguments) {
+        List<List<@Nullable String>> rows = new ArrayList<>();
+        for (List<@Nullable String> values : catalog.executeQuery(createCatalogQuery(calls.arguments(), arguments))
+                .rows()) {
+            List<@Nullable String> newValues = new ArrayList<>();
+            for (int offset = 0; offset < values.size(); offset += 3) {
+                String name = Objects.toString(values.get(offset), "").toLowerCase(Locale.ROOT);
+                assignSettings(
+                        Map.of(name, Optional.ofNullable(values.get(offset + 1))), "t".equals(values.get(offset + 2)));
+                newValues.add(settings.getValue(name));
+            }
+            rows.add(newValues);
+        }
+        return Result.ofSelect(createTextFields(calls.columnNames()), rows.iterator(), List.of());
     }
 
     private CatalogQuery createCatalogQuery(Query query, List<Argument> arguments) {
@@ -287,10 +341,15 @@ public final class Session {
     }
 
     private static Result createShowResult(List<String> columnNames, Stream<List<String>> rows) {
-        List<Field> fields =
-                columnNames.stream().map(name -> new Field(name, WireType.TEXT)).toList();
         return new Result(
-                fields, rows.<List<@Nullable String>>map(ArrayList::new).iterator(), _ -> "SHOW", List.of());
+                createTextFields(columnNames),
+                rows.<List<@Nullable String>>map(ArrayList::new).iterator(),
+                _ -> "SHOW",
+                List.of());
+    }
+
+    private static List<Field> createTextFields(List<String> columnNames) {
+        return columnNames.stream().map(name -> new Field(name, WireType.TEXT)).toList();
     }
 
     private static Result runCommand(String tag, Runnable command) {

@@ -1,5 +1,6 @@
 package dev.carpool.gateway.session;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,19 @@ public sealed interface SessionStatement {
     record RollbackTo(String name) implements SessionStatement {}
 
     record DiscardAll() implements SessionStatement {}
+
+    /** PREPARE, with the source text of each declared type. */
+    record Prepare(String name, List<String> parameterTypes, Query query) implements SessionStatement {}
+
+    /** EXECUTE, with the source text of each argument. */
+    record Execute(String name, List<String> arguments) implements SessionStatement {}
+
+    /**
+     * A SELECT of nothing but calls of {@code set_config}.
+     *
+     * @param arguments returns one row with each call's setting name, value and is_local
+     */
+    record SetConfig(List<String> columnNames, Query arguments) implements SessionStatement {}
 
     /** Removes one prepared statement, or all if name is null. */
     record Deallocate(@Nullable String name) implements SessionStatement {}

@@ -13,13 +13,16 @@ import dev.carpool.gateway.session.SessionStatement.Declare;
 import dev.carpool.gateway.session.SessionStatement.DiscardAll;
 import dev.carpool.gateway.session.SessionStatement.Empty;
 import dev.carpool.gateway.session.SessionStatement.End;
+import dev.carpool.gateway.session.SessionStatement.Execute;
 import dev.carpool.gateway.session.SessionStatement.Fetch;
 import dev.carpool.gateway.session.SessionStatement.NoOperation;
+import dev.carpool.gateway.session.SessionStatement.Prepare;
 import dev.carpool.gateway.session.SessionStatement.Query;
 import dev.carpool.gateway.session.SessionStatement.Release;
 import dev.carpool.gateway.session.SessionStatement.ResetAll;
 import dev.carpool.gateway.session.SessionStatement.RollbackTo;
 import dev.carpool.gateway.session.SessionStatement.Savepoint;
+import dev.carpool.gateway.session.SessionStatement.SetConfig;
 import dev.carpool.gateway.session.SessionStatement.Show;
 import dev.carpool.gateway.session.SessionStatement.ShowAll;
 import java.util.ArrayList;
@@ -79,6 +82,9 @@ public final class StatementParser {
                         : new NoOperation("DISCARD " + readIdentifier().toUpperCase(Locale.ROOT));
             case "deallocate" ->
                 new Deallocate(accept("all") || accept("prepare", "all") ? null : readIdentifierAfter("prepare"));
+            case "prepare" -> parsePrepare();
+            case "execute" -> new Execute(readIdentifier(), readOptionalList());
+            case "select" -> parseSetConfig().orElseGet(this::parseWholeQuery);
             case "declare" -> parseDeclare();
             case "fetch", "move" -> parseFetch(first.matches("move"));
             case "close" -> new Close(accept("all") ? null : readIdentifier());
@@ -86,15 +92,76 @@ public final class StatementParser {
                 readToken();
                 yield new NoOperation("UNLISTEN");
             }
-            default -> {
-                index--;
-                yield parseQuery();
-            }
+            default -> parseWholeQuery();
         };
         if (index < tokens.size()) {
             throw createSyntaxError();
         }
         return statement;
+    }
+
+    private SessionStatement parseWholeQuery() {
+        index = 0;
+        return parseQuery();
+    }
+
+    private Prepare parsePrepare() {
+        String name = readIdentifier();
+        List<String> parameterTypes = readOptionalList();
+        if (!accept("as")) {
+            throw createSyntaxError();
+        }
+        return new Prepare(name, parameterTypes, parseQuery());
+    }
+
+    /** Returns an empty value if the rest of the SELECT is anything but calls of set_config. */
+    private Optional<SessionStatement> parseSetConfig() {
+        List<String> columnNames = new ArrayList<>();
+        List<String> casts = new ArrayList<>();
+        do {
+            List<String> arguments =
+                    accept("set_config") || accept("pg_catalog", ".", "set_config") ? readOptionalList() : List.of();
+            if (arguments.size() != 3) {
+                return Optional.empty();
+            }
+            casts.add("CAST((%s) AS text), CAST((%s) AS text), CAST((%s) AS boolean)"
+                    .formatted(arguments.get(0), arguments.get(1), arguments.get(2)));
+            columnNames.add(accept("as") ? readIdentifier() : "set_config");
+        } while (accept(","));
+        return index < tokens.size()
+                ? Optional.empty()
+                : Optional.of(new SetConfig(columnNames, new Query("SELECT " + String.join(", ", casts))));
+    }
+
+    /** Returns the source text of each item of a parenthesized list, or no items if no list comes next. */
+    private List<String> readOptionalList() {
+        List<String> items = new ArrayList<>();
+        if (accept("(")) {
+            do {
+                items.add(readListItem());
+            } while (accept(","));
+            if (!accept(")")) {
+                throw createSyntaxError();
+            }
+        }
+        return items;
+    }
+
+    private String readListItem() {
+        int startIndex = index;
+        for (int depth = 0; index < tokens.size(); index++) {
+            SqlToken token = tokens.get(index);
+            boolean isClosing = token.matches(")") || token.matches("]");
+            if (depth == 0 && (isClosing || token.matches(","))) {
+                break;
+            }
+            depth += isClosing ? -1 : token.matches("(") || token.matches("[") ? 1 : 0;
+        }
+        if (index == startIndex) {
+            throw createSyntaxError();
+        }
+        return sql.substring(
+                tokens.get(startIndex).start(), tokens.get(index - 1).end());
     }
 
     private Query parseQuery() {
@@ -104,13 +171,17 @@ public final class StatementParser {
         return query;
     }
 
-    private Assign parseSet() {
+    private SessionStatement parseSet() {
         if (accept("session", "characteristics", "as", "transaction")) {
             return new Assign(parseTransactionModes("default_"), false, "SET");
         }
         boolean isLocal = !accept("session") && accept("local");
         if (accept("transaction")) {
             return new Assign(parseTransactionModes(""), true, "SET");
+        }
+        // Npgsql's reset of a pooled connection includes the second form.
+        if (accept("role", "none") || accept("authorization", "default")) {
+            return new NoOperation("SET");
         }
         if (accept("role") || accept("authorization")) {
             throw new CarpoolException(ErrorCode.FEATURE_NOT_SUPPORTED, "a session cannot change its user");

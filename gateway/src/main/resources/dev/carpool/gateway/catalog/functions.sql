@@ -30,6 +30,7 @@ CREATE VIEW pg_roles AS
 SELECT 10::uint32 AS oid, getvariable('user_name') AS rolname, false AS rolsuper, true AS rolinherit,
     false AS rolcreaterole, false AS rolcreatedb, true AS rolcanlogin, false AS rolreplication, -1 AS rolconnlimit,
     '********' AS rolpassword, NULL::timestamp AS rolvaliduntil, false AS rolbypassrls, NULL::text[] AS rolconfig;
+CREATE VIEW pg_authid AS SELECT * FROM pg_roles;
 CREATE VIEW pg_user AS
 SELECT rolname AS usename, oid AS usesysid, false AS usecreatedb, false AS usesuper, false AS userepl,
     false AS usebypassrls, rolpassword AS passwd, rolvaliduntil AS valuntil, rolconfig AS useconfig
@@ -102,6 +103,8 @@ CREATE MACRO col_description(object_id, column_number) AS NULL::text;
 CREATE MACRO pg_get_expr(tree, object_id) AS NULL::text, (tree, object_id, is_pretty) AS NULL::text;
 CREATE MACRO pg_get_viewdef(object_id) AS NULL::text, (object_id, is_pretty) AS NULL::text;
 CREATE MACRO pg_get_triggerdef(object_id) AS NULL::text, (object_id, is_pretty) AS NULL::text;
+CREATE MACRO pg_get_ruledef(object_id) AS NULL::text, (object_id, is_pretty) AS NULL::text;
+CREATE MACRO pg_stat_get_numscans(object_id) AS NULL::int8;
 CREATE MACRO pg_get_partkeydef(object_id) AS NULL::text;
 CREATE MACRO pg_get_serial_sequence(table_name, column_name) AS NULL::text;
 CREATE MACRO pg_get_statisticsobjdef_columns(object_id) AS NULL::text;

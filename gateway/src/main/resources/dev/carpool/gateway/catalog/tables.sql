@@ -126,6 +126,12 @@ CREATE TABLE pg_partitioned_table (
     partrelid uint32 NOT NULL, partstrat text NOT NULL, partnatts int2 NOT NULL, partdefid uint32 NOT NULL,
     partattrs int2[] NOT NULL, partclass uint32[] NOT NULL, partcollation uint32[] NOT NULL, partexprs text);
 
+CREATE TABLE pg_conversion (
+    oid uint32 NOT NULL, conname text NOT NULL, connamespace uint32 NOT NULL, conowner uint32 NOT NULL,
+    conforencoding int4 NOT NULL, contoencoding int4 NOT NULL, conproc uint32 NOT NULL, condefault bool NOT NULL);
+CREATE TABLE pg_policies (
+    schemaname text, tablename text, policyname text, permissive text, roles text[], cmd text, qual text,
+    with_check text);
 CREATE TABLE pg_policy (
     oid uint32 NOT NULL, polname text NOT NULL, polrelid uint32 NOT NULL, polcmd text NOT NULL,
     polpermissive bool NOT NULL, polroles uint32[] NOT NULL, polqual text, polwithcheck text);

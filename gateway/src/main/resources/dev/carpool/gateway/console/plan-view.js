@@ -14,9 +14,11 @@ function formatQueryIds(queryIds, maxCount) {
 
 function formatDefinitions(items) {
   const definitions = new Set(items.map((item) => item.definition));
-  // The source and the grouping tell aggregates apart better than the list of measures does.
-  const [first] = definitions;
-  return definitions.size === 1 ? first.slice(first.indexOf(" FROM ") + 1) : formatCount(definitions.size, "aggregate");
+  if (definitions.size > 1) {
+    return formatCount(definitions.size, "aggregate");
+  }
+  // A box shows only the start of the text, and the source and the grouping tell aggregates apart best.
+  return items[0].definition.replace(/^.*? FROM (.*?)( WHERE .*?)?( GROUP BY .*)?$/s, "$1$3$2");
 }
 
 function formatTitle(node, singleTitle, noun, plural) {
@@ -188,7 +190,7 @@ export function createPlanView(plan, queryId) {
       createPicture(paths, (title, subset) => showSelections([...selections, { title, paths: subset }])),
       createNote(
         "Select a box to see only what passes through it. A line's width shows its share of the queries. " +
-          "The hubs already held a retained transfer, which costs at most its deltas.",
+          "The hubs already held a transfer marked retained. An estimate stands where no bytes were counted for this window.",
       ),
       ...createTables(paths),
     );

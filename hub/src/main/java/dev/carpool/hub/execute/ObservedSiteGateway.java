@@ -2,7 +2,9 @@ package dev.carpool.hub.execute;
 
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.config.SiteLink;
 import dev.carpool.core.statistics.TableStatistics;
+import dev.carpool.hub.link.ReferenceStore;
 import dev.carpool.hub.link.SiteGateway;
 import java.util.HashMap;
 import java.util.List;
@@ -43,7 +45,7 @@ public final class ObservedSiteGateway implements SiteGateway {
                 delegate.advance(siteId, fromVersion, toVersion, changeColumns, queryIds);
         var _ = future.thenAccept(advance -> {
             latestCommitVersion.accumulateAndGet(advance.latestCommitVersion(), Math::max);
-            completeAtNanos.merge(siteId, advance.completeAtNanos(), (left, right) -> left - right > 0 ? left : right);
+            recordConfirmation(siteId, advance.completeAtNanos());
         });
         return future;
     }
@@ -57,6 +59,16 @@ public final class ObservedSiteGateway implements SiteGateway {
             long toVersion,
             List<Long> queryIds) {
         return delegate.fetch(siteId, definition, dates, fromVersion, toVersion, queryIds);
+    }
+
+    /** Returns a store that also records the confirmations of site 0, which do not pass through this gateway. */
+    public ReferenceStore observeReferences(ReferenceStore references) {
+        return version -> {
+            CompletableFuture<ReferenceStore.ReferenceSnapshot> future = references.open(version);
+            var _ = future.thenAccept(snapshot -> recordConfirmation(
+                    SiteLink.REFERENCE_SITE_ID, snapshot.getFreshness().completeAtNanos()));
+            return future;
+        };
     }
 
     /** Closes the first version, which every site has closed already. */
@@ -73,5 +85,9 @@ public final class ObservedSiteGateway implements SiteGateway {
         Map<Integer, Long> ages = new HashMap<>();
         completeAtNanos.forEach((siteId, nanos) -> ages.put(siteId, TimeUnit.NANOSECONDS.toMillis(now - nanos)));
         return ages;
+    }
+
+    private void recordConfirmation(int siteId, long nanos) {
+        completeAtNanos.merge(siteId, nanos, (left, right) -> left - right > 0 ? left : right);
     }
 }

@@ -118,7 +118,7 @@ final class CandidateGenerator {
         final Set<Expression> keys;
 
         private final double relativeBytes;
-        private final Map<Set<Expression>, Boolean> coverage = new IdentityHashMap<>();
+        private final IdentityHashMap<Set<Expression>, Boolean> coverage = new IdentityHashMap<>();
         private final Map<Candidate, Candidate> unions = new HashMap<>();
         private final Map<Set<Measure>, AggregateDefinition> datedDefinitions = new HashMap<>();
 

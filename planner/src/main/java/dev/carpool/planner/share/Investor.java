@@ -88,7 +88,7 @@ final class Investor {
         private final RentLedger ledger;
         private final Set<Candidate> candidates;
         private final Set<Measure> commonMeasures = new HashSet<>();
-        private final Map<AggregateDefinition, List<Account>> servedAccounts = new IdentityHashMap<>();
+        private final IdentityHashMap<AggregateDefinition, List<Account>> servedAccounts = new IdentityHashMap<>();
         private final Map<Need, List<AggregateDefinition>> offers = new HashMap<>();
 
         private final Map<Account, SizeEstimate> narrowestEstimates = new HashMap<>();
