@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
 public final class HubNode implements Node {
     private static final Logger LOG = LoggerFactory.getLogger(HubNode.class);
 
-    /** DuckDB's cost for each statement grows with its threads, and a hub runs many statements at once anyway. */
+    /** DuckDB's cost for each statement grows with its threads. */
     private static final int MAX_DEFAULT_THREADS = 8;
 
     /** In the order in which they close. */
@@ -89,10 +89,9 @@ public final class HubNode implements Node {
                 Math.min(MAX_DEFAULT_THREADS, Runtime.getRuntime().availableProcessors()));
         long memoryMib =
                 settings.getLong("hub.memory_mib", (Runtime.getRuntime().maxMemory() >> 20) * 3 / 2);
-        Database database =
-                openDatabase(threadCount, memoryMib, config.dataDirectory().resolve("spill"));
-        Database serialDatabase =
-                openDatabase(1, memoryMib / 4, config.dataDirectory().resolve("serial-spill"));
+        Database database = openDatabase(1, memoryMib, config.dataDirectory().resolve("spill"));
+        Database parallelDatabase =
+                openDatabase(threadCount, memoryMib / 2, config.dataDirectory().resolve("parallel-spill"));
         LiveTopology topology = new LiveTopology(config);
         RpcHandlers handlers = new RpcHandlers();
         HubConnections peers = addComponent(new HubConnections(config, topology));
@@ -104,7 +103,7 @@ public final class HubNode implements Node {
         HubExecutor executor = addComponent(new HubExecutor(
                 config,
                 topology,
-                new HubExecutor.Databases(database, serialDatabase),
+                new HubExecutor.Databases(database, parallelDatabase),
                 new HubExecutor.Sources(gateway, references, store),
                 peers));
         executor.registerMethods(handlers);

@@ -53,10 +53,11 @@ public final class HubExecutor implements AutoCloseable {
     /**
      * Where a hub runs SQL.
      *
-     * @param parallel holds the reference tables
-     * @param serial has one thread for each statement, which makes a small statement several times cheaper
+     * @param serial holds the reference tables and the cells. Each statement runs on its caller's thread, which makes a
+     *     small one several times cheaper.
+     * @param parallel holds nothing, and runs large residuals on several threads
      */
-    public record Databases(Database parallel, Database serial) {}
+    public record Databases(Database serial, Database parallel) {}
 
     public HubExecutor(
             NodeConfig config, LiveTopology topology, Databases databases, Sources sources, HubCaller peers) {
@@ -85,11 +86,17 @@ public final class HubExecutor implements AutoCloseable {
         services = new QueryExecution.Services(
                 sources.references,
                 pool,
-                new ResidualRunner(databases, settings.getLong("result.max_mib", 256) << 20),
+                new ResidualRunner(config.catalog(), databases, settings.getLong("result.max_mib", 256) << 20),
+                new ResidualCache(
+                        config.catalog(),
+                        settings.getLong(
+                                        "hub.residual_cache_mib",
+                                        Math.min(256, (Runtime.getRuntime().maxMemory() >> 20) / 16))
+                                << 20),
                 new ResultReplicator(config.name(), resultLog, peers));
         // A window's queries all wait for its filters, so they overtake the queued residuals.
         filters = new FilterEvaluator(
-                config.catalog(), databases.parallel, sources.references, pool.getExecutor(Duration.ofMinutes(-1)));
+                config.catalog(), databases.serial, sources.references, pool.getExecutor(Duration.ofMinutes(-1)));
         inventory = new HubInventory(gateway, sources.store, traffic);
         Metrics.gauge("carpool.hub.connected_sites", gateway, sites ->
                 (double) sites.getConnectedSites().getSize());

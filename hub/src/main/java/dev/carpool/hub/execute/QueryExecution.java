@@ -24,7 +24,12 @@ final class QueryExecution {
     private final CompletableFuture<RunQuery.Reply> reply = new CompletableFuture<>();
 
     /** What the executions of one hub share. */
-    record Services(ReferenceStore references, CostOrderedPool pool, ResidualRunner runner, ResultReplicator results) {}
+    record Services(
+            ReferenceStore references,
+            CostOrderedPool pool,
+            ResidualRunner runner,
+            ResidualCache cache,
+            ResultReplicator results) {}
 
     /** {@code fragments} is parallel to the request's inputs, and empty for one that reads nothing. */
     private record Inputs(List<Optional<FragmentInput>> fragments, Optional<ReferenceSnapshot> references) {
@@ -116,8 +121,12 @@ final class QueryExecution {
         List<List<byte[]>> chunks = inputs.fragments.stream()
                 .map(input -> input.map(FragmentInput::chunks).orElse(List.of()))
                 .toList();
-        EncodedResult result = services.runner.runResidual(
-                request, window.getVersion(), chunks, inputs.references.orElse(null), reply);
+        ReferenceSnapshot references = inputs.references.orElse(null);
+        EncodedResult result = services.cache.getResult(
+                request,
+                chunks,
+                references,
+                () -> services.runner.runResidual(request, window.getVersion(), chunks, references, reply));
         RunQuery.Profile profile =
                 new RunQuery.Profile(inputs.getProfiles(), inputWaitNanos, System.nanoTime() - startNanos);
         Confirmation confirmation = inputs.mergeFreshness()

@@ -1,7 +1,9 @@
 package dev.carpool.hub.execute;
 
 import dev.carpool.core.SqlText;
+import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.hub.link.ReferenceStore.ReferenceSnapshot;
 import dev.carpool.hub.result.EncodedResult;
@@ -26,12 +28,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a residual query over its fragments' chunks and the reference tables, and encodes its rows. */
 final class ResidualRunner {
-    private static final long MAX_SERIAL_CELLS = 200_000;
+    private static final long MAX_SERIAL_CELLS = 300_000;
 
+    private final Catalog catalog;
     private final HubExecutor.Databases databases;
     private final long maxResultSize;
 
-    ResidualRunner(HubExecutor.Databases databases, long maxResultSize) {
+    ResidualRunner(Catalog catalog, HubExecutor.Databases databases, long maxResultSize) {
+        this.catalog = catalog;
         this.databases = databases;
         this.maxResultSize = maxResultSize;
     }
@@ -57,18 +61,33 @@ final class ResidualRunner {
                 relations.put(
                         CompiledQuery.getFragmentName(index), scans.getLast().getRelationSql());
             }
+            boolean isSmall = chunks.stream().mapToLong(ChunkCodec::getRowCount).sum() <= MAX_SERIAL_CELLS;
             for (String table : request.referenceTables()) {
-                relations.put(table, Objects.requireNonNull(references).getRelationSql(table));
+                String relationSql = Objects.requireNonNull(references).getRelationSql(table);
+                if (!isSmall) {
+                    scans.add(copyReferenceTable(table, relationSql));
+                    relationSql = scans.getLast().getRelationSql();
+                }
+                relations.put(table, relationSql);
             }
             String sql = toWithClause(relations)
                     + request.residualSql().replace(CompiledQuery.SNAPSHOT_VERSION_TOKEN, Long.toString(version));
-            boolean isSmall = references == null
-                    && chunks.stream().mapToLong(ChunkCodec::getRowCount).sum() <= MAX_SERIAL_CELLS;
             Database database = isSmall ? databases.serial() : databases.parallel();
             return database.call(connection -> executeSql(connection, sql, request.columnCount(), query));
         } finally {
             scans.forEach(ChunkScan::close);
         }
+    }
+
+    /** Makes a reference table readable in the parallel database. */
+    private ChunkScan copyReferenceTable(String table, String relationSql) {
+        List<Column> columns = catalog.getTable(table).columns().stream()
+                .map(column -> new Column(column.name(), column.type()))
+                .toList();
+        List<SqlType> types = columns.stream().map(Column::type).toList();
+        return ChunkScan.open(
+                columns,
+                databases.serial().call(connection -> ChunkIo.export(connection, "FROM " + relationSql, types)));
     }
 
     private static String toWithClause(Map<String, String> relations) {

@@ -38,6 +38,7 @@ final class CellTable {
     private static final int NARROW_PRECISION = 18;
 
     private static final int MIN_SORTED_ROWS = 50_000;
+    private static final int MIN_TRANSCODED_ROWS = 400_000;
     private static final int ESTIMATED_BYTES_PER_VALUE = 2;
 
     final String name;
@@ -85,8 +86,11 @@ final class CellTable {
         long rowCount = parts.stream()
                 .mapToLong(part -> ChunkCodec.getRowCount(part.chunks()))
                 .sum();
+        List<ChunkScan.Part> fastParts = rowCount < MIN_TRANSCODED_ROWS
+                ? parts
+                : parts.stream().map(CellTable::transcode).toList();
         write(() -> {
-            try (ChunkScan scan = ChunkScan.openParts(getStoredColumns(), parts)) {
+            try (ChunkScan scan = ChunkScan.openParts(getStoredColumns(), fastParts)) {
                 executeInsert("FROM " + scan.getRelationSql(), rowCount);
             }
         });
@@ -152,6 +156,13 @@ final class CellTable {
                             / segmentDates.getSize();
         }
         return (long) rowCount;
+    }
+
+    /** Runs the slow decoder on all cores, and outside the transaction, which would hold back a checkpoint. */
+    private static ChunkScan.Part transcode(ChunkScan.Part part) {
+        return new ChunkScan.Part(
+                part.labels(),
+                part.chunks().parallelStream().map(ChunkCodec::toFastChunk).toList());
     }
 
     private void executeInsert(String selectSql, long rowCount) {

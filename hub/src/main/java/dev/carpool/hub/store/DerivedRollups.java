@@ -214,12 +214,16 @@ final class DerivedRollups {
                         .filter(segment -> !table.segments.containsKey(segment.id()))
                         .toList();
             }
-            String selectSql = rollup.prependKeys(List.of(CellTable.SEGMENT, Cells.SITE))
-                    .toSql(
-                            CellSql.selectRows(cover.table, missing, IntRanges.ALL),
-                            store.catalog,
-                            DefinitionInputs.getTableSql(references));
-            table.cells.insert(selectSql, Segment.countRows(missing));
+            Rollup bySegment = rollup.prependKeys(List.of(CellTable.SEGMENT, Cells.SITE));
+            // This thread is a worker already, so the parts run in the common pool.
+            Segment.splitBySite(missing, store.settings.getSplitCount(Segment.countRows(missing), Integer.MAX_VALUE))
+                    .parallelStream()
+                    .forEach(group -> table.cells.insert(
+                            bySegment.toSql(
+                                    CellSql.selectRows(cover.table, group, IntRanges.ALL),
+                                    store.catalog,
+                                    DefinitionInputs.getTableSql(references)),
+                            Segment.countRows(group)));
             List<Segment> mirrors = table.cells.countRows(missing);
             synchronized (this) {
                 mirrors.forEach(mirror -> table.segments.put(mirror.id(), mirror));

@@ -109,8 +109,30 @@ final class FragmentReader {
         }
     }
 
+    /** A statement has one thread, so a large scan is divided by site among the workers that are idle. */
     private List<byte[]> scanAncestor(AggregateRegistry.Entry cover, FragmentScan scan, BooleanSupplier isCancelled) {
-        return store.workers.call(cover.rollups.estimateRows(scan), () -> {
+        AggregateDefinition fragment = scan.rollup().target();
+        long rowCount = cover.rollups.estimateRows(scan);
+        List<List<Segment>> groups = Segment.splitBySite(
+                scan.segments(),
+                fragment.isAdditive() ? store.settings.getSplitCount(rowCount, store.workers.getIdleCount()) : 1);
+        if (groups.size() <= 1) {
+            return SqlWorkers.await(submitScan(cover, scan, rowCount, isCancelled));
+        }
+        List<CompletableFuture<List<byte[]>>> parts = groups.stream()
+                .map(group -> submitScan(
+                        cover, scan.withSegments(scan.table(), group), rowCount / groups.size(), isCancelled))
+                .toList();
+        // The segments stay pinned until every part has ended, even if one fails.
+        SqlWorkers.await(CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new)));
+        List<byte[]> cells =
+                parts.stream().flatMap(part -> part.join().stream()).toList();
+        return sumCells(scan, cells, "", 0, isCancelled);
+    }
+
+    private CompletableFuture<List<byte[]>> submitScan(
+            AggregateRegistry.Entry cover, FragmentScan scan, long rowCount, BooleanSupplier isCancelled) {
+        return store.workers.submit(rowCount, () -> {
             throwIfCancelled(isCancelled);
             return cover.rollups.scan(scan, sql -> export(scan, sql));
         });
@@ -122,15 +144,18 @@ final class FragmentReader {
             String signedCellsSql,
             long inputRowCount,
             BooleanSupplier isCancelled) {
+        return sumCells(scan, cells, " UNION ALL (%s)".formatted(signedCellsSql), inputRowCount, isCancelled);
+    }
+
+    /** Adds up the cells, and the rows of the set operations in unionSql, which may be empty. */
+    private List<byte[]> sumCells(
+            FragmentScan scan, List<byte[]> cells, String unionSql, long inputRowCount, BooleanSupplier isCancelled) {
         AggregateDefinition fragment = scan.rollup().target();
         return store.workers.call(inputRowCount + ChunkCodec.getRowCount(cells), () -> {
             throwIfCancelled(isCancelled);
             try (ChunkScan chunks = ChunkScan.open(Cells.getColumns(fragment), cells)) {
                 return export(
-                        scan,
-                        CellSql.sumCells(
-                                fragment,
-                                "(FROM %s UNION ALL (%s))".formatted(chunks.getRelationSql(), signedCellsSql)));
+                        scan, CellSql.sumCells(fragment, "(FROM %s%s)".formatted(chunks.getRelationSql(), unionSql)));
             }
         });
     }

@@ -50,6 +50,15 @@ final class SqlWorkers implements AutoCloseable {
         });
     }
 
+    /** Returns how many more tasks would start at once. */
+    int getIdleCount() {
+        return Math.max(
+                0,
+                executor.getCorePoolSize()
+                        - executor.getActiveCount()
+                        - executor.getQueue().size());
+    }
+
     /** Waits for a future, and rethrows its failure without the wrapper. */
     static <T> T await(CompletableFuture<T> future) {
         try {

@@ -58,6 +58,8 @@ final class StoreContext implements AutoCloseable {
         }
         database.execute("ATTACH %s AS %s (RECOVERY_MODE 'no_wal_writes', STORAGE_VERSION 'v1.5.0')"
                 .formatted(SqlText.quoteLiteral(file.toString()), SCHEMA));
+        // Otherwise a large insert runs a checkpoint as it commits, for which all other writers wait.
+        database.execute("SET checkpoint_threshold = '1TB'");
         this.workers = new SqlWorkers(settings.workerCount());
     }
 

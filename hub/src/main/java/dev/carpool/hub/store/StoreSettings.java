@@ -22,6 +22,11 @@ record StoreSettings(
         Duration subscriptionTimeout,
         long minRollupCells,
         Duration checkpointInterval) {
+    /** Returns the number of statements, at most maxCount, among which to divide a scan of rowCount cells. */
+    int getSplitCount(long rowCount, int maxCount) {
+        return Math.clamp(rowCount / (3 * minRollupCells), 1, Math.max(1, maxCount));
+    }
+
     static StoreSettings from(Settings settings) {
         return new StoreSettings(
                 settings.getSharingMode() == SharingMode.FULL,

@@ -11,6 +11,7 @@ import dev.carpool.core.aggregate.Cells;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.config.LiveTopology;
@@ -69,8 +70,20 @@ class HubExecutorTest {
     private static final AggregateDefinition COUNT =
             new AggregateDefinition(new Source.Table("facts"), List.of(), List.of(), List.of());
     private static final Catalog CATALOG = new Catalog(List.of(
-            new TableSchema("stores", List.of(), List.of("id"), null),
-            new TableSchema("days", List.of(), List.of("day"), null)));
+            new TableSchema(
+                    "stores",
+                    List.of(
+                            new ColumnSchema("id", SqlType.INTEGER, false),
+                            new ColumnSchema("region", SqlType.INTEGER, false)),
+                    List.of("id"),
+                    null),
+            new TableSchema(
+                    "days",
+                    List.of(
+                            new ColumnSchema("day", SqlType.DATE, false),
+                            new ColumnSchema("is_open", SqlType.BOOLEAN, false)),
+                    List.of("day"),
+                    null)));
 
     private final Deque<AutoCloseable> resources = new ArrayDeque<>();
     private final Map<String, TestingHub> hubs = new TreeMap<>();

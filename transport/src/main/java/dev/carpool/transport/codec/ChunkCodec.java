@@ -64,6 +64,11 @@ public final class ChunkCodec {
                 rowCount, columns.stream().map(IntegerColumn::toVector).toList());
     }
 
+    /** Returns a chunk with the same rows in the format of {@link Compression#FAST}. */
+    public static byte[] toFastChunk(byte[] chunk) {
+        return chunk[0] == PLANE_FORMAT ? chunk : encode(decode(chunk), Compression.FAST);
+    }
+
     /** Reads the row count from the header, without verifying the chunk. */
     public static int getRowCount(byte[] chunk) {
         return Varints.readInt(ByteBuffer.wrap(chunk, 1, chunk.length - 1));

@@ -1,0 +1,109 @@
+package dev.carpool.hub.execute;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.core.query.CompiledQuery;
+import dev.carpool.hub.link.ReferenceStore.ReferenceSnapshot;
+import dev.carpool.hub.result.EncodedResult;
+import dev.carpool.planner.protocol.RunQuery;
+import io.micrometer.core.instrument.Metrics;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The results of residual queries, by the content of all that they read. An entry cannot go stale, and serves every
+ * snapshot version at which the fragments have the same cells.
+ */
+final class ResidualCache {
+    /** The one volatile function that the binder emits. The current time is a literal in the residual. */
+    private static final String VOLATILE_CALL = "random()";
+
+    private static final int ENTRY_OVERHEAD_BYTES = 1024;
+
+    private final Catalog catalog;
+    private final Cache<Key, EncodedResult> results;
+
+    private record Key(String sql, List<List<Column>> columns, String cellsDigest, List<Long> referenceVersions) {}
+
+    ResidualCache(Catalog catalog, long capacityBytes) {
+        this.catalog = catalog;
+        this.results = Caffeine.newBuilder()
+                .maximumWeight(capacityBytes)
+                .<Key, EncodedResult>weigher((key, result) -> (int) Math.min(
+                        Integer.MAX_VALUE,
+                        ENTRY_OVERHEAD_BYTES
+                                + 2L * key.sql().length()
+                                + result.payloads().stream()
+                                        .mapToLong(payload -> payload.length)
+                                        .sum()))
+                .executor(Runnable::run)
+                .build();
+    }
+
+    /**
+     * Returns the result of an earlier run on equal inputs, or calls {@code runner}.
+     *
+     * @param chunks for each input of the request, its cells
+     * @param references null if the residual reads no reference table
+     */
+    EncodedResult getResult(
+            RunQuery request,
+            List<List<byte[]>> chunks,
+            @Nullable ReferenceSnapshot references,
+            Supplier<EncodedResult> runner) {
+        String sql = request.residualSql();
+        if (sql.contains(VOLATILE_CALL) || sql.contains(CompiledQuery.SNAPSHOT_VERSION_TOKEN)) {
+            return runner.get();
+        }
+        Key key = new Key(
+                sql,
+                request.inputs().stream().map(RunQuery.Input::columns).toList(),
+                computeDigest(chunks),
+                request.referenceTables().stream()
+                        .map(table -> getLastChangeVersion(table, Objects.requireNonNull(references)))
+                        .toList());
+        EncodedResult result = results.getIfPresent(key);
+        Metrics.counter("carpool.hub.residuals", "source", result == null ? "sql" : "cache")
+                .increment();
+        if (result == null) {
+            result = runner.get();
+            results.put(key, result);
+        }
+        return result;
+    }
+
+    private long getLastChangeVersion(String table, ReferenceSnapshot references) {
+        return catalog.getTable(table).columns().stream()
+                .mapToLong(column -> references.getLastChangeVersion(table, column.name()))
+                .max()
+                .orElseThrow();
+    }
+
+    private static String computeDigest(List<List<byte[]>> inputs) {
+        try {
+            MessageDigest digest = MessageDigest.getInstance("SHA-256");
+            for (List<byte[]> chunks : inputs) {
+                digest.update(encodeLength(chunks.size()));
+                for (byte[] chunk : chunks) {
+                    digest.update(encodeLength(chunk.length));
+                    digest.update(chunk);
+                }
+            }
+            return HexFormat.of().formatHex(digest.digest());
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    private static byte[] encodeLength(int length) {
+        return ByteBuffer.allocate(Integer.BYTES).putInt(length).array();
+    }
+}
