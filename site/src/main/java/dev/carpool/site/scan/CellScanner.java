@@ -72,10 +72,10 @@ public final class CellScanner {
                 _ -> reader.findChangedDates(earlierVersion, laterVersion));
     }
 
-    public void scanCells(ScanInputs inputs, TransferKey key, Consumer<byte[]> output) {
+    public void scanCells(ScanInputs inputs, TransferKey key, SharedScans.Ticket ticket, Consumer<byte[]> output) {
         AggregateDefinition definition = key.definition();
         if (!key.isDiff()) {
-            exportCells(inputs, inputs.getSnapshotCellsSql(key.toVersion(), key.dates()), output);
+            exportCells(inputs, ticket.getCellsSql(inputs), output);
             return;
         }
         AffectedRows affected = new AffectedRows(

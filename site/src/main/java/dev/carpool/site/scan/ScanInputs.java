@@ -42,8 +42,14 @@ public record ScanInputs(
         String predicate = findDateColumn()
                 .map(column -> DateRanges.toPredicateSql(quoteIdentifier(column.name()), dates))
                 .orElse("true");
-        return "(SELECT *, CAST(%d AS INTEGER) AS %s FROM %s AS r WHERE %s)"
-                .formatted(siteId, quoteIdentifier(Cells.SITE.name()), relationSql, predicate);
+        return addSiteColumn(relationSql, predicate);
+    }
+
+    /** Returns a SELECT of the non-empty cells of a roll-up from finer cells, with its lookups at a version. */
+    String getRollupSql(Rollup rollup, String cellsSql, long lookupVersion) {
+        return "SELECT * FROM (%s) WHERE row_count > 0"
+                .formatted(rollup.toSql(
+                        addSiteColumn(cellsSql, "true"), catalog, table -> getTableSql(table, lookupVersion)));
     }
 
     /** Returns a SELECT of the definition's cells over some rows, with its lookups at a version. */
@@ -74,11 +80,20 @@ public record ScanInputs(
     }
 
     Optional<Column> findDateColumn() {
+        return findDateColumn(definition, catalog);
+    }
+
+    static Optional<Column> findDateColumn(AggregateDefinition definition, Catalog catalog) {
         return definition.source() instanceof Source.Table table
                 ? catalog.getTable(table.name())
                         .findDateColumn()
                         .map(column -> new Column(column.name(), column.type()))
                 : Optional.empty();
+    }
+
+    private String addSiteColumn(String relationSql, String predicate) {
+        return "(SELECT *, CAST(%d AS INTEGER) AS %s FROM %s AS r WHERE %s)"
+                .formatted(siteId, quoteIdentifier(Cells.SITE.name()), relationSql, predicate);
     }
 
     private String getTableSql(String table, long version) {

@@ -11,6 +11,7 @@ import dev.carpool.site.reference.ReferenceView;
 import dev.carpool.site.scan.CellScanner;
 import dev.carpool.site.scan.DependencyVerifier;
 import dev.carpool.site.scan.ScanInputs;
+import dev.carpool.site.scan.SharedScans;
 import dev.carpool.site.transfer.Spool.Payload;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.replica.HistoryTable;
@@ -56,6 +57,7 @@ final class PayloadProducer {
     private final AtomicLong closedVersion = new AtomicLong();
     private final CellScanner scanner;
     private final SharedComputations computations;
+    private final SharedScans sharedScans;
 
     /** The consumer of a payload. */
     interface Requester {
@@ -83,6 +85,7 @@ final class PayloadProducer {
         this.scanner = new CellScanner(Compression.forTransfers(config.settings()));
         this.replica = new ReferenceReplica(catalog, database, pools.getChangeExecutor(), store::getOldestVersion);
         this.computations = new SharedComputations(database);
+        this.sharedScans = new SharedScans(database, catalog);
         this.verifier = new DependencyVerifier(store);
     }
 
@@ -137,12 +140,14 @@ final class PayloadProducer {
         }
         closeVersion(fetch.key().getLaterVersion());
         ReferenceView references = replica.openView(fetch.key(), requester::readProjection);
-        Payload payload = computations.computePayload(
-                key,
-                requester::isAbandoned,
-                pools.getExecutor(fetch),
-                connection -> computeCells(connection, key, references, requester));
-        return new Result(key, payload);
+        try (SharedScans.Ticket ticket = sharedScans.register(key.incarnation(), fetch.key(), references)) {
+            Payload payload = computations.computePayload(
+                    key,
+                    requester::isAbandoned,
+                    pools.getExecutor(fetch),
+                    connection -> computeCells(connection, key, references, ticket, requester));
+            return new Result(key, payload);
+        }
     }
 
     void interruptAbandonedScans() {
@@ -150,7 +155,11 @@ final class PayloadProducer {
     }
 
     private Payload computeCells(
-            DuckDBConnection connection, SpoolKey key, ReferenceView references, Requester requester) {
+            DuckDBConnection connection,
+            SpoolKey key,
+            ReferenceView references,
+            SharedScans.Ticket ticket,
+            Requester requester) {
         TransferKey transfer = key.transfer();
         Timer.Sample sample = Timer.start();
         try (StoreReader reader = openReader(transfer.getEarlierVersion(), requester)) {
@@ -159,7 +168,7 @@ final class PayloadProducer {
             verifier.verify(inputs, transfer);
             Payload payload = spool.write(
                     key,
-                    output -> scanner.scanCells(inputs, transfer, chunk -> {
+                    output -> scanner.scanCells(inputs, transfer, ticket, chunk -> {
                         WireWriter frame = new WireWriter();
                         frame.writeBytes(chunk);
                         output.accept(frame.toByteArray());
