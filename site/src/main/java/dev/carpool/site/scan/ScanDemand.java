@@ -9,6 +9,7 @@ import dev.carpool.core.expression.Expression.Call;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expressions;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -36,7 +37,9 @@ record ScanDemand(List<Expression> joinConditions, Set<Expression> keys, Set<Mea
                 .filter(conjunct -> isJoinCondition(conjunct) && !isDeterminedByDate(conjunct, dateColumn))
                 .toList();
         Set<Expression> keys = new HashSet<>(Set.of(dateColumn));
-        Stream.concat(definition.predicate().stream().filter(conjunct -> !joinConditions.contains(conjunct)), definition.keys().stream())
+        Stream.concat(
+                        definition.predicate().stream().filter(conjunct -> !joinConditions.contains(conjunct)),
+                        definition.keys().stream())
                 .forEach(expression -> addKeys(expression, dateColumn, keys));
         Set<Measure> measures = definition.measures().stream()
                 .map(measure -> new Measure(
@@ -50,12 +53,16 @@ record ScanDemand(List<Expression> joinConditions, Set<Expression> keys, Set<Mea
     }
 
     boolean includes(ScanDemand other) {
-        return joinConditions.equals(other.joinConditions) && keys.containsAll(other.keys) && measures.containsAll(other.measures) && dates.containsAll(other.dates);
+        return joinConditions.equals(other.joinConditions)
+                && keys.containsAll(other.keys)
+                && measures.containsAll(other.measures)
+                && dates.containsAll(other.dates);
     }
 
     /** Returns the cost of scanning the rows, in arbitrary units. A key costs a lookup and a comparison. */
     long estimateCost() {
-        return Math.min(dates.getSize(), MAX_DATE_COUNT) * (2L * (keys.size() + joinConditions.size()) - 1 + measures.size());
+        return Math.min(dates.getSize(), MAX_DATE_COUNT)
+                * (2L * (keys.size() + joinConditions.size()) - 1 + measures.size());
     }
 
     private static void addKeys(Expression expression, Column dateColumn, Set<Expression> keys) {

@@ -79,7 +79,8 @@ final class SharedScanPlanner {
             }
             Set<Measure> measures = unite(merged.measures(), demand.measures());
             if (measures.size() <= MAX_MEASURES) {
-                merged = new ScanDemand(first.joinConditions(), 
+                merged = new ScanDemand(
+                        first.joinConditions(),
                         unite(merged.keys(), demand.keys()),
                         measures,
                         merged.dates().union(demand.dates()));
