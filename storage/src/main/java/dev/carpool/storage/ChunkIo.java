@@ -76,12 +76,16 @@ public final class ChunkIo {
         int keyCount = definition.keys().size();
         if (keyCount < 2) {
             return export(
-                    connection, "FROM (%s) ORDER BY 1 NULLS FIRST".formatted(selectSql), types, compression, consumer);
+                    connection,
+                    "FROM (%s) ORDER BY %s".formatted(selectSql, toSortKeySql(types, 0)),
+                    types,
+                    compression,
+                    consumer);
         }
         Database.execute(
                 connection, "CREATE OR REPLACE TEMPORARY TABLE %s AS FROM (%s)".formatted(UNSORTED_CELLS, selectSql));
         String order = chooseKeyOrder(connection, types.subList(0, keyCount)).stream()
-                .map(index -> (index + 1) + " NULLS FIRST")
+                .map(index -> toSortKeySql(types, index))
                 .collect(Collectors.joining(", "));
         long rowCount = export(
                 connection, "FROM %s ORDER BY %s".formatted(UNSORTED_CELLS, order), types, compression, consumer);
@@ -173,6 +177,11 @@ public final class ChunkIo {
             Collections.swap(order, 0, 1);
         }
         return order;
+    }
+
+    /** DuckDB decodes a sorted column from its sort key, in which -0 is 0. Sorting by an expression keeps the column. */
+    private static String toSortKeySql(List<SqlType> types, int index) {
+        return (types.get(index).hasDistinctEqualValues() ? "least(#%d)" : "%d").formatted(index + 1) + " NULLS FIRST";
     }
 
     private static int appendVectors(DuckDBDataChunkReader vectors, List<VectorBuilder> builders) {

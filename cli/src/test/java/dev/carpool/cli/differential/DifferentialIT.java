@@ -136,7 +136,11 @@ class DifferentialIT {
             cluster.assertSameAnswers();
             random.ints(BATCH_SIZE / 8, 0, BATCH_SIZE).forEach(index -> batch.set(index, queries.get()));
         }
-        LOGGER.info("Hub store metrics: {}", cluster.getClient().readHubMetrics("carpool_store"));
+        LOGGER.info(
+                "No difference: seed={}, answerCount={}, hubMetrics={}",
+                SEED,
+                cluster.getAnswerCount(),
+                cluster.getClient().readHubMetrics("carpool_store_(updates|scanned).*"));
     }
 
     private TestingMirroredCluster startCluster(TestingDatabases databases, SharingMode mode) throws Exception {

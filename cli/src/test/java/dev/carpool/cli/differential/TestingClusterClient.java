@@ -64,14 +64,14 @@ final class TestingClusterClient implements AutoCloseable {
         return response.path("commit_version").asLong();
     }
 
-    /** Returns the lines of the hubs' metrics that start with prefix. */
-    List<String> readHubMetrics(String prefix) throws IOException, InterruptedException {
+    /** Returns the lines of the hubs' metrics that match regex. */
+    List<String> readHubMetrics(String regex) throws IOException, InterruptedException {
         List<String> lines = new ArrayList<>();
         for (ClusterFile.Node hub : cluster.getNodes(Role.HUB)) {
             client.send(createRequest(hub.httpUrl() + "/metrics").build(), HttpResponse.BodyHandlers.ofString())
                     .body()
                     .lines()
-                    .filter(line -> line.startsWith(prefix))
+                    .filter(line -> line.matches(regex))
                     .forEach(lines::add);
         }
         return lines;

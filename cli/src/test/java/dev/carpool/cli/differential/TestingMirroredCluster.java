@@ -42,6 +42,7 @@ final class TestingMirroredCluster implements AutoCloseable {
     private final NavigableMap<Long, Connection> snapshots = new TreeMap<>();
     private final List<Submission> submissions = new ArrayList<>();
     private final List<String> statements = new ArrayList<>();
+    private int answerCount;
 
     /** Starts one coordinator, two hubs and the sites, on the current rows of databases. */
     TestingMirroredCluster(TestingDatabases databases, Path directory, Map<String, String> settings)
@@ -58,6 +59,10 @@ final class TestingMirroredCluster implements AutoCloseable {
         cluster.configure(new LocalClusterOptions(schemaFile, directory.resolve("data"), 1, 2, null, allSettings));
         cluster.start();
         this.client = new TestingClusterClient(cluster.readClusterFile());
+    }
+
+    int getAnswerCount() {
+        return answerCount;
     }
 
     TestingClusterClient getClient() {
@@ -91,6 +96,7 @@ final class TestingMirroredCluster implements AutoCloseable {
         assertThat(differences)
                 .as("%d queries after the commits%n%s%n", submissions.size(), String.join("\n", statements))
                 .isEmpty();
+        answerCount += submissions.size();
         submissions.clear();
         statements.clear();
         closeSnapshots(snapshots.headMap(snapshots.lastKey()));
