@@ -92,3 +92,28 @@ SELECT "_"."month", "_"."a0" FROM (SELECT "rows"."month", sum(CAST("rows"."net_a
 SELECT floor(extract(epoch FROM sold_at) / 300) * 300 AS "time", sum(net_amount)
   FROM sales WHERE sold_at BETWEEN '2026-01-01T00:00:00Z' AND '2026-07-01T00:00:00Z'
   GROUP BY 1 ORDER BY 1;
+
+-- name: date_bound_from_a_reference_subquery
+-- fragment: sales by[product_id] measures[SUM(net_amount)] calendar[sale_date >= subquery]
+SELECT product_id, sum(net_amount) FROM sales WHERE sale_date >= (SELECT max(week_start) FROM calendar) - 60 GROUP BY 1;
+SELECT product_id, sum(net_amount) FROM sales WHERE (SELECT max(week_start) FROM calendar) - 60 <= sale_date GROUP BY 1;
+
+-- name: date_bounds_keep_distinct_counts_at_the_sites
+-- fragment: sales measures[COUNT_DISTINCT(receipt_id)] calendar[sale_date <= subquery, sale_date >= subquery]
+SELECT count(DISTINCT (site_id, receipt_id)) FROM sales
+WHERE sale_date BETWEEN (SELECT starts_on FROM promotions WHERE promotion_id = 1) AND (SELECT min(ends_on) FROM promotions);
+
+-- name: date_bounds_at_the_edges
+SELECT count(*) FROM sales WHERE sale_date > (SELECT min(ends_on) FROM promotions WHERE mechanic = '{0}''');
+SELECT count(*) FROM sales WHERE sale_date = (SELECT min(starts_on) FROM promotions) + interval '1 hour';
+SELECT count(*) FROM sales WHERE sale_date <> (SELECT min(starts_on) FROM promotions) + interval '1 hour';
+SELECT count(*) FROM sales WHERE sale_date >= (SELECT min(starts_on) FROM promotions) + interval '1 hour';
+SELECT count(*) FROM sales WHERE sale_date <= (SELECT min(starts_on) FROM promotions) - interval '1 hour';
+SELECT count(*) FROM sales WHERE sale_date < (SELECT max(ends_on) + 4000000 FROM promotions);
+SELECT count(*) FROM sales WHERE sale_date > DATE '2026-01-01' + CAST((SELECT count(*) FROM suppliers) AS integer);
+SELECT count(*) FROM sales WHERE sale_date >= (SELECT max(sale_date) FROM sales);
+SELECT count(*) FROM sales s WHERE sale_date >= (SELECT max(ends_on) FROM promotions m WHERE m.promotion_id < s.promotion_id);
+SELECT count(*) FROM products p LEFT JOIN sales s USING (product_id) WHERE sale_date > (SELECT min(ends_on) FROM promotions) OR sale_date IS NULL;
+SELECT net_amount FROM sales WHERE sale_date > (SELECT min(ends_on) FROM promotions) - 1 ORDER BY 1 DESC LIMIT 3;
+SELECT max(net) FROM (SELECT sum(net_amount) AS net FROM sales WHERE sale_date > (SELECT min(ends_on) FROM promotions) - 1 GROUP BY site_id, receipt_id) b;
+SELECT count(*), sum(d.quantity) FROM shipments h LEFT JOIN deliveries d USING (shipment_id, product_id) WHERE h.ship_date > (SELECT min(ends_on) FROM promotions);

@@ -8,6 +8,7 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.SqlText;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.DateBound;
 import dev.carpool.core.aggregate.Fragment;
 import dev.carpool.core.aggregate.LookupJoins;
 import dev.carpool.core.aggregate.Rollup;
@@ -202,13 +203,15 @@ public final class TestingDatabases implements AutoCloseable {
             case Source.Table(String name) -> {
                 catalog.getTable(name)
                         .findDateColumn()
-                        .ifPresent(column -> conditions.add(toDatesSql(column.name(), fragment.dates())));
+                        .ifPresent(column -> conditions.add(toDatesSql(column.name(), resolveDates(fragment))));
                 yield toTableSql(name, site);
             }
         };
         LookupJoins joins = new LookupJoins(catalog, table -> toTableSql(table, site));
         conditions.add(joins.toConjunctionSql(fragment.siteFilter()));
-        conditions.add(joins.toConjunctionSql(fragment.dateFilter()));
+        conditions.add(joins.toConjunctionSql(fragment.dateFilter().stream()
+                .filter(conjunct -> DateBound.fromConjunct(conjunct).isEmpty())
+                .toList()));
         String labelled =
                 "(SELECT *, %d AS %s FROM %s)".formatted(site, SqlText.quoteIdentifier(Cells.SITE.name()), rows);
         String input = "(SELECT i.*" + joins.getFromSql(labelled) + " WHERE " + String.join(" AND ", conditions) + ")";
@@ -216,10 +219,22 @@ public final class TestingDatabases implements AutoCloseable {
     }
 
     private static String toDatesSql(String column, IntRanges dates) {
-        return IntStream.range(0, dates.getRangeCount())
-                .mapToObj(index -> "i.%s - DATE '1970-01-01' BETWEEN %d AND %d"
-                        .formatted(column, dates.getStart(index), dates.getEnd(index) - 1))
-                .collect(Collectors.joining(" OR ", "(", ")"));
+        return dates.isEmpty()
+                ? "false"
+                : IntStream.range(0, dates.getRangeCount())
+                        .mapToObj(index -> "i.%s - DATE '1970-01-01' BETWEEN %d AND %d"
+                                .formatted(column, dates.getStart(index), dates.getEnd(index) - 1))
+                        .collect(Collectors.joining(" OR ", "(", ")"));
+    }
+
+    private IntRanges resolveDates(Fragment fragment) {
+        return fragment.dateFilter().stream()
+                .flatMap(conjunct -> DateBound.fromConjunct(conjunct).stream())
+                .map(bound -> database.query(
+                                bound.toSql(table -> toTableSql(table, 0)),
+                                row -> bound.selectDates(row.getObject(1, Long.class)))
+                        .getFirst())
+                .reduce(fragment.dates(), IntRanges::intersect);
     }
 
     private String toWithSql(Map<String, List<String>> columnsByTable, int site) {
@@ -296,6 +311,8 @@ public final class TestingDatabases implements AutoCloseable {
             case Expression.Column column -> column.name();
             case Expression.Literal literal -> String.valueOf(literal.text());
             case Expression.Lookup lookup -> lookup.table() + operands + "." + lookup.column();
+            case Expression.Call call
+            when call.name().equals("date_bound") -> operands.get(0) + " " + operands.get(1) + " subquery";
             case Expression.Call call
             when call.name().matches("\\W+|and|or") -> "(" + String.join(" " + call.name() + " ", operands) + ")";
             case Expression.Call call -> call.name() + "(" + String.join(", ", operands) + ")";

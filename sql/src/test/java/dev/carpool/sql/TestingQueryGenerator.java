@@ -209,6 +209,12 @@ public final class TestingQueryGenerator {
                 choose(
                         field.sql() + operator + "DATE '" + choose(DATES) + "'",
                         "extract(year FROM " + field.sql() + ")" + operator + "2026",
+                        field.sql()
+                                + operator
+                                + choose(
+                                        "(SELECT max(week_start) FROM calendar WHERE day_of_week = 3) - 30",
+                                        "(SELECT ends_on FROM promotions WHERE promotion_id = " + random.nextInt(6)
+                                                + ")"),
                         "extract(dow FROM " + field.sql() + ")" + operator + "3",
                         "date_trunc('" + choose("week", "month", "quarter") + "', " + field.sql() + ")" + operator + "'"
                                 + choose(DATES) + "'");

@@ -11,7 +11,8 @@ import java.util.List;
  *
  * @param siteFilter conjuncts over {@link Cells#SITE} and reference tables only
  * @param dates the range given by constant bounds on the source table's date column
- * @param dateFilter conjuncts over the date column and reference tables only. At least one of them rejects every date
+ * @param dateFilter conjuncts over the date column and reference tables only. If any is not a {@link DateBound}, then
+ *     one of them rejects every date
  *     that is not a key of a reference table that it looks up directly by the date column.
  */
 public record Fragment(

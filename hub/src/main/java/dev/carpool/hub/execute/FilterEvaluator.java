@@ -1,5 +1,8 @@
 package dev.carpool.hub.execute;
 
+import dev.carpool.core.aggregate.DateBound;
+import java.util.ArrayList;
+import dev.carpool.core.expression.Expression;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.SqlText;
 import dev.carpool.core.aggregate.Cells;
@@ -99,6 +102,20 @@ final class FilterEvaluator {
     }
 
     private IntRanges evaluate(Filter filter, IntRanges sites, UnaryOperator<String> tableSql) {
+        List<Expression> conjuncts = new ArrayList<>();
+        IntRanges selected = IntRanges.ALL;
+        for (Expression conjunct : filter.conjuncts()) {
+            DateBound bound = DateBound.fromConjunct(conjunct).orElse(null);
+            if (bound == null) {
+                conjuncts.add(conjunct);
+            } else {
+                selected = selected.intersect(database.query(bound.toSql(tableSql), row -> bound.selectDates(row.getObject(1, Long.class))).getFirst());
+            }
+        }
+        return conjuncts.isEmpty() && filter.domain() == ResolveFilters.Domain.DATES ? selected : selected.intersect(selectCandidates(new Filter(filter.domain(), conjuncts), sites, tableSql));
+    }
+
+    private IntRanges selectCandidates(Filter filter, IntRanges sites, UnaryOperator<String> tableSql) {
         LookupJoins joins = new LookupJoins(catalog, tableSql);
         String where = " WHERE " + joins.toConjunctionSql(filter.conjuncts());
         String sql = switch (filter.domain()) {

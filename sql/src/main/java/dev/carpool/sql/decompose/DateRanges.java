@@ -1,6 +1,7 @@
 package dev.carpool.sql.decompose;
 
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.DateBound;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Call;
@@ -82,15 +83,7 @@ record DateRanges(Column dateColumn) {
         }
         int start = findFirstDay(isAtLeast);
         int end = findFirstDay(isAbove);
-        return Optional.of(
-                switch (operator) {
-                    case "=" -> IntRanges.range(start, end);
-                    case "<>" -> IntRanges.ALL.subtract(IntRanges.range(start, end));
-                    case "<" -> IntRanges.range(Integer.MIN_VALUE, start);
-                    case "<=" -> IntRanges.range(Integer.MIN_VALUE, end);
-                    case ">" -> IntRanges.range(end, Integer.MAX_VALUE);
-                    default -> IntRanges.range(start, Integer.MAX_VALUE);
-                });
+        return Optional.of(DateBound.selectDates(operator, start, end));
     }
 
     private static int findFirstDay(IntPredicate condition) {

@@ -53,7 +53,7 @@ public final class Decomposer {
 
     /** Returns a relation with the same output and rows that reads only reference tables and {@link #getFragments}. */
     public Relation decompose(Relation relation) {
-        return rewrite(relation, true);
+        return rewrite(new DateBoundExtractor(catalog, locality).extractBounds(relation), true);
     }
 
     public List<Fragment> getFragments() {
@@ -184,6 +184,7 @@ public final class Decomposer {
         long rowLimit = sort.limit() + sort.offset();
         if (sort.limit() < 0
                 || rowLimit < 0
+                || DateBoundExtractor.containsBound(sort)
                 || !keys.stream().allMatch(key -> Predicates.isSafeOver(key.value(), columns))) {
             return Optional.empty();
         }

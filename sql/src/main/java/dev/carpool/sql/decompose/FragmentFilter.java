@@ -2,6 +2,7 @@ package dev.carpool.sql.decompose;
 
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.DateBound;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
@@ -26,8 +27,10 @@ record FragmentFilter(
             List<Expression> optionalConjuncts,
             @Nullable Column dateColumn,
             Catalog catalog) {
-        List<Expression> all = Predicates.concat(conjuncts, optionalConjuncts);
         List<Expression> predicate = new ArrayList<>(conjuncts);
+        List<Expression> bounds = Predicates.extract(
+                predicate, conjunct -> DateBound.fromConjunct(conjunct).isPresent());
+        List<Expression> all = Predicates.concat(predicate, optionalConjuncts);
         Predicate<Expression> isSiteTerm = term -> Predicates.dependsOnlyOn(term, Cells.SITE, catalog);
         List<Expression> siteFilter = Predicates.findImplied(all, isSiteTerm);
         predicate.removeIf(isSiteTerm);
@@ -40,14 +43,14 @@ record FragmentFilter(
                 .orElseThrow();
         predicate.removeIf(isRange);
         if (predicate.stream().noneMatch(conjunct -> isCalendarJoin(conjunct, dateColumn, catalog))) {
-            return new FragmentFilter(predicate, siteFilter, dates, List.of());
+            return new FragmentFilter(predicate, siteFilter, dates, bounds);
         }
         Predicate<Expression> isDateTerm = term -> Predicates.dependsOnlyOn(term, dateColumn, catalog);
         List<Expression> dateFilter = Predicates.findImplied(all, isDateTerm).stream()
                 .filter(isRange.or(isSiteTerm).negate())
                 .toList();
         predicate.removeIf(isDateTerm);
-        return new FragmentFilter(predicate, siteFilter, dates, dateFilter);
+        return new FragmentFilter(predicate, siteFilter, dates, Predicates.concat(dateFilter, bounds));
     }
 
     private static boolean isCalendarJoin(Expression conjunct, Column dateColumn, Catalog catalog) {

@@ -183,9 +183,10 @@ final class SiteLocality {
         };
     }
 
-    /** Also true for an aggregate whose result can depend on the order of its input. */
+    /** Also true for a date bound, which only a hub evaluates, and an aggregate that can depend on its input order. */
     private static boolean canFail(Relation operator) {
         return Relations.streamExpressions(operator).anyMatch(Expressions::canFail)
+                || DateBoundExtractor.hasBound(operator)
                 || (operator instanceof Aggregate aggregate
                         && !aggregate.calls().stream().allMatch(SiteLocality::isDeterministic));
     }
