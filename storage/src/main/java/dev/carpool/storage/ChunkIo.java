@@ -179,9 +179,8 @@ public final class ChunkIo {
         return order;
     }
 
-    /** DuckDB decodes a sorted column from its sort key, in which -0 is 0. Sorting by an expression keeps the column. */
     private static String toSortKeySql(List<SqlType> types, int index) {
-        return (types.get(index).hasDistinctEqualValues() ? "least(#%d)" : "%d").formatted(index + 1) + " NULLS FIRST";
+        return types.get(index).toSortKeySql("#" + (index + 1)) + " NULLS FIRST";
     }
 
     private static int appendVectors(DuckDBDataChunkReader vectors, List<VectorBuilder> builders) {

@@ -105,6 +105,11 @@ public record SqlType(
         return hasDistinctEqualValues() ? valueSql + ", " + toIdentitySql(valueSql) : valueSql;
     }
 
+    /** Returns an ORDER BY item that leaves valueSql intact. DuckDB decodes a sorted column from its key, where -0 is 0. */
+    public String toSortKeySql(String valueSql) {
+        return hasDistinctEqualValues() ? "least(" + valueSql + ")" : valueSql;
+    }
+
     /** Returns whether DuckDB sums values of this type exactly, in any order. */
     public boolean isExactNumber() {
         return kind == Kind.SMALLINT

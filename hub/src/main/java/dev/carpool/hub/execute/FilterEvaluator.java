@@ -1,11 +1,9 @@
 package dev.carpool.hub.execute;
 
-import dev.carpool.core.aggregate.DateBound;
-import java.util.ArrayList;
-import dev.carpool.core.expression.Expression;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.SqlText;
 import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.DateBound;
 import dev.carpool.core.aggregate.LookupJoins;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.expression.Expression;
@@ -17,6 +15,7 @@ import dev.carpool.planner.protocol.ResolveFilters;
 import dev.carpool.planner.protocol.ResolveFilters.Filter;
 import dev.carpool.planner.protocol.ResolveFilters.Selection;
 import dev.carpool.storage.Database;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -109,10 +108,14 @@ final class FilterEvaluator {
             if (bound == null) {
                 conjuncts.add(conjunct);
             } else {
-                selected = selected.intersect(database.query(bound.toSql(tableSql), row -> bound.selectDates(row.getObject(1, Long.class))).getFirst());
+                selected = selected.intersect(database.query(
+                                bound.toSql(tableSql), row -> bound.selectDates(row.getObject(1, Long.class)))
+                        .getFirst());
             }
         }
-        return conjuncts.isEmpty() && filter.domain() == ResolveFilters.Domain.DATES ? selected : selected.intersect(selectCandidates(new Filter(filter.domain(), conjuncts), sites, tableSql));
+        return conjuncts.isEmpty() && filter.domain() == ResolveFilters.Domain.DATES
+                ? selected
+                : selected.intersect(selectCandidates(new Filter(filter.domain(), conjuncts), sites, tableSql));
     }
 
     private IntRanges selectCandidates(Filter filter, IntRanges sites, UnaryOperator<String> tableSql) {

@@ -59,10 +59,13 @@ public final class HistoryTable {
                 .collect(Collectors.joining());
         return """
                 SELECT "$version", CAST(sum("$weight") AS BIGINT) AS "$weight"%1$s FROM %2$s AS s
-                GROUP BY "$version"%3$s HAVING sum(s."$weight") <> 0 ORDER BY 1, 2%1$s""".formatted(
+                GROUP BY "$version"%3$s HAVING sum(s."$weight") <> 0 ORDER BY 1, 2%4$s""".formatted(
                 columnsSql,
                 signedSql,
-                columns.stream().map(column -> ", " + getIdentitySql(column)).collect(Collectors.joining()));
+                columns.stream().map(column -> ", " + getIdentitySql(column)).collect(Collectors.joining()),
+                columns.stream()
+                        .map(column -> ", " + column.type().toSortKeySql(quoteIdentifier(column.name())))
+                        .collect(Collectors.joining()));
     }
 
     /** Returns grouping expressions that also separate equal values with different text: 0 and -0, 1 day and 24 hours. */
