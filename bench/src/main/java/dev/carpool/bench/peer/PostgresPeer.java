@@ -1,5 +1,6 @@
 package dev.carpool.bench.peer;
 
+import dev.carpool.bench.Parallel;
 import dev.carpool.bench.data.BodegaSchema;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
@@ -10,8 +11,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -29,7 +37,7 @@ final class PostgresPeer implements Peer {
 
     private final PeerEnvironment environment;
     private final ServerProcess server;
-    private final Connection headOffice;
+    private final Map<Integer, Connection> connectionsBySiteId = new ConcurrentHashMap<>();
 
     PostgresPeer(PeerEnvironment environment, Path binaryDirectory)
             throws IOException, InterruptedException, SQLException {
@@ -73,16 +81,21 @@ final class PostgresPeer implements Peer {
                                 Stream.of(SETTINGS.split(" ")).map(setting -> "--" + setting))
                         .flatMap(Function.identity())
                         .toList());
-        headOffice = server.waitForConnection(this::openConnection);
-        Database.execute(headOffice, "CREATE EXTENSION postgres_fdw; CREATE SCHEMA store;" + BodegaSchema.SQL);
-        for (Dimension dimension : Dimension.values()) {
-            Database.execute(
-                    headOffice,
-                    "COPY %1$s FROM %2$s CSV; ANALYZE %1$s"
-                            .formatted(
-                                    dimension.getTableName(),
-                                    SqlText.quoteLiteral(
-                                            environment.getCsvFile(dimension).toString())));
+        try (Connection headOffice = server.waitForConnection(this::openConnection)) {
+            execute(headOffice, "CREATE EXTENSION postgres_fdw; CREATE SCHEMA store;" + BodegaSchema.SQL);
+            for (Dimension dimension : Dimension.values()) {
+                execute(
+                        headOffice,
+                        "COPY %1$s FROM %2$s CSV; ANALYZE %1$s"
+                                .formatted(
+                                        dimension.getTableName(),
+                                        SqlText.quoteLiteral(environment
+                                                .getCsvFile(dimension)
+                                                .toString())));
+            }
+        } catch (SQLException e) {
+            server.close();
+            throw e;
         }
     }
 
@@ -100,7 +113,7 @@ final class PostgresPeer implements Peer {
                 .map(dimension -> " LEFT" + dimension.getJoinSql())
                 .collect(Collectors.joining());
         try (Connection connection = openConnection()) {
-            Database.execute(connection, """
+            execute(connection, """
                     CREATE UNLOGGED TABLE store.sales_%1$d (LIKE sales);
                     COPY store.sales_%1$d FROM %2$s (FORMAT csv, FREEZE);
                     CREATE INDEX ON store.sales_%1$d USING brin (sale_date);
@@ -108,7 +121,7 @@ final class PostgresPeer implements Peer {
                     CREATE VIEW store.site_%1$d AS SELECT %3$s, %4$s FROM store.sales_%1$d s%5$s;
                     CREATE SERVER site_%1$d FOREIGN DATA WRAPPER postgres_fdw OPTIONS (
                         host '127.0.0.1', port '%6$d', dbname 'postgres', sslmode 'disable',
-                        fetch_size '1000000', async_capable 'true', fdw_tuple_cost '1000');
+                        fetch_size '1000000', fdw_tuple_cost '1000');
                     CREATE USER MAPPING FOR postgres SERVER site_%1$d OPTIONS (user 'postgres', password %7$s)
                     """.formatted(
                             siteId,
@@ -119,36 +132,69 @@ final class PostgresPeer implements Peer {
                             environment.proxyPort(),
                             SqlText.quoteLiteral(environment.password())));
             // With a large row estimate, the planner always prefers to aggregate at the site.
-            Database.execute(connection, """
+            execute(connection, """
                     IMPORT FOREIGN SCHEMA store LIMIT TO (site_%1$d) FROM SERVER site_%1$d INTO public;
                     UPDATE pg_class SET reltuples = 1e15, relpages = 1 WHERE oid = 'public.site_%1$d'::regclass
                     """.formatted(siteId));
         }
+        connectionsBySiteId.put(siteId, openConnection());
     }
 
+    /** postgres_fdw runs the branches of this UNION ALL one after another, so each site gets a statement of its own. */
     @Override
-    public List<List<@Nullable String>> queryRows(StarQuery query, List<Integer> siteIds) throws SQLException {
-        String sql = query.toPeerSql(
-                siteIds,
-                StarQuery.Measure::toSql,
-                dimension -> "%s.%s IS NOT NULL".formatted(dimension.alias, dimension.keyColumn),
-                false);
-        List<String> plan = Database.query(headOffice, "EXPLAIN " + sql, row -> row.getString(1));
-        if (plan.stream()
-                        .filter(line -> line.contains("Relations: Aggregate on"))
-                        .count()
-                != siteIds.size()) {
-            throw new CarpoolException(
-                    ErrorCode.FEATURE_NOT_SUPPORTED,
-                    "postgres_fdw does not push down the aggregation of %s: %s".formatted(sql, plan));
-        }
-        return Database.query(headOffice, sql, row -> Database.getTexts(row, 1));
+    public List<List<@Nullable String>> queryRows(StarQuery query, List<Integer> siteIds) throws InterruptedException {
+        return Parallel.runAll(
+                        Math.max(1, siteIds.size()),
+                        siteIds.stream()
+                                .<Callable<List<List<@Nullable String>>>>map(
+                                        siteId -> () -> querySiteRows(query, siteId))
+                                .toList())
+                .stream()
+                .flatMap(List::stream)
+                .toList();
     }
 
     @Override
     public void close() throws SQLException {
         try (server) {
-            headOffice.close();
+            for (Connection connection : connectionsBySiteId.values()) {
+                connection.close();
+            }
+        }
+    }
+
+    private List<List<@Nullable String>> querySiteRows(StarQuery query, int siteId) throws SQLException {
+        Connection connection = Objects.requireNonNull(connectionsBySiteId.get(siteId));
+        String sql = query.toPeerSql(
+                List.of(siteId),
+                StarQuery.Measure::toSql,
+                dimension -> "%s.%s IS NOT NULL".formatted(dimension.alias, dimension.keyColumn),
+                false);
+        List<String> plan = readRows(connection, "EXPLAIN " + sql).stream()
+                .map(Object::toString)
+                .toList();
+        if (plan.stream().noneMatch(line -> line.contains("Relations: Aggregate on"))) {
+            throw new CarpoolException(
+                    ErrorCode.FEATURE_NOT_SUPPORTED,
+                    "postgres_fdw does not push down the aggregation of %s: %s".formatted(sql, plan));
+        }
+        return readRows(connection, sql);
+    }
+
+    private static List<List<@Nullable String>> readRows(Connection connection, String sql) throws SQLException {
+        try (Statement statement = connection.createStatement();
+                ResultSet result = statement.executeQuery(sql)) {
+            List<List<@Nullable String>> rows = new ArrayList<>();
+            while (result.next()) {
+                rows.add(Database.getTexts(result, 1));
+            }
+            return rows;
+        }
+    }
+
+    private static void execute(Connection connection, String sql) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            statement.execute(sql);
         }
     }
 
