@@ -8,6 +8,7 @@ import dev.carpool.core.expression.Expression;
 import dev.carpool.core.statistics.TableStatistics;
 import dev.carpool.planner.cost.CostModel;
 import dev.carpool.planner.cost.TableProfile;
+import dev.carpool.planner.cost.SizeEstimate;
 import dev.carpool.planner.cost.TableProfile.SiteVolume;
 import dev.carpool.planner.share.Need.Family;
 import java.util.HashMap;
@@ -28,12 +29,15 @@ final class CandidateGenerator {
     private static final int CHAIN_COUNT = 8;
     private static final int MAX_CHAIN_LENGTH = 8;
     private static final int COST_DAY_COUNT = 28;
+private static final int MAX_CACHED_CANDIDATES = 20_000;
+private static final int MAX_CACHED_TESTS = 2_000_000;
 
     private final Catalog catalog;
     private final CostModel costModel;
     private final PushDown pushDown;
     private final NeedAnalyzer analyzer;
     private final Map<CandidateKey, Candidate> candidates = new HashMap<>();
+private int cachedTestCount;
 
     CandidateGenerator(Catalog catalog, CostModel costModel, PushDown pushDown, NeedAnalyzer analyzer) {
         this.catalog = catalog;
@@ -47,8 +51,9 @@ final class CandidateGenerator {
      * heaviest of them, one need at a time, towards the most weight covered for each additional byte.
      */
     Set<Candidate> generate(Family family, Map<Need, Double> weights, BooleanSupplier isExpired) {
-        if (candidates.size() > 20_000) {
-            candidates.clear();
+        if (candidates.size() > MAX_CACHED_CANDIDATES || cachedTestCount > MAX_CACHED_TESTS) {
+candidates.clear();
+cachedTestCount = 0;
         }
         Map<Set<Expression>, Double> attributeWeights = new LinkedHashMap<>();
         weights.forEach((need, weight) -> attributeWeights.merge(need.attributes(), weight, Double::sum));
@@ -118,7 +123,10 @@ final class CandidateGenerator {
         final Set<Expression> keys;
 
         private final double relativeBytes;
-        private final IdentityHashMap<Set<Expression>, Boolean> coverage = new IdentityHashMap<>();
+        // Needs are interned, and hashing their expressions would cost more than the test.
+private final IdentityHashMap<Set<Expression>, Boolean> coverage = new IdentityHashMap<>();
+private final IdentityHashMap<Set<Expression>, Boolean> coverageWithoutDate = new IdentityHashMap<>();
+private final Map<Set<Measure>, AggregateDefinition> undatedDefinitions = new HashMap<>();
         private final Map<Candidate, Candidate> unions = new HashMap<>();
         private final Map<Set<Measure>, AggregateDefinition> datedDefinitions = new HashMap<>();
 
@@ -135,14 +143,21 @@ final class CandidateGenerator {
 
         /** Returns whether a cover with these keys and the date column can compute the attributes. */
         boolean covers(Set<Expression> attributes) {
-            if (coverage.size() > 2_000) {
-                coverage.clear();
-            }
-            return coverage.computeIfAbsent(attributes, _ -> {
-                List<Expression> available = getDatedDefinition(Set.of()).keys();
-                return attributes.stream().allMatch(attribute -> Rollup.isComputable(attribute, available, catalog));
-            });
-        }
+return coverage.computeIfAbsent(attributes, _ -> areComputable(attributes, getDatedDefinition(Set.of()).keys()));
+}
+
+boolean coversWithoutDate(Set<Expression> attributes) {
+return coverageWithoutDate.computeIfAbsent(attributes, _ -> areComputable(attributes, List.copyOf(keys)));
+}
+
+private boolean areComputable(Set<Expression> attributes, List<Expression> available) {
+cachedTestCount++;
+return attributes.stream().allMatch(attribute -> Rollup.isComputable(attribute, available, catalog));
+}
+
+SizeEstimate getEstimate(Set<Measure> measures, boolean isDated) {
+return costModel.getEstimate(isDated ? getDatedDefinition(measures) : undatedDefinitions.computeIfAbsent(measures, _ -> analyzer.createDefinition(family, keys, measures, false)));
+}
 
         AggregateDefinition getDatedDefinition(Set<Measure> measures) {
             return datedDefinitions.computeIfAbsent(

@@ -33,7 +33,8 @@ final class NeedAnalyzer {
     private final CostModel costModel;
     private final PushDown pushDown;
     private final Map<AggregateDefinition, Optional<Need>> needs = new HashMap<>();
-    private final Set<Source> sourcesWithViolation = new HashSet<>();
+    private final Map<Need, Need> internedNeeds = new HashMap<>();
+private final Set<Source> sourcesWithViolation = new HashSet<>();
 
     NeedAnalyzer(CostModel costModel, PushDown pushDown) {
         this.costModel = costModel;
@@ -50,6 +51,7 @@ final class NeedAnalyzer {
 
     void invalidate() {
         needs.clear();
+internedNeeds.clear();
     }
 
     /** Stops assuming that distinct counts over this source add across any key. */
@@ -126,7 +128,7 @@ final class NeedAnalyzer {
         attributes.removeIf(pushDown::isSiteConstant);
         Family family = new Family(
                 fragment.source(), familyPredicate, Expressions.toCanonicalList(familyKeys), nonAdditiveKinds);
-        return Optional.of(new Need(family, attributes, measures));
+        return Optional.of(internedNeeds.computeIfAbsent(new Need(family, attributes, measures), need -> need));
     }
 
     /** SUM(quantity * price) needs only SUM(quantity), if the looked-up price is an attribute. */
