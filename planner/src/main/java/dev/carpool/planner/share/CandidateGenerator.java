@@ -7,8 +7,8 @@ import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.statistics.TableStatistics;
 import dev.carpool.planner.cost.CostModel;
-import dev.carpool.planner.cost.TableProfile;
 import dev.carpool.planner.cost.SizeEstimate;
+import dev.carpool.planner.cost.TableProfile;
 import dev.carpool.planner.cost.TableProfile.SiteVolume;
 import dev.carpool.planner.share.Need.Family;
 import java.util.HashMap;
@@ -29,15 +29,15 @@ final class CandidateGenerator {
     private static final int CHAIN_COUNT = 8;
     private static final int MAX_CHAIN_LENGTH = 8;
     private static final int COST_DAY_COUNT = 28;
-private static final int MAX_CACHED_CANDIDATES = 20_000;
-private static final int MAX_CACHED_TESTS = 2_000_000;
+    private static final int MAX_CACHED_CANDIDATES = 20_000;
+    private static final int MAX_CACHED_TESTS = 2_000_000;
 
     private final Catalog catalog;
     private final CostModel costModel;
     private final PushDown pushDown;
     private final NeedAnalyzer analyzer;
     private final Map<CandidateKey, Candidate> candidates = new HashMap<>();
-private int cachedTestCount;
+    private int cachedTestCount;
 
     CandidateGenerator(Catalog catalog, CostModel costModel, PushDown pushDown, NeedAnalyzer analyzer) {
         this.catalog = catalog;
@@ -52,8 +52,8 @@ private int cachedTestCount;
      */
     Set<Candidate> generate(Family family, Map<Need, Double> weights, BooleanSupplier isExpired) {
         if (candidates.size() > MAX_CACHED_CANDIDATES || cachedTestCount > MAX_CACHED_TESTS) {
-candidates.clear();
-cachedTestCount = 0;
+            candidates.clear();
+            cachedTestCount = 0;
         }
         Map<Set<Expression>, Double> attributeWeights = new LinkedHashMap<>();
         weights.forEach((need, weight) -> attributeWeights.merge(need.attributes(), weight, Double::sum));
@@ -124,9 +124,9 @@ cachedTestCount = 0;
 
         private final double relativeBytes;
         // Needs are interned, and hashing their expressions would cost more than the test.
-private final IdentityHashMap<Set<Expression>, Boolean> coverage = new IdentityHashMap<>();
-private final IdentityHashMap<Set<Expression>, Boolean> coverageWithoutDate = new IdentityHashMap<>();
-private final Map<Set<Measure>, AggregateDefinition> undatedDefinitions = new HashMap<>();
+        private final IdentityHashMap<Set<Expression>, Boolean> coverage = new IdentityHashMap<>();
+        private final IdentityHashMap<Set<Expression>, Boolean> coverageWithoutDate = new IdentityHashMap<>();
+        private final Map<Set<Measure>, AggregateDefinition> undatedDefinitions = new HashMap<>();
         private final Map<Candidate, Candidate> unions = new HashMap<>();
         private final Map<Set<Measure>, AggregateDefinition> datedDefinitions = new HashMap<>();
 
@@ -143,21 +143,27 @@ private final Map<Set<Measure>, AggregateDefinition> undatedDefinitions = new Ha
 
         /** Returns whether a cover with these keys and the date column can compute the attributes. */
         boolean covers(Set<Expression> attributes) {
-return coverage.computeIfAbsent(attributes, _ -> areComputable(attributes, getDatedDefinition(Set.of()).keys()));
-}
+            return coverage.computeIfAbsent(
+                    attributes,
+                    _ -> areComputable(attributes, getDatedDefinition(Set.of()).keys()));
+        }
 
-boolean coversWithoutDate(Set<Expression> attributes) {
-return coverageWithoutDate.computeIfAbsent(attributes, _ -> areComputable(attributes, List.copyOf(keys)));
-}
+        boolean coversWithoutDate(Set<Expression> attributes) {
+            return coverageWithoutDate.computeIfAbsent(attributes, _ -> areComputable(attributes, List.copyOf(keys)));
+        }
 
-private boolean areComputable(Set<Expression> attributes, List<Expression> available) {
-cachedTestCount++;
-return attributes.stream().allMatch(attribute -> Rollup.isComputable(attribute, available, catalog));
-}
+        private boolean areComputable(Set<Expression> attributes, List<Expression> available) {
+            cachedTestCount++;
+            return attributes.stream().allMatch(attribute -> Rollup.isComputable(attribute, available, catalog));
+        }
 
-SizeEstimate getEstimate(Set<Measure> measures, boolean isDated) {
-return costModel.getEstimate(isDated ? getDatedDefinition(measures) : undatedDefinitions.computeIfAbsent(measures, _ -> analyzer.createDefinition(family, keys, measures, false)));
-}
+        SizeEstimate getEstimate(Set<Measure> measures, boolean isDated) {
+            return costModel.getEstimate(
+                    isDated
+                            ? getDatedDefinition(measures)
+                            : undatedDefinitions.computeIfAbsent(
+                                    measures, _ -> analyzer.createDefinition(family, keys, measures, false)));
+        }
 
         AggregateDefinition getDatedDefinition(Set<Measure> measures) {
             return datedDefinitions.computeIfAbsent(

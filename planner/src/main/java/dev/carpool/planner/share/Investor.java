@@ -39,7 +39,8 @@ final class Investor {
     private static final double MIN_MEASURE_SHARE = 0.01;
 
     private static final double NARROW_PRICE_FACTOR = Double.parseDouble(System.getProperty("carpool.narrow", "1.3"));
-    private static final int DECAY_CHARGE_COUNT = 10_000;
+private static final double MARKET_REFRESH_GROWTH = 1.05;
+private static final int DECAY_CHARGE_COUNT = 10_000;
     private static final int MAX_ACCOUNT_COUNT = 500;
     private static final int MAX_FAMILY_COUNT = 1_000;
 
@@ -48,7 +49,8 @@ final class Investor {
     private final CandidateGenerator generator;
     private final RetainedIndex retained;
     private final Map<Family, RentLedger> ledgers = new LinkedHashMap<>();
-    private int chargeCount;
+    private final Map<Family, Market> markets = new HashMap<>();
+private int chargeCount;
 
     Investor(Catalog catalog, CostModel costModel, CandidateGenerator generator, RetainedIndex retained) {
         this.catalog = catalog;
@@ -61,13 +63,20 @@ final class Investor {
         getLedger(need.family()).charge(need, request, bytes);
         if (++chargeCount % DECAY_CHARGE_COUNT == 0) {
             ledgers.values().forEach(ledger -> ledger.decay(MAX_ACCOUNT_COUNT));
+markets.clear();
         }
     }
 
-    /** Prepares the purchase decisions of one family for one window, after its requests have been charged. */
-    Market openMarket(Family family, BooleanSupplier isExpired) {
-        return new Market(family, isExpired);
-    }
+    /** Returns a family's candidates. They are generated again when its demand has grown. */
+    Market getMarket(Family family, BooleanSupplier isExpired) {
+RentLedger ledger = getLedger(family);
+Market market = markets.get(family);
+if (market == null || market.ledger != ledger || ledger.getDemandBytes() > MARKET_REFRESH_GROWTH * market.demandBytes) {
+market = new Market(family, isExpired);
+markets.put(family, market);
+}
+return market;
+}
 
     private RentLedger getLedger(Family family) {
         int spanStart = costModel.getProfile(family.source()).getSpanStart();
@@ -82,13 +91,20 @@ final class Investor {
         return ledger;
     }
 
-    /** The wide aggregates that one family could fetch. */
+    /** Those of a ledger's first testedCount accounts that a definition serves. */
+private static final class ServedAccounts {
+private final List<Account> accounts = new ArrayList<>();
+private int testedCount;
+}
+
+/** The wide aggregates that one family could fetch. */
     final class Market {
         private final Family family;
         private final RentLedger ledger;
+private final double demandBytes;
         private final Set<Candidate> candidates;
         private final Set<Measure> commonMeasures = new HashSet<>();
-        private final IdentityHashMap<AggregateDefinition, List<Account>> servedAccounts = new IdentityHashMap<>();
+        private final IdentityHashMap<AggregateDefinition, ServedAccounts> servedAccounts = new IdentityHashMap<>();
         private final Map<Need, List<AggregateDefinition>> offers = new HashMap<>();
 
         private final Map<Account, SizeEstimate> narrowestEstimates = new HashMap<>();
@@ -98,17 +114,17 @@ final class Investor {
             ledger = getLedger(family);
             Map<Need, Double> weights = new LinkedHashMap<>();
             Map<Measure, Double> measureBytes = new HashMap<>();
-            double totalBytes = 0;
+            demandBytes = ledger.getDemandBytes();
             for (Account account : ledger.getAccounts()) {
                 weights.put(account.need, account.demandBytes);
                 account.need
                         .measures()
                         .forEach(measure -> measureBytes.merge(measure, account.demandBytes, Double::sum));
-                totalBytes += account.demandBytes;
+                
             }
             for (var entry : measureBytes.entrySet()) {
                 boolean isPlain = entry.getKey().streamExpressions().allMatch(Expression.Column.class::isInstance);
-                if (isPlain && entry.getValue() >= MIN_MEASURE_SHARE * totalBytes) {
+                if (isPlain && entry.getValue() >= MIN_MEASURE_SHARE * demandBytes) {
                     commonMeasures.add(entry.getKey());
                 }
             }
@@ -193,20 +209,22 @@ final class Investor {
         private List<AggregateDefinition> createOffers(Need need) {
             Set<Measure> measures = new HashSet<>(commonMeasures);
             measures.addAll(need.measures());
+// A further measure costs little beside the first, and a cover that lacks one is fetched twice.
+List<Set<Measure>> measureSets = need.measures().isEmpty() ? List.of(Set.of(), measures) : List.of(measures);
             return Stream.concat(candidates.stream(), generator.getSeeds(family, need.attributes()).stream())
                     .distinct()
                     .filter(candidate -> candidate.covers(need.attributes()))
-                    .flatMap(candidate ->
-                            Stream.of(measures, need.measures()).distinct().map(candidate::getDatedDefinition))
+                    .flatMap(candidate -> measureSets.stream().map(candidate::getDatedDefinition))
                     .toList();
         }
 
         private List<Account> getServedAccounts(AggregateDefinition definition) {
-            return servedAccounts.computeIfAbsent(
-                    definition,
-                    _ -> ledger.getAccounts().stream()
-                            .filter(account -> serves(definition, account.need))
-                            .toList());
+            ServedAccounts served = servedAccounts.computeIfAbsent(definition, _ -> new ServedAccounts());
+if (served.testedCount < ledger.getAccounts().size()) {
+ledger.getAccounts().stream().skip(served.testedCount).filter(account -> serves(definition, account.need)).forEach(served.accounts::add);
+served.testedCount = ledger.getAccounts().size();
+}
+return served.accounts;
         }
 
         private boolean serves(AggregateDefinition definition, Need need) {

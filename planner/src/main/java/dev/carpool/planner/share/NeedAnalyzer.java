@@ -34,7 +34,7 @@ final class NeedAnalyzer {
     private final PushDown pushDown;
     private final Map<AggregateDefinition, Optional<Need>> needs = new HashMap<>();
     private final Map<Need, Need> internedNeeds = new HashMap<>();
-private final Set<Source> sourcesWithViolation = new HashSet<>();
+    private final Set<Source> sourcesWithViolation = new HashSet<>();
 
     NeedAnalyzer(CostModel costModel, PushDown pushDown) {
         this.costModel = costModel;
@@ -51,7 +51,7 @@ private final Set<Source> sourcesWithViolation = new HashSet<>();
 
     void invalidate() {
         needs.clear();
-internedNeeds.clear();
+        internedNeeds.clear();
     }
 
     /** Stops assuming that distinct counts over this source add across any key. */

@@ -28,6 +28,12 @@ final class RentLedger {
         return sites;
     }
 
+    double getDemandBytes() {
+        return accounts.values().stream()
+                .mapToDouble(account -> account.demandBytes)
+                .sum();
+    }
+
     Collection<Account> getAccounts() {
         return accounts.values();
     }

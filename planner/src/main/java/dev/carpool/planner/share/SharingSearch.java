@@ -184,14 +184,12 @@ public final class SharingSearch {
                             reservedBytes.put(request, group.bytes() * request.ownBytes / Math.max(1, ownBytes)));
             creditBytes -= group.bytes();
         }
-        Map<Family, Investor.Market> markets = new HashMap<>();
+
         List<Request> unserved = new ArrayList<>();
         misses.sort(Comparator.comparingDouble(request -> -request.ownBytes));
         for (Request request : misses) {
             double reserved = reservedBytes.getOrDefault(request, 0.0);
-            Group group = isExpired.getAsBoolean()
-                    ? null
-                    : findRetainedCover(request, reserved, markets, waitLimit, isExpired);
+            Group group = isExpired.getAsBoolean() ? null : findRetainedCover(request, reserved, waitLimit, isExpired);
             if (group == null) {
                 unserved.add(request);
             } else {
@@ -210,17 +208,13 @@ public final class SharingSearch {
 
     /** Returns a purchase, or the extension of a retained aggregate; null if the request is cheaper without. */
     private @Nullable Group findRetainedCover(
-            Request request,
-            double reservedBytes,
-            Map<Family, Investor.Market> markets,
-            WaitLimit waitLimit,
-            BooleanSupplier isExpired) {
+            Request request, double reservedBytes, WaitLimit waitLimit, BooleanSupplier isExpired) {
+
         List<Holding> holdings = retained.findCovering(request.fragment);
         Group cheapest = findCheapest(request, holdings);
         Need need = analyzer.findNeed(request).orElse(null);
         if (cheapest.bytes() > 0 && need != null) {
-            Optional<Group> purchase = markets.computeIfAbsent(
-                            need.family(), family -> investor.openMarket(family, isExpired))
+            Optional<Group> purchase = investor.getMarket(need.family(), isExpired)
                     .findPurchase(need, request, holdings, waitLimit, creditBytes + reservedBytes);
             if (purchase.isPresent()) {
                 return purchase.get();

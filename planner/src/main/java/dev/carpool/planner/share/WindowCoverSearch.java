@@ -102,7 +102,9 @@ final class WindowCoverSearch {
                 .filter(request -> candidate.covers(getNeed(request).attributes()))
                 .toList();
         addOption(candidate, members, true, queue);
-        members.stream().filter(request -> candidate.coversWithoutDate(getNeed(request).attributes())).collect(Collectors.groupingBy(
+        members.stream()
+                .filter(request -> candidate.coversWithoutDate(getNeed(request).attributes()))
+                .collect(Collectors.groupingBy(
                         request -> request.fragment.dates(), LinkedHashMap::new, Collectors.toList()))
                 .values()
                 .forEach(sameDates -> addOption(candidate, sameDates, false, queue));
@@ -113,23 +115,23 @@ final class WindowCoverSearch {
             return;
         }
         Set<Measure> measures = getMeasures(requests);
-SizeEstimate estimate = candidate.getEstimate(measures, isDated);
-List<Member> ranked = new ArrayList<>();
-double totalShare = 0;
-for (Request request : requests) {
-    double coverBytes = estimate.getBytes(request.volume, request.days.cardinality());
-    if (waitLimit.allows(request, coverBytes)) {
-        ranked.add(new Member(request, request.ownBytes / Math.max(1, coverBytes)));
-        totalShare += ranked.getLast().share();
-    }
-}
-// A cover is at least as large as its part for any one member, so it pays only if the shares exceed 1.
-if (totalShare <= 1) {
-    return;
-}
-ranked.sort(Comparator.comparingDouble(member -> -member.share()));
-List<Request> members = ranked.stream().map(Member::request).toList();
-Choice choice = evaluate(new Option(candidate, isDated, estimate, members));
+        SizeEstimate estimate = candidate.getEstimate(measures, isDated);
+        List<Member> ranked = new ArrayList<>();
+        double totalShare = 0;
+        for (Request request : requests) {
+            double coverBytes = estimate.getBytes(request.volume, request.days.cardinality());
+            if (waitLimit.allows(request, coverBytes)) {
+                ranked.add(new Member(request, request.ownBytes / Math.max(1, coverBytes)));
+                totalShare += ranked.getLast().share();
+            }
+        }
+        // A cover is at least as large as its part for any one member, so it pays only if the shares exceed 1.
+        if (totalShare <= 1) {
+            return;
+        }
+        ranked.sort(Comparator.comparingDouble(member -> -member.share()));
+        List<Request> members = ranked.stream().map(Member::request).toList();
+        Choice choice = evaluate(new Option(candidate, isDated, estimate, members));
         if (choice != null) {
             queue.add(choice);
         }
@@ -148,9 +150,9 @@ Choice choice = evaluate(new Option(candidate, isDated, estimate, members));
                 .toList();
         for (Request request : members) {
             if (!extents.isEmpty() && containsAll(days, request.days) && containsAll(sites, getSites(request))) {
-continue;
-}
-BitSet newSites = (BitSet) getSites(request).clone();
+                continue;
+            }
+            BitSet newSites = (BitSet) getSites(request).clone();
             newSites.andNot(sites);
             int dayCount = days.cardinality();
             days.or(request.days);
@@ -258,9 +260,9 @@ BitSet newSites = (BitSet) getSites(request).clone();
     private record Option(Candidate candidate, boolean isDated, SizeEstimate estimate, List<Request> members) {}
 
     /** {@code share} is the request's own bytes over the bytes of the cover on the request's sites and dates. */
-private record Member(Request request, double share) {}
+    private record Member(Request request, double share) {}
 
-private record Extent(BitSet sites, BitSet days, double bytes) {}
+    private record Extent(BitSet sites, BitSet days, double bytes) {}
 
     private record Choice(Option option, List<Request> requests, double saving) {
         double getSaving() {
