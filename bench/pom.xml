@@ -16,7 +16,7 @@
     </dependency>
     <dependency>
       <groupId>dev.carpool</groupId>
-      <artifactId>carpool-storage</artifactId>
+      <artifactId>carpool-planner</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -24,6 +24,7 @@ import picocli.CommandLine.ScopeType;
             NodeCommand.class,
             QueryCommand.class,
             ReplayCommand.class,
+            SimulateCommand.class,
             StatusCommand.class,
             WanCommand.class,
             WorkloadCommand.class,

@@ -74,6 +74,11 @@ class PlannerTest {
     }
 
     @Test
+    void warmUpCompilesAndPlansEveryQuery() {
+        assertThat(WarmUp.run(CATALOG, SharingMode.FULL)).isEqualTo(2000);
+    }
+
+    @Test
     void identicalQueriesShareOnlyWhenSharingIsOn() {
         Slice fragment = sumBy(SITES, 7, List.of(), CHANNEL);
         assertThat(plan(new Planner(CATALOG, SharingMode.NONE), VIEW, fragment, fragment)

@@ -5,6 +5,7 @@ import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.Membership;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.planner.Planner;
+import dev.carpool.planner.WarmUp;
 import dev.carpool.planner.protocol.HubCaller;
 import dev.carpool.planner.protocol.HubConnections;
 import java.security.SecureRandom;
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A coordinator's connections to the hubs. Every coordinator reads results; the leader also runs a scheduler. */
 public final class HubCluster implements ResultReader, AutoCloseable {
+    private static final int MIN_WARM_UP_SITE_COUNT = 16;
+
     private final NodeConfig config;
     private final SchedulerOptions options;
     private final HubConnections connections;
@@ -24,6 +27,13 @@ public final class HubCluster implements ResultReader, AutoCloseable {
         options = SchedulerOptions.from(config.settings());
         connections = new HubConnections(config, topology);
         reader = new HubResultReader(connections);
+        // Any coordinator may become the leader. Small clusters plan too little for the seconds of CPU to pay.
+        if (config.topology().sites().size() >= MIN_WARM_UP_SITE_COUNT) {
+            Thread.ofPlatform()
+                    .daemon()
+                    .name("planner-warm-up")
+                    .start(() -> WarmUp.run(config.catalog(), options.sharing()));
+        }
     }
 
     public HubCaller getCaller() {

@@ -1,21 +1,14 @@
 package dev.carpool.hub.execute;
 
 import dev.carpool.core.IntRanges;
-import dev.carpool.core.SqlText;
-import dev.carpool.core.aggregate.Cells;
-import dev.carpool.core.aggregate.DateBound;
-import dev.carpool.core.aggregate.LookupJoins;
 import dev.carpool.core.catalog.Catalog;
-import dev.carpool.core.expression.Expression;
-import dev.carpool.core.expression.Expression.Column;
-import dev.carpool.core.expression.Expressions;
 import dev.carpool.hub.link.ReferenceStore;
 import dev.carpool.hub.link.ReferenceStore.ReferenceSnapshot;
+import dev.carpool.planner.protocol.FilterQuery;
 import dev.carpool.planner.protocol.ResolveFilters;
 import dev.carpool.planner.protocol.ResolveFilters.Filter;
 import dev.carpool.planner.protocol.ResolveFilters.Selection;
 import dev.carpool.storage.Database;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -23,8 +16,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates site filters and date filters. A result is reused until a reference column that it read changes. */
@@ -87,7 +78,9 @@ final class FilterEvaluator {
         return CompletableFuture.supplyAsync(
                         () -> {
                             Selection selection = new Selection(
-                                    evaluate(
+                                    FilterQuery.evaluate(
+                                            database,
+                                            catalog,
                                             filter,
                                             sites,
                                             table -> Objects.requireNonNull(snapshot)
@@ -98,61 +91,6 @@ final class FilterEvaluator {
                         },
                         executor)
                 .exceptionally(FilterEvaluator::toFailedSelection);
-    }
-
-    private IntRanges evaluate(Filter filter, IntRanges sites, UnaryOperator<String> tableSql) {
-        List<Expression> conjuncts = new ArrayList<>();
-        IntRanges selected = IntRanges.ALL;
-        for (Expression conjunct : filter.conjuncts()) {
-            DateBound bound = DateBound.fromConjunct(conjunct).orElse(null);
-            if (bound == null) {
-                conjuncts.add(conjunct);
-            } else {
-                selected = selected.intersect(database.query(
-                                bound.toSql(tableSql), row -> bound.selectDates(row.getObject(1, Long.class)))
-                        .getFirst());
-            }
-        }
-        return conjuncts.isEmpty() && filter.domain() == ResolveFilters.Domain.DATES
-                ? selected
-                : selected.intersect(selectCandidates(new Filter(filter.domain(), conjuncts), sites, tableSql));
-    }
-
-    private IntRanges selectCandidates(Filter filter, IntRanges sites, UnaryOperator<String> tableSql) {
-        LookupJoins joins = new LookupJoins(catalog, tableSql);
-        String where = " WHERE " + joins.toConjunctionSql(filter.conjuncts());
-        String sql = switch (filter.domain()) {
-            case SITES -> "SELECT " + joins.toSql(Cells.SITE) + joins.getFromSql(toCandidateSitesSql(sites)) + where;
-            case DATES -> {
-                Column date = filter.conjuncts().stream()
-                        .flatMap(Expressions::streamColumns)
-                        .findFirst()
-                        .orElseThrow();
-                yield "SELECT " + joins.toSql(date) + " - DATE '1970-01-01'"
-                        + joins.getFromSql(toCandidateDatesSql(filter, date, tableSql)) + where;
-            }
-        };
-        return IntRanges.from(database.query(sql, row -> row.getInt(1)).stream().mapToInt(Integer::intValue));
-    }
-
-    private static String toCandidateSitesSql(IntRanges sites) {
-        return "(SELECT unnest(CAST(%s AS INTEGER[])) AS %s)"
-                .formatted(sites.stream().boxed().toList(), SqlText.quoteIdentifier(Cells.SITE.name()));
-    }
-
-    /** A date filter accepts only keys of the tables that it looks up by the date column. */
-    private String toCandidateDatesSql(Filter filter, Column date, UnaryOperator<String> tableSql) {
-        return filter.streamLookups()
-                .filter(lookup -> lookup.key().equals(List.of(date)))
-                .map(Expression.Lookup::table)
-                .distinct()
-                .map(table -> "SELECT CAST(%s AS DATE) AS %s FROM %s AS t"
-                        .formatted(
-                                SqlText.quoteIdentifier(
-                                        catalog.getTable(table).primaryKey().getFirst()),
-                                SqlText.quoteIdentifier(date.name()),
-                                tableSql.apply(table)))
-                .collect(Collectors.joining(" UNION ", "(", ")"));
     }
 
     private static Selection toFailedSelection(Throwable error) {

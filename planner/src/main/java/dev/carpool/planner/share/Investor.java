@@ -24,7 +24,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -33,15 +32,17 @@ import java.util.stream.Stream;
  */
 final class Investor {
     /** The future rent expected for each byte of past rent. journal/rent-or-buy.md has the sweep. */
-    private static final double RENT_MULTIPLIER = Double.parseDouble(System.getProperty("carpool.rent", "6"));
+    private static final double RENT_MULTIPLIER = 2;
 
     /** A wide aggregate carries every measure that accounts for this share of its family's demand. */
     private static final double MIN_MEASURE_SHARE = 0.01;
 
-    private static final double NARROW_PRICE_FACTOR = Double.parseDouble(System.getProperty("carpool.narrow", "1.3"));
-private static final double MARKET_REFRESH_GROWTH = 1.05;
-private static final int DECAY_CHARGE_COUNT = 10_000;
-    private static final int MAX_ACCOUNT_COUNT = 500;
+    /** Above 1, so that a need's narrowest aggregate is itself worth buying. */
+    private static final double NARROW_PRICE_FACTOR = 1.3;
+
+    private static final double MARKET_REFRESH_GROWTH = 1.05;
+    private static final int DECAY_CHARGE_COUNT = 10_000;
+    private static final int MAX_ACCOUNT_COUNT = 300;
     private static final int MAX_FAMILY_COUNT = 1_000;
 
     private final Catalog catalog;
@@ -50,7 +51,7 @@ private static final int DECAY_CHARGE_COUNT = 10_000;
     private final RetainedIndex retained;
     private final Map<Family, RentLedger> ledgers = new LinkedHashMap<>();
     private final Map<Family, Market> markets = new HashMap<>();
-private int chargeCount;
+    private int chargeCount;
 
     Investor(Catalog catalog, CostModel costModel, CandidateGenerator generator, RetainedIndex retained) {
         this.catalog = catalog;
@@ -60,23 +61,30 @@ private int chargeCount;
     }
 
     void charge(Need need, Request request, double bytes) {
-        getLedger(need.family()).charge(need, request, bytes);
+        RentLedger charged = getLedger(need.family());
+        charged.charge(need, request, bytes);
+        if (charged.getAccounts().size() > 2 * MAX_ACCOUNT_COUNT) {
+            charged.keepHeaviest(MAX_ACCOUNT_COUNT);
+            markets.remove(need.family());
+        }
         if (++chargeCount % DECAY_CHARGE_COUNT == 0) {
-            ledgers.values().forEach(ledger -> ledger.decay(MAX_ACCOUNT_COUNT));
-markets.clear();
+            ledgers.values().forEach(RentLedger::decay);
+            markets.clear();
         }
     }
 
     /** Returns a family's candidates. They are generated again when its demand has grown. */
     Market getMarket(Family family, BooleanSupplier isExpired) {
-RentLedger ledger = getLedger(family);
-Market market = markets.get(family);
-if (market == null || market.ledger != ledger || ledger.getDemandBytes() > MARKET_REFRESH_GROWTH * market.demandBytes) {
-market = new Market(family, isExpired);
-markets.put(family, market);
-}
-return market;
-}
+        RentLedger ledger = getLedger(family);
+        Market market = markets.get(family);
+        if (market == null
+                || market.ledger != ledger
+                || ledger.getDemandBytes() > MARKET_REFRESH_GROWTH * market.demandBytes) {
+            market = new Market(family, isExpired);
+            markets.put(family, market);
+        }
+        return market;
+    }
 
     private RentLedger getLedger(Family family) {
         int spanStart = costModel.getProfile(family.source()).getSpanStart();
@@ -86,22 +94,24 @@ return market;
         }
         ledgers.put(family, ledger);
         if (ledgers.size() > MAX_FAMILY_COUNT) {
-            ledgers.remove(ledgers.keySet().iterator().next());
+            Family oldest = ledgers.keySet().iterator().next();
+            ledgers.remove(oldest);
+            markets.remove(oldest);
         }
         return ledger;
     }
 
     /** Those of a ledger's first testedCount accounts that a definition serves. */
-private static final class ServedAccounts {
-private final List<Account> accounts = new ArrayList<>();
-private int testedCount;
-}
+    private static final class ServedAccounts {
+        private final List<Account> accounts = new ArrayList<>();
+        private int testedCount;
+    }
 
-/** The wide aggregates that one family could fetch. */
+    /** The wide aggregates that one family could fetch. */
     final class Market {
         private final Family family;
         private final RentLedger ledger;
-private final double demandBytes;
+        private final double demandBytes;
         private final Set<Candidate> candidates;
         private final Set<Measure> commonMeasures = new HashSet<>();
         private final IdentityHashMap<AggregateDefinition, ServedAccounts> servedAccounts = new IdentityHashMap<>();
@@ -120,7 +130,6 @@ private final double demandBytes;
                 account.need
                         .measures()
                         .forEach(measure -> measureBytes.merge(measure, account.demandBytes, Double::sum));
-                
             }
             for (var entry : measureBytes.entrySet()) {
                 boolean isPlain = entry.getKey().streamExpressions().allMatch(Expression.Column.class::isInstance);
@@ -143,6 +152,7 @@ private final double demandBytes;
             holdings.stream()
                     .map(holding -> holding.definition)
                     .filter(definition -> definition.predicate().equals(family.predicate()) && isDated(definition))
+                    .filter(definition -> need.measures().isEmpty() || hasMeasures(definition, commonMeasures))
                     .forEach(definitions::add);
             definitions.addAll(offers.computeIfAbsent(need, this::createOffers));
 
@@ -209,8 +219,9 @@ private final double demandBytes;
         private List<AggregateDefinition> createOffers(Need need) {
             Set<Measure> measures = new HashSet<>(commonMeasures);
             measures.addAll(need.measures());
-// A further measure costs little beside the first, and a cover that lacks one is fetched twice.
-List<Set<Measure>> measureSets = need.measures().isEmpty() ? List.of(Set.of(), measures) : List.of(measures);
+            // A further measure costs little beside the first, and a cover that lacks one is fetched twice.
+            List<Set<Measure>> measureSets =
+                    need.measures().isEmpty() ? List.of(Set.of(), measures) : List.of(measures);
             return Stream.concat(candidates.stream(), generator.getSeeds(family, need.attributes()).stream())
                     .distinct()
                     .filter(candidate -> candidate.covers(need.attributes()))
@@ -220,20 +231,27 @@ List<Set<Measure>> measureSets = need.measures().isEmpty() ? List.of(Set.of(), m
 
         private List<Account> getServedAccounts(AggregateDefinition definition) {
             ServedAccounts served = servedAccounts.computeIfAbsent(definition, _ -> new ServedAccounts());
-if (served.testedCount < ledger.getAccounts().size()) {
-ledger.getAccounts().stream().skip(served.testedCount).filter(account -> serves(definition, account.need)).forEach(served.accounts::add);
-served.testedCount = ledger.getAccounts().size();
-}
-return served.accounts;
+            if (served.testedCount < ledger.getAccounts().size()) {
+                ledger.getAccounts().stream()
+                        .skip(served.testedCount)
+                        .filter(account -> serves(definition, account.need))
+                        .forEach(served.accounts::add);
+                served.testedCount = ledger.getAccounts().size();
+            }
+            return served.accounts;
         }
 
         private boolean serves(AggregateDefinition definition, Need need) {
-            Predicate<Expression> isComputable =
-                    expression -> Rollup.isComputable(expression, definition.keys(), catalog);
-            return need.attributes().stream().allMatch(isComputable)
-                    && need.measures().stream()
-                            .allMatch(measure -> definition.measures().contains(measure)
-                                    || measure.streamExpressions().allMatch(isComputable));
+            return need.attributes().stream()
+                            .allMatch(attribute -> Rollup.isComputable(attribute, definition.keys(), catalog))
+                    && hasMeasures(definition, need.measures());
+        }
+
+        private boolean hasMeasures(AggregateDefinition definition, Set<Measure> measures) {
+            return measures.stream()
+                    .allMatch(measure -> definition.measures().contains(measure)
+                            || measure.streamExpressions()
+                                    .allMatch(input -> Rollup.isComputable(input, definition.keys(), catalog)));
         }
     }
 }

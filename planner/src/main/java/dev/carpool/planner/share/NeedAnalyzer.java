@@ -167,15 +167,16 @@ final class NeedAnalyzer {
 
     /**
      * Returns what a cover must group by, so that a hub can apply the conjunct with any constants. A null test, or a
-     * comparison of an amount, is its own attribute: it has two values where its operand has thousands.
+     * comparison of an amount with 0, is its own attribute: it has two values where its operand has thousands.
      */
     private static Stream<Expression> streamAttributes(Expression conjunct) {
         if (conjunct instanceof Call call && call.type().equals(SqlType.BOOLEAN)) {
             boolean isNullTest = call.name().equals("is_null") || call.name().equals("is_not_null");
-            boolean comparesAmount = call.arguments().stream()
-                    .anyMatch(argument ->
-                            argument instanceof Column && argument.type().kind() == SqlType.Kind.NUMERIC);
-            if (!isNullTest && !comparesAmount) {
+            boolean isSignTest = call.arguments().getLast() instanceof Literal(String text, SqlType type)
+                    && type.kind() == SqlType.Kind.NUMERIC
+                    && text != null
+                    && text.matches("[0.]+");
+            if (!isNullTest && !isSignTest) {
                 return call.arguments().stream().flatMap(NeedAnalyzer::streamAttributes);
             }
         }

@@ -51,13 +51,16 @@ final class RentLedger {
         account.cumulativeBytes = null;
     }
 
-    /** Halves all history, so that the ledger follows a drifting workload, and drops all but the heaviest needs. */
-    void decay(int maxAccountCount) {
+    /** Halves all history, so that the ledger follows a drifting workload. */
+    void decay() {
         for (Account account : accounts.values()) {
             account.demandBytes /= 2;
             Arrays.setAll(account.dailyBytes, day -> account.dailyBytes[day] / 2);
             account.cumulativeBytes = null;
         }
+    }
+
+    void keepHeaviest(int maxAccountCount) {
         accounts.values().stream()
                 .sorted(Comparator.comparingDouble(account -> -account.demandBytes))
                 .skip(maxAccountCount)

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** Assigns a cover to every fragment of a window: match what is retained, invest, then share within the window. */
 public final class SharingSearch {
     /** Speculation may exceed the savings so far by this share of the unshared bytes. */
-    private static final double SPECULATION_ALLOWANCE = Double.parseDouble(System.getProperty("carpool.allow", "0.02"));
+    private static final double SPECULATION_ALLOWANCE = 0.02;
 
     private final Catalog catalog;
     private final SharingMode mode;

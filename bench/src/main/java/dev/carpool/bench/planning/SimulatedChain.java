@@ -1,0 +1,123 @@
+package dev.carpool.bench.planning;
+
+import dev.carpool.bench.Directories;
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.SqlText;
+import dev.carpool.core.aggregate.Slice;
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.config.Settings;
+import dev.carpool.core.config.SiteLink;
+import dev.carpool.core.config.Topology;
+import dev.carpool.core.expression.Expression;
+import dev.carpool.core.query.CompiledQuery;
+import dev.carpool.core.statistics.TableStatistics;
+import dev.carpool.planner.ClusterView;
+import dev.carpool.planner.protocol.FilterQuery;
+import dev.carpool.planner.protocol.ResolveFilters.Domain;
+import dev.carpool.planner.protocol.ResolveFilters.Filter;
+import dev.carpool.sql.function.PostgresFunctions;
+import dev.carpool.storage.Database;
+import dev.carpool.storage.load.FileImporter;
+import dev.carpool.storage.schema.SchemaParser;
+import dev.carpool.storage.version.StoreOptions;
+import dev.carpool.storage.version.VersionedStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** The planner's inputs for a generated chain, without a cluster. Sites beyond the generated ones copy their statistics. */
+public final class SimulatedChain implements AutoCloseable {
+    private static final Set<String> REFERENCE_TABLES =
+            Set.of("sites", "suppliers", "products", "promotions", "calendar");
+    private static final int SITES_PER_HUB = 32;
+
+    private final Database references = Database.openInMemory();
+    private final Map<Filter, IntRanges> selections = new HashMap<>();
+    private final Catalog catalog;
+    private final IntRanges sites;
+    private final ClusterView view;
+
+    /** A siteCount of 0 means the generated sites. */
+    public SimulatedChain(Path dataDirectory, int siteCount, double linkMbit) throws IOException {
+        catalog = SchemaParser.parse(
+                Files.readString(dataDirectory.resolve("schema.sql")), REFERENCE_TABLES, Settings.EMPTY);
+        Map<Integer, Map<String, TableStatistics>> statistics = new HashMap<>();
+        for (int siteId = 0; Files.exists(dataDirectory.resolve("site_" + siteId)); siteId++) {
+            statistics.put(siteId, readStatistics(dataDirectory, siteId));
+        }
+        int generatedCount = statistics.size() - 1;
+        sites = IntRanges.range(1, Math.max(siteCount, generatedCount) + 1);
+        sites.stream().forEach(siteId -> statistics.putIfAbsent(siteId, statistics.get(1 + siteId % generatedCount)));
+
+        references.run(PostgresFunctions::install);
+        for (String table : REFERENCE_TABLES) {
+            references.execute("CREATE TABLE %s AS FROM read_parquet(%s)"
+                    .formatted(
+                            table,
+                            SqlText.quoteLiteral(dataDirectory
+                                    .resolve("site_0/" + table + ".parquet")
+                                    .toString())));
+        }
+        references.execute("""
+                INSERT INTO sites SELECT s.* REPLACE (i AS site_id)
+                FROM range(%d, %d) r(i) JOIN sites s ON s.site_id = 1 + i %% %d""".formatted(generatedCount + 1, sites.getEnd(0), generatedCount));
+
+        List<SiteLink> links = sites.stream()
+                .mapToObj(siteId ->
+                        new SiteLink(siteId, "default", linkMbit, 0, List.of("hub-" + siteId / SITES_PER_HUB)))
+                .toList();
+        Map<String, IntRanges> connectedSites = new HashMap<>();
+        links.forEach(link -> connectedSites.put(link.hubs().getFirst(), IntRanges.range(0, sites.getEnd(0))));
+        view = new ClusterView(new Topology(List.of(), List.of(), links, 10_000), connectedSites, statistics);
+    }
+
+    Catalog getCatalog() {
+        return catalog;
+    }
+
+    ClusterView getView() {
+        return view;
+    }
+
+    /** Returns the fragments that read anything, with their filters evaluated. */
+    List<Slice> resolveFragments(CompiledQuery query) {
+        return query.fragments().stream()
+                .map(fragment -> new Slice(
+                        fragment.definition(),
+                        select(Domain.SITES, fragment.siteFilter(), sites),
+                        select(Domain.DATES, fragment.dateFilter(), fragment.dates())))
+                .filter(slice -> !slice.sites().isEmpty() && !slice.dates().isEmpty())
+                .toList();
+    }
+
+    @Override
+    public void close() {
+        references.close();
+    }
+
+    private IntRanges select(Domain domain, List<Expression> conjuncts, IntRanges values) {
+        return conjuncts.isEmpty()
+                ? values
+                : values.intersect(selections.computeIfAbsent(
+                        new Filter(domain, conjuncts),
+                        filter -> FilterQuery.evaluate(references, catalog, filter, sites, SqlText::quoteIdentifier)));
+    }
+
+    private Map<String, TableStatistics> readStatistics(Path dataDirectory, int siteId) throws IOException {
+        Path directory = Files.createTempDirectory("carpool-statistics");
+        StoreOptions options = StoreOptions.of(directory, siteId, catalog);
+        int threadCount = Runtime.getRuntime().availableProcessors();
+        try (Database database =
+                        Database.open(new Database.Options(null, threadCount, 8192, directory.resolve("spill")));
+                VersionedStore store = VersionedStore.open(
+                        database, options, new FileImporter(dataDirectory.resolve("site_" + siteId), options))) {
+            return store.getStatistics();
+        } finally {
+            Directories.deleteRecursively(directory);
+        }
+    }
+}
