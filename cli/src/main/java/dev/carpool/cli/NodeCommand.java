@@ -8,6 +8,7 @@ import dev.carpool.hub.HubNode;
 import dev.carpool.site.SiteNode;
 import dev.carpool.transport.http.HttpServer;
 import dev.carpool.transport.http.Routes;
+import dev.carpool.transport.security.TlsContexts;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Metrics;
@@ -32,6 +33,7 @@ final class NodeCommand implements Callable<Integer> {
     @Override
     public Integer call() throws Exception {
         NodeConfig config = NodeFile.read(configFile);
+        TlsContexts.checkNodeName(config.tls(), config.name());
         NodeSupervisor supervisor = new NodeSupervisor(
                 () -> startNode(config),
                 reason -> startFailureServer(config, reason),

@@ -70,7 +70,7 @@ public final class ClusterUpdate {
                                 topology.hubs().stream()
                                         .map(NodeAddress::name)
                                         .filter(name -> !status.reachableNodes().contains(name)),
-                                "is not reachable"),
+                                "has not confirmed the topology"),
                         describe(
                                 topology.coordinators().stream()
                                         .map(NodeAddress::name)

@@ -1,11 +1,16 @@
 package dev.carpool.cli.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.carpool.cli.cluster.ClusterSpec.Machine;
 import dev.carpool.cli.cluster.ClusterSpec.Site;
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
 import dev.carpool.core.config.LiveTopology;
+import dev.carpool.core.config.TlsFiles;
 import dev.carpool.core.config.Topology;
+import dev.carpool.transport.security.TlsContexts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -68,6 +73,19 @@ class ClusterConfigurationTest {
 
         cluster.write(createSpec(2, 19, "b.example"));
         assertThat(Files.readString(file)).isNotEqualTo(certificate);
+    }
+
+    @Test
+    void certificateOfAnotherNodeIsRefused() throws IOException {
+        ClusterDirectory cluster = new ClusterDirectory(directory.resolve("cluster"));
+        cluster.write(createSpec(1, 18, "a.example"));
+        TlsFiles files = NodeFile.read(cluster.getNodeFile("site-0")).tls();
+
+        TlsContexts.checkNodeName(files, "site-0");
+        assertThatThrownBy(() -> TlsContexts.checkNodeName(files, "site-19"))
+                .isInstanceOfSatisfying(
+                        CarpoolException.class,
+                        error -> assertThat(error.getCode()).isEqualTo(ErrorCode.CONFIG_FILE_ERROR));
     }
 
     @Test

@@ -125,9 +125,9 @@ public final class CertificateAuthority {
     public TlsFiles loadOrIssue(String nodeName, List<String> hosts, Path outputDirectory) {
         TlsFiles files = getFiles(nodeName, outputDirectory);
         if (Files.exists(files.certificateFile()) && Files.exists(files.keyFile())) {
-            try (PEMParser parser = new PEMParser(Files.newBufferedReader(files.certificateFile()))) {
-                if (parser.readObject() instanceof X509CertificateHolder existing
-                        && createAlternativeNames(nodeName, hosts)
+            try {
+                X509CertificateHolder existing = readPem(files.certificateFile(), X509CertificateHolder.class);
+                if (createAlternativeNames(nodeName, hosts)
                                 .equals(GeneralNames.fromExtensions(
                                         existing.getExtensions(), Extension.subjectAlternativeName))
                         && existing.isSignatureValid(new JcaContentVerifierProviderBuilder().build(certificate))) {

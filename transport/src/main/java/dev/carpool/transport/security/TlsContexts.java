@@ -8,7 +8,12 @@ import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.function.Supplier;
 import javax.naming.InvalidNameException;
@@ -65,9 +70,29 @@ public final class TlsContexts {
 
     /** Returns the common name of the peer's certificate. */
     public static String getPeerName(SSLSession session) throws SSLPeerUnverifiedException, InvalidNameException {
-        String subject = ((X509Certificate) session.getPeerCertificates()[0])
-                .getSubjectX500Principal()
-                .getName();
+        return getCommonName((X509Certificate) session.getPeerCertificates()[0]);
+    }
+
+    /** Throws CONFIG_FILE_ERROR if the certificate is another node's, since peers would take this node for that one. */
+    public static void checkNodeName(TlsFiles files, String nodeName) {
+        try (InputStream input = Files.newInputStream(files.certificateFile())) {
+            String name = getCommonName(
+                    (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input));
+            if (!name.equals(nodeName)) {
+                throw new CarpoolException(
+                        ErrorCode.CONFIG_FILE_ERROR,
+                        "%s is the certificate of %s, but this node is %s"
+                                .formatted(files.certificateFile(), name, nodeName));
+            }
+        } catch (IOException | CertificateException | InvalidNameException e) {
+            throw new CarpoolException(
+                    ErrorCode.CONFIG_FILE_ERROR, "Cannot load %s: %s".formatted(files.certificateFile(), e), e);
+        }
+    }
+
+    private static String getCommonName(X509Certificate certificate)
+            throws SSLPeerUnverifiedException, InvalidNameException {
+        String subject = certificate.getSubjectX500Principal().getName();
         return new LdapName(subject)
                 .getRdns().stream()
                         .filter(attribute -> attribute.getType().equalsIgnoreCase("CN"))
