@@ -43,7 +43,7 @@ final class ProgressWait {
         Set<Pending> seen = new HashSet<>();
         long changedAtNanos = System.nanoTime();
         long reportedAtNanos = changedAtNanos;
-        for (List<Pending> pending; !(pending = check.findPending()).isEmpty(); Thread.sleep(POLL_INTERVAL)) {
+        for (List<Pending> pending = check.findPending(); !pending.isEmpty(); pending = check.findPending()) {
             long nowNanos = System.nanoTime();
             // A reason that alternates with another, as in a retry loop, is no progress.
             if (seen.addAll(pending) || pending.stream().anyMatch(Pending::isWorking)) {
@@ -68,6 +68,7 @@ final class ProgressWait {
                                 pending.getLast(),
                                 pending.size() > 1 ? " (and " + (pending.size() - 1) + " more)" : ""));
             }
+            Thread.sleep(POLL_INTERVAL);
         }
     }
 }
