@@ -10,6 +10,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.handler.ssl.SslContext;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Map;
@@ -155,7 +156,8 @@ public final class RpcClient implements RpcCaller, AutoCloseable {
                     backoffMs = MIN_BACKOFF_MS;
                 }
             } catch (RuntimeException e) {
-                String failure = String.valueOf(e instanceof CompletionException ? e.getCause() : e);
+                Throwable cause = e instanceof CompletionException ? e.getCause() : e;
+                String failure = String.valueOf(cause instanceof ConnectException ? cause.getMessage() : cause);
                 if (!closed && !failure.equals(lastFailure)) {
                     LOG.info("Cannot connect to {}: {}", peer.name(), failure);
                 }
@@ -175,6 +177,7 @@ public final class RpcClient implements RpcCaller, AutoCloseable {
     private void runConnection() {
         ConnectionInitializer initializer = new ConnectionInitializer(options, handlers, peer.name());
         CompletableFuture<Void> published = initializer.getEstablished().thenAccept(established -> {
+            LOG.info("Connected to {}", peer.name());
             connection = established;
             firstAttempt.complete(true);
             waiters.values().forEach(waiter -> waiter.complete(established));
