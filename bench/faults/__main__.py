@@ -12,6 +12,7 @@ from hub_faults import run_hub_faults
 from link_faults import run_head_office_faults, run_offline_faults, run_slow_link_faults
 from replay import Case
 from restart_faults import run_coordinator_faults, run_disk_faults
+from slow_node_faults import run_slow_node_faults
 
 SCENARIOS = {
     "hub": run_hub_faults,
@@ -20,6 +21,7 @@ SCENARIOS = {
     "offline": run_offline_faults,
     "head-office": run_head_office_faults,
     "slow-link": run_slow_link_faults,
+    "slow-node": run_slow_node_faults,
     "clock": run_clock_faults,
 }
 

@@ -15,7 +15,7 @@ from pathlib import Path
 
 from local_cluster import LocalCluster, add_cluster_arguments, print_figures, wait_until
 
-FAULT_DURATION_S = 20
+FAULT_DURATION_S = 15
 BLOCK_BYTES = 4096
 
 
@@ -43,10 +43,10 @@ def corrupt_files(directory: Path, pattern: str) -> None:
 
 
 def run_probe_query(cluster: LocalCluster, generator: random.Random) -> str:
-    """Needs a transfer that no hub holds, and takes 200 kB in the query log."""
+    """Needs a transfer that no hub holds, and takes 900 kB in the query log."""
     sql = (
         f"SELECT max(m) FROM (SELECT receipt_id, product_id, max(md5(sold_at::text || '{generator.randrange(10**6)}')) AS m "
-        f"FROM sales WHERE sale_date >= '2026-10-01' GROUP BY 1, 2) t -- {'x' * 200_000}"
+        f"FROM sales WHERE sale_date >= '2026-11-15' GROUP BY 1, 2) t -- {'x' * 900_000}"
     )
     outcome = cluster.run_query(sql, 10_000, "coordinator-3")
     return str(outcome["error"]["code"] if outcome.get("error") else outcome["state"])
@@ -108,8 +108,8 @@ def main() -> int:
         for name in ("hub-1", "site-1", "coordinator-1"):
             move_to_tmpfs(cluster, name)
         cluster.run_cluster_command("up")
-        replay = cluster.start_replay("--duration=210", "--rate=7200", "--write-multiplier=200")
-        time.sleep(10)
+        replay = cluster.start_replay("--duration=160", "--rate=3600", "--write-multiplier=200")
+        wait_until(lambda: run_probe_query(cluster, random.Random()) == "succeeded", 120)
         run_case(cluster, "hub-1", None)
         run_case(cluster, "site-1", None)
         run_case(cluster, "coordinator-1", None)
