@@ -45,7 +45,8 @@ def corrupt_files(directory: Path, pattern: str) -> None:
 def run_probe_query(cluster: LocalCluster, generator: random.Random) -> str:
     """Needs a transfer that no hub holds, and takes 900 kB in the query log."""
     sql = (
-        f"SELECT max(m) FROM (SELECT receipt_id, product_id, max(md5(sold_at::text || '{generator.randrange(10**6)}')) AS m "
+        "SELECT max(m) FROM (SELECT receipt_id, product_id, "
+        f"max(md5(sold_at::text || '{generator.randrange(10**6)}')) AS m "
         f"FROM sales WHERE sale_date >= '2026-11-15' GROUP BY 1, 2) t -- {'x' * 900_000}"
     )
     outcome = cluster.run_query(sql, 10_000, "coordinator-3")

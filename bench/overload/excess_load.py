@@ -13,7 +13,9 @@ from local_cluster import LocalCluster, add_cluster_arguments, print_figures
 REPORT_INTERVAL_S = 15
 
 
-async def run_phases(cluster: LocalCluster, heavy: UserClient, light: UserClient, arguments: argparse.Namespace) -> None:
+async def run_phases(
+    cluster: LocalCluster, heavy: UserClient, light: UserClient, arguments: argparse.Namespace
+) -> None:
     start = time.monotonic()
     await asyncio.gather(*(heavy.run_query() for _ in range(2000)))
     print_figures("cold_burst", **summarize_outcomes(heavy.outcomes, start, time.monotonic()))
@@ -46,7 +48,8 @@ async def run_phases(cluster: LocalCluster, heavy: UserClient, light: UserClient
         peak_memory_mib=cluster.get_peak_memory_mib(),
     )
     await asyncio.gather(heavy.await_outcomes(), light.await_outcomes())
-    print_figures("drain", seconds=round(time.monotonic() - end), **summarize_outcomes(heavy.outcomes, end, time.monotonic()))
+    drained = time.monotonic()
+    print_figures("drain", seconds=round(drained - end), **summarize_outcomes(heavy.outcomes, end, drained))
 
     start = time.monotonic()
     await heavy.run_closed_loop(256, 20)
