@@ -11,10 +11,13 @@ import java.lang.reflect.Method;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -29,6 +32,10 @@ import org.duckdb.DuckDBTableFunctionBuilder;
 public final class ChunkIo {
     private static final int CHUNK_ROWS = 131_072;
     private static final int CHUNK_TEXT_LENGTH = 4 << 20;
+
+    /** Each chunk that is being encoded holds about 20 MB. */
+    private static final int MAX_PARALLEL_CHUNKS =
+            Math.min(4, Runtime.getRuntime().availableProcessors());
 
     private static final String UNSORTED_CELLS = "\"$unsorted_cells\"";
 
@@ -60,8 +67,20 @@ public final class ChunkIo {
             Compression compression,
             Consumer<byte[]> consumer)
             throws SQLException {
-        return exportBatches(
-                connection, selectSql, types, batch -> consumer.accept(ChunkCodec.encode(batch, compression)));
+        Queue<CompletableFuture<byte[]>> pendingChunks = new ArrayDeque<>();
+        long rowCount = exportBatches(connection, selectSql, types, batch -> {
+            boolean isSlow = compression == Compression.COMPACT && batch.rowCount() >= CHUNK_ROWS;
+            pendingChunks.add(
+                    isSlow
+                            ? CompletableFuture.supplyAsync(() -> ChunkCodec.encode(batch, compression))
+                            : CompletableFuture.completedFuture(ChunkCodec.encode(batch, compression)));
+            while (pendingChunks.size() >= MAX_PARALLEL_CHUNKS
+                    || (!pendingChunks.isEmpty() && pendingChunks.element().isDone())) {
+                consumer.accept(pendingChunks.remove().join());
+            }
+        });
+        pendingChunks.forEach(chunk -> consumer.accept(chunk.join()));
+        return rowCount;
     }
 
     /** Exports a query with the columns of {@link Cells} in the row order that compresses best, for a site link. */

@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.SqlType.Kind;
 import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.transport.codec.ChunkCodec;
+import dev.carpool.transport.codec.ColumnBatch;
+import dev.carpool.transport.codec.ColumnVector;
 import dev.carpool.transport.codec.Compression;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -92,6 +95,24 @@ class ChunkIoTest {
     void emptyResultHasNoChunks() throws SQLException {
         assertThat(ChunkIo.export(connection, "FROM range(0)", List.of(SqlType.BIGINT)))
                 .isEmpty();
+    }
+
+    @Test
+    void chunksThatAreEncodedInParallelKeepTheirOrder() throws SQLException {
+        List<ColumnBatch> batches = new ArrayList<>();
+        long rowCount = ChunkIo.export(
+                connection,
+                "FROM range(700000)",
+                List.of(SqlType.BIGINT),
+                Compression.COMPACT,
+                chunk -> batches.add(ChunkCodec.decode(ChunkCodec.toFastChunk(chunk))));
+        long nextValue = 0;
+        for (ColumnBatch batch : batches) {
+            assertThat(((ColumnVector.Longs) batch.columns().getFirst()).get(0)).isEqualTo(nextValue);
+            nextValue += batch.rowCount();
+        }
+        assertThat(batches).hasSizeGreaterThan(4);
+        assertThat(nextValue).isEqualTo(rowCount).isEqualTo(700_000);
     }
 
     @Test

@@ -14,7 +14,7 @@ import java.util.zip.CRC32C;
  */
 public final class ChunkCodec {
     private static final byte PLANE_FORMAT = 1;
-    private static final byte PREDICTIVE_FORMAT = 2;
+    private static final byte PREDICTIVE_FORMAT = 3;
 
     /** Below this, an adaptive model may cost more to learn than it saves. */
     private static final int MIN_ADAPTIVE_ROWS = 256;

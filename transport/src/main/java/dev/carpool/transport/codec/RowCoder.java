@@ -42,12 +42,28 @@ final class RowCoder {
         return value >= 0 && value < MAX_EXACT_BUCKET ? (int) value : Math.min(255, MAX_EXACT_BUCKET + toBucket(value));
     }
 
+    /**
+     * Codes the sort keys row by row, since each depends on the others. The other columns follow one at a time, so that
+     * one model's tables stay in the CPU's cache.
+     */
     void codeRows(int rowCount) {
+        int[] changedKeys = new int[rowCount];
+        int[] rowResiduals = new int[rowCount];
         for (int row = 0; row < rowCount; row++) {
             changedKey = keyCount;
             recentResiduals = 0;
-            for (ColumnCoder coder : coders) {
-                coder.codeValue(row);
+            for (int position = 0; position < keyCount; position++) {
+                coders[position].codeValue(row);
+            }
+            changedKeys[row] = changedKey;
+            rowResiduals[row] = recentResiduals;
+        }
+        for (int position = keyCount; position < coders.length; position++) {
+            for (int row = 0; row < rowCount; row++) {
+                changedKey = changedKeys[row];
+                recentResiduals = rowResiduals[row];
+                coders[position].codeValue(row);
+                rowResiduals[row] = recentResiduals;
             }
         }
     }
