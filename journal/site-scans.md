@@ -24,7 +24,7 @@ new receipt, and 540 to 980 ms after a product moves, since that affects many da
 Verifying that a receipt has one date adds about 400 ms to the first scan. A later diff takes 28 ms, including the check
 of the changed receipts.
 
-## Shared scans: not built
+## Shared scans: first judged not worthwhile
 
 **Idea.** When many requests read the same rows, aggregate them once by the columns that they use, and roll each request
 up from that.
@@ -42,3 +42,27 @@ million rows ran 327 scans in 19.5 s:
 
 That bounds the gain at 17%, before the cost of building the shared aggregates. Equal requests do share one computation.
 The balance changes on a site of billions of rows, where the fixed cost is negligible; that case is not measured.
+
+## Shared scans: built
+
+That judgement was wrong for the generator's data. The planner merges requests only where that saves bytes, so a cold
+burst of 2,000 sent a store 976 scans, 972 of them at one version. They read 35,422 days in all, or 88 times the table.
+Two thirds of the time went to scans by date and a few product attributes.
+
+Scans of one version now share finer aggregates, which are dropped with the last of them. Keeping the aggregates across
+versions would also help isolated scans, but needs maintenance under commits and reference changes, and was not built.
+
+CPU time of all site processes for `bin/carpool replay --workload cold-burst --sample 0`, from fresh JVMs, at a load
+average of 140 to 290 on 32 cores:
+
+| Version | Stores | Before | After |
+| --- | --- | --- | --- |
+| Keys added while the aggregate stays small | 8 | 454 s | 410 s |
+| Keys added only for an estimated gain; inner joins kept as a predicate | 2 | 139 s | 113 s |
+
+The first version built aggregates of up to nine keys, and turned `product IS NOT NULL` into a key so that one aggregate
+could serve scans with and without the join. After the resulting outer join DuckDB takes 78 ns a row rather than 31 to
+45. In the second version, scans of one store that join fell from 1,033 to 302, for 19 passes.
+
+What remains at a site: about 11 s of JIT compilation in a fresh JVM, the fixed cost of 1,500 statements, distinct
+counts, and scans by product, whose aggregate would be too large.
