@@ -42,6 +42,18 @@ The MULTIPLE predictor, a running divisor per key, came later. It took (date, pr
 
 Encoding and decoding the first row take about 1.6 us a cell each, against about 0.1 us for planes. Skipping the mixer for near-certain matches costs 0.8% in bytes; with the smaller tables it took decoding from about 2.1 to 1.6 us. Loading 16 such sites (19.7 million cells) on a hub took 87 s of CPU, against 32 s from planes. So a cold transfer moves a quarter of the bytes for 2.7 times the hub CPU, and one core encodes about 8 Mbit/s: a one-core site cannot fill its link. Bytes are the main measure, so site links use it unless `transfer.compression=fast`; everything else uses planes. A faster coder (static tables per context, no mixing) is the next step if cold waits matter more.
 
+## Speed without a change in size
+
+524,288 cells of the first row, best of five runs, thread CPU time on a loaded machine. Old and new ran side by side twice.
+
+| Change | Bytes | Encode, ns a cell | Decode, ns a cell |
+| --- | --- | --- | --- |
+| All columns of a row together | 881,606 | 1,992 and 1,795 | 2,048 and 2,095 |
+| Measures one column at a time (kept) | 881,607 | 1,753 | 1,107 |
+| The same, with a branch-free arithmetic coder (dropped) | 881,607 | 1,735 | 1,174 |
+
+Nine models have 2.3 MB of counters, against 1 MB of L2 cache. One column at a time uses the same contexts, and only one model's tables. In another run the old decoder took 1,558 ns, so the gain is between 1.4 and 1.8 times. A site also encodes up to four chunks at once, while DuckDB produces the next; that gain was not measured by itself. A transfer is still sent only once it is complete.
+
 ## DuckDB's driver
 
 - `DuckDBPreparedStatement.query()` always streams, and ends a result that fails midway as if it were complete. `ChunkIo` calls the driver's non-public error check, and a test holds that.

@@ -1,6 +1,5 @@
 package dev.carpool.hub.store;
 
-import dev.carpool.core.CarpoolException;
 import dev.carpool.core.IntRanges;
 import dev.carpool.hub.store.AggregateRegistry.Entry;
 import dev.carpool.hub.store.Partition.Revision;
@@ -27,18 +26,18 @@ final class StoreMaintenance {
     private static final int MIN_GARBAGE_ROWS = 100_000;
     private static final int PARTITION_OVERHEAD_BYTES = 1024;
     private static final int TABLE_OVERHEAD_BYTES = 1 << 20;
-    private static final int MAX_SKIPPED_CHECKPOINTS = 10;
 
     private final StoreContext store;
     private final AggregateRegistry registry;
+    private final CellCheckpoints checkpoints;
     private volatile long heldBytes;
-    private long checkpointNanos = System.nanoTime();
 
     private record Usage(Entry entry, long heldBytes, double savedBytes) {}
 
     StoreMaintenance(StoreContext store, AggregateRegistry registry) {
         this.store = store;
         this.registry = registry;
+        this.checkpoints = new CellCheckpoints(store);
     }
 
     /** Returns the estimated size of the store after the last pass. */
@@ -64,28 +63,7 @@ final class StoreMaintenance {
             }
         }
         evict(usages, connectedSites);
-        long sinceCheckpointNanos = System.nanoTime() - checkpointNanos;
-        long intervalNanos = store.settings.checkpointInterval().toNanos();
-        boolean isOverdue = sinceCheckpointNanos > MAX_SKIPPED_CHECKPOINTS * intervalNanos;
-        if (sinceCheckpointNanos > intervalNanos && store.workers.call(0, () -> tryCheckpoint(isOverdue))) {
-            checkpointNanos = System.nanoTime();
-        }
-    }
-
-    /**
-     * Compresses small inserts and frees the blocks of dropped tables. DuckDB refuses while other statements need an
-     * older state, unless it is forced, which holds back new statements until those end.
-     */
-    private boolean tryCheckpoint(boolean isForced) {
-        try {
-            store.database.execute((isForced ? "FORCE CHECKPOINT " : "CHECKPOINT ") + StoreContext.SCHEMA);
-            return true;
-        } catch (CarpoolException e) {
-            if (!e.getMessage().startsWith("Cannot CHECKPOINT")) {
-                throw e;
-            }
-            return false;
-        }
+        checkpoints.runIfDue();
     }
 
     /** Keeps the newest revision, those read lately, and all of an unreachable site, which cannot send a diff. */

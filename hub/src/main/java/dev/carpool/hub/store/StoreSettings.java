@@ -12,6 +12,7 @@ import java.time.Duration;
  * @param history how long a site's change log is kept
  * @param subscriptionTimeout how long a column stays in the change log after a read last needed it
  * @param minRollupCells the smallest scan whose result is worth keeping apart from recent changes
+ * @param checkpointGrowthBytes the growth of the cells, in memory or on disk, that makes a checkpoint due
  */
 record StoreSettings(
         boolean isRetaining,
@@ -21,7 +22,8 @@ record StoreSettings(
         Duration history,
         Duration subscriptionTimeout,
         long minRollupCells,
-        Duration checkpointInterval) {
+        Duration checkpointInterval,
+        long checkpointGrowthBytes) {
     /** Returns the number of statements, at most maxCount, among which to divide a scan of rowCount cells. */
     int getSplitCount(long rowCount, int maxCount) {
         return Math.clamp(rowCount / (3 * minRollupCells), 1, Math.max(1, maxCount));
@@ -41,6 +43,7 @@ record StoreSettings(
                 Duration.ofSeconds(settings.getLong("retention.history_s", 3600)),
                 Duration.ofSeconds(settings.getLong("retention.subscription_timeout_s", 600)),
                 settings.getLong("retention.min_rollup_cells", 200_000),
-                Duration.ofMinutes(1));
+                Duration.ofMinutes(1),
+                256L << 20);
     }
 }
