@@ -19,7 +19,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The socket bytes of a site's links, in total, per transfer and per query. A killed process loses only what was
+ * The socket bytes of a site's links, in total, per transfer and per query. A crash or power loss loses only what was
  * counted after the last {@link #flush}. Counting never waits for the disk.
  */
 public final class ByteLedger {

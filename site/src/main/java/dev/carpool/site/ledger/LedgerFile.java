@@ -77,7 +77,7 @@ final class LedgerFile {
         long totalBytes = appendedBytes + frame.length;
         // A failed write can leave a torn frame, which would hide all later frames, so it makes a rewrite due.
         appendedBytes = Long.MAX_VALUE;
-        Files.write(path, frame, APPEND);
+        Files.write(path, frame, APPEND, SYNC);
         appendedBytes = totalBytes;
     }
 
