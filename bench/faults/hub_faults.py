@@ -33,16 +33,17 @@ def wipe_hub(cluster: Cluster, hub: str) -> None:
 def wait_for_busiest_hub(replay: Replay, min_finished_count: int) -> str:
     """Returns a hub that holds 300 unfinished queries, once min_finished_count queries of the burst have finished."""
     cluster = replay.cluster
-    leader = cluster.get_leader()
     ids_by_hub: dict[str, set[str]] = defaultdict(set)
-    window_ids = {window["window_id"] for window in cluster.get_json(leader, "/v1/windows")}
+    window_ids = {window["window_id"] for window in cluster.get_json("coordinator-1", "/v1/windows")}
 
     def find_hub() -> bool:
-        for window in cluster.get_json(leader, "/v1/windows"):
+        # An overloaded machine can cause an election, which makes these reads fail for a moment.
+        status, windows = cluster.send_request("coordinator-1", "/v1/windows")
+        for window in windows if status == 200 else []:
             if window["window_id"] not in window_ids:
                 window_ids.add(window["window_id"])
-                plan = cluster.get_json(leader, f"/v1/windows/{window['window_id']}")
-                for query in plan["queries"]:
+                status, plan = cluster.send_request("coordinator-1", f"/v1/windows/{window['window_id']}")
+                for query in plan["queries"] if status == 200 else []:
                     hubs = {hub for index in query["fragment_indexes"] for hub in plan["fragments"][index]["hubs"]}
                     for hub in hubs | {query["merge_hub"]}:
                         ids_by_hub[hub].update(query["query_ids"])

@@ -185,7 +185,7 @@ class Replay:
 
     def wait_for_burst(self) -> None:
         """Returns once 300 acknowledged queries are unfinished."""
-        wait_until(lambda: len(self.get_unfinished_ids()) >= 300, "300 unfinished queries", 60)
+        wait_until(lambda: len(self.get_unfinished_ids()) >= 300, "300 unfinished queries of --burst-size", 60)
 
     def get_link_bytes(self) -> int:
         report = json.loads(self.report_file.read_text())

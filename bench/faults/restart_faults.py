@@ -9,6 +9,7 @@ from cluster import Cluster, Environment, start_cluster, wait_until
 from replay import Case, Replay
 
 DURATION_S = 15
+REPAIR_S = 20
 
 
 def require_resumption(replay: Replay, leader: str) -> None:
@@ -87,6 +88,20 @@ def kill_every_node(cluster: Cluster) -> Case:
     return replay.case
 
 
+def wipe_hubs_in_turn(cluster: Cluster) -> Case:
+    """Every hub loses its disk after the burst, so each result must have been copied again to stay readable."""
+    with Replay(cluster, "hubs-wiped-in-turn", DURATION_S, [3]) as replay:
+        pass
+    for hub in cluster.get_names("hub"):
+        cluster.kill(hub)
+        cluster.wipe_disk(hub)
+        cluster.start(hub)
+        time.sleep(REPAIR_S)
+    replay.require_no_failure()
+    replay.require_same_outcomes("coordinator-1")
+    return replay.case
+
+
 def restore_site(cluster: Cluster, is_empty: bool) -> Case:
     """A store returns without acknowledged commits during a burst. The operator then restores its complete disk."""
     name = "site-empty-disk" if is_empty else "site-old-disk"
@@ -116,14 +131,15 @@ def restore_site(cluster: Cluster, is_empty: bool) -> Case:
 
 def run_coordinator_faults(environment: Environment) -> Iterator[Case]:
     with start_cluster(environment, "coordinator") as cluster:
+        yield fail_leader(cluster, is_paused=True)
+        yield fail_leader(cluster, is_paused=False)
         yield restore_coordinator(cluster, is_empty=True)
         yield restore_coordinator(cluster, is_empty=False)
-        yield fail_leader(cluster, is_paused=False)
-        yield fail_leader(cluster, is_paused=True)
 
 
 def run_disk_faults(environment: Environment) -> Iterator[Case]:
     with start_cluster(environment, "disk") as cluster:
         yield kill_every_node(cluster)
+        yield wipe_hubs_in_turn(cluster)
         yield restore_site(cluster, is_empty=True)
         yield restore_site(cluster, is_empty=False)

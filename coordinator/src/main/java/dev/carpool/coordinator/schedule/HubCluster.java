@@ -3,6 +3,7 @@ package dev.carpool.coordinator.schedule;
 import dev.carpool.core.SharingMode;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.Membership;
+import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.planner.Planner;
 import dev.carpool.planner.WarmUp;
@@ -26,7 +27,9 @@ public final class HubCluster implements ResultReader, AutoCloseable {
         this.config = config;
         options = SchedulerOptions.from(config.settings());
         connections = new HubConnections(config, topology);
-        reader = new HubResultReader(connections);
+        reader = new HubResultReader(
+                connections,
+                () -> topology.get().hubs().stream().map(NodeAddress::name).toList());
         // Any coordinator may become the leader. Small clusters plan too little for the seconds of CPU to pay.
         if (config.topology().sites().size() >= MIN_WARM_UP_SITE_COUNT) {
             Thread.ofPlatform()

@@ -9,6 +9,8 @@ import dev.carpool.planner.protocol.ResultPage;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a page from the first hub that returns it intact. A hub that is slow to answer is hedged with the next. */
@@ -17,8 +19,11 @@ final class HubResultReader implements ResultReader {
     private static final Duration TIMEOUT = Duration.ofSeconds(20);
 
     private final HubCaller hubs;
+    private final Supplier<List<String>> hubNames;
 
-    HubResultReader(HubCaller hubs) {
+    /** {@code hubNames} are tried after a result's own hubs, since a repair may have copied it to any of them. */
+    HubResultReader(HubCaller hubs, Supplier<List<String>> hubNames) {
+        this.hubNames = hubNames;
         this.hubs = hubs;
     }
 
@@ -31,7 +36,9 @@ final class HubResultReader implements ResultReader {
         }
         ResultPage.Key key = new ResultPage.Key(result.resultId(), pageIndex);
         return HedgedCalls.callUntilSuccess(
-                result.hubs(),
+                Stream.concat(result.hubs().stream(), hubNames.get().stream())
+                        .distinct()
+                        .toList(),
                 HEDGE_DELAY,
                 hub -> hubs.call(hub, HubMethods.READ_PAGE, key, TIMEOUT)
                         .thenApplyAsync(page -> page.decodeRows(key, result.digest())));

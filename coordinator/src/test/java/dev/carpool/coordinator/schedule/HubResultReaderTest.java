@@ -9,8 +9,10 @@ import dev.carpool.planner.protocol.HubCaller;
 import dev.carpool.planner.protocol.ResultPage;
 import dev.carpool.transport.rpc.RpcMethod;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -19,23 +21,30 @@ class HubResultReaderTest {
     private static final List<List<String>> ROWS = List.of(List.of("1"));
     private static final long DIGEST = 7;
 
+    private final List<String> otherHubs = new ArrayList<>();
+
     /** Each hub behaves as its name says. */
-    private final ResultReader reader = new HubResultReader(new HubCaller() {
-        @Override
-        public <Q, R> CompletableFuture<R> call(String hub, RpcMethod<Q, R> method, Q request, Duration timeout) {
-            return switch (hub) {
-                case "paused" -> new CompletableFuture<>();
-                case "down" -> CompletableFuture.failedFuture(new CarpoolException(ErrorCode.CONNECTION_FAILURE, hub));
-                case "wiped" -> CompletableFuture.failedFuture(new CarpoolException(ErrorCode.UNDEFINED_OBJECT, hub));
-                default ->
-                    CompletableFuture.completedFuture(method.responseType()
-                            .cast(ResultPage.create(
-                                    (ResultPage.Key) request,
-                                    hub.equals("intact") ? DIGEST : 8,
-                                    ResultPage.encodeRows(ROWS))));
-            };
-        }
-    });
+    private final ResultReader reader = new HubResultReader(
+            new HubCaller() {
+                @Override
+                public <Q, R> CompletableFuture<R> call(
+                        String hub, RpcMethod<Q, R> method, Q request, Duration timeout) {
+                    return switch (hub) {
+                        case "paused" -> new CompletableFuture<>();
+                        case "down" ->
+                            CompletableFuture.failedFuture(new CarpoolException(ErrorCode.CONNECTION_FAILURE, hub));
+                        case "wiped" ->
+                            CompletableFuture.failedFuture(new CarpoolException(ErrorCode.UNDEFINED_OBJECT, hub));
+                        default ->
+                            CompletableFuture.completedFuture(method.responseType()
+                                    .cast(ResultPage.create(
+                                            (ResultPage.Key) request,
+                                            hub.equals("intact") ? DIGEST : 8,
+                                            ResultPage.encodeRows(ROWS))));
+                    };
+                }
+            },
+            () -> otherHubs);
 
     @ParameterizedTest
     @ValueSource(strings = {"paused", "down", "wiped", "corrupt"})
@@ -50,6 +59,13 @@ class HubResultReaderTest {
         assertThatThrownBy(() -> readPage(firstHub, secondHub))
                 .extracting(error -> CarpoolException.from(error).getCode())
                 .isEqualTo(expectedCode);
+    }
+
+    @Test
+    void findsACopyThatARepairPutOnAnotherHub() {
+        otherHubs.addAll(List.of("wiped", "intact"));
+
+        assertThat(readPage("down", "wiped")).isEqualTo(ROWS);
     }
 
     private List<List<String>> readPage(String... hubs) {

@@ -1,10 +1,12 @@
 package dev.carpool.hub.execute;
 
 import dev.carpool.core.config.LiveTopology;
+import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.Settings;
 import dev.carpool.hub.link.ReferenceStore;
 import dev.carpool.hub.result.ResultLog;
+import dev.carpool.hub.result.ResultRepairer;
 import dev.carpool.hub.result.ResultReplicator;
 import dev.carpool.hub.store.AggregateStore;
 import dev.carpool.planner.protocol.FetchFragment;
@@ -39,13 +41,16 @@ public final class HubExecutor implements AutoCloseable {
 
     private final WindowRegistry windows = new WindowRegistry();
     private final ResultLog resultLog;
+    private final ResultRepairer repairer;
+    private final ResultReplicator replicator;
     private final HubWindow.Services windowServices;
     private final QueryExecution.Services services;
     private final FilterEvaluator filters;
     private final SiteTrafficCounter traffic = new SiteTrafficCounter();
     private final HubInventory inventory;
-    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().daemon().name("hub-executor-timer").factory());
+    /** It has a second thread because a repair blocks. */
+    private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(
+            2, Thread.ofPlatform().daemon().name("hub-executor-timer").factory());
 
     /** Where a hub's data comes from. */
     public record Sources(ObservedSiteGateway gateway, ReferenceStore references, AggregateStore store) {}
@@ -73,6 +78,12 @@ public final class HubExecutor implements AutoCloseable {
                                 .plus(RETENTION_MARGIN),
                         settings.getLong("result.disk_mib", 16_384) << 20),
                 System::nanoTime);
+        repairer = new ResultRepairer(
+                config.name(),
+                resultLog,
+                peers,
+                () -> topology.get().hubs().stream().map(NodeAddress::name).toList());
+        replicator = new ResultReplicator(config.name(), resultLog, peers, repairer);
         FragmentMemory memory = new FragmentMemory(
                 settings.getLong("hub.max_fragment_mib", 512) << 20,
                 settings.getLong(
@@ -93,7 +104,7 @@ public final class HubExecutor implements AutoCloseable {
                                         "hub.residual_cache_mib",
                                         Math.min(256, (Runtime.getRuntime().maxMemory() >> 20) / 16))
                                 << 20),
-                new ResultReplicator(config.name(), resultLog, peers));
+                replicator);
         // A window's queries all wait for its filters, so they overtake the queued residuals.
         filters = new FilterEvaluator(
                 config.catalog(), databases.serial, sources.references, pool.getExecutor(Duration.ofMinutes(-1)));
@@ -103,6 +114,9 @@ public final class HubExecutor implements AutoCloseable {
         Metrics.gauge("carpool.hub.open_windows", windows, WindowRegistry::getWindowCount);
         var _ = timer.scheduleWithFixedDelay(windows::expireLeader, 1, 1, TimeUnit.SECONDS);
         var _ = timer.scheduleWithFixedDelay(pool::adjustThreadCount, 0, 250, TimeUnit.MILLISECONDS);
+        long repairIntervalMs = ResultRepairer.PASS_INTERVAL.toMillis();
+        var _ = timer.scheduleWithFixedDelay(
+                repairer::runPass, repairIntervalMs, repairIntervalMs, TimeUnit.MILLISECONDS);
     }
 
     /** Registers the methods, each for the role that calls it. A site may call none of them. */
@@ -123,7 +137,9 @@ public final class HubExecutor implements AutoCloseable {
         RpcHandlers forHubs = handlers.restrictTo(topology::isHub);
         forHubs.registerAsync(HubMethods.FETCH_FRAGMENT, (request, _) -> fetchFragment(request));
         forHubs.registerAsync(
-                HubMethods.STORE_PAGE, (page, _) -> resultLog.appendPage(page).thenApply(_ -> Empty.INSTANCE));
+                HubMethods.STORE_PAGE,
+                (page, call) -> replicator.storeCopy(page, call.getPeerName()).thenApply(_ -> Empty.INSTANCE));
+        forHubs.register(ResultRepairer.FIND_MISSING_PAGES, (keys, _) -> repairer.findMissingPages(keys));
     }
 
     public Optional<String> findStorageFailure() {

@@ -104,6 +104,10 @@ public final class ResultLog implements AutoCloseable {
         return append.durable;
     }
 
+    boolean hasPage(ResultPage.Key key) {
+        return index.containsKey(key);
+    }
+
     /** Throws UNDEFINED_OBJECT if the page has expired or was lost. The reader verifies the page's checksum. */
     public ResultPage readPage(ResultPage.Key key) {
         ResultSegment.Location location = index.get(key);

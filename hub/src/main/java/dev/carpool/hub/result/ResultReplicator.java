@@ -20,19 +20,33 @@ public final class ResultReplicator {
     private final String hubName;
     private final ResultLog log;
     private final HubCaller peers;
+    private final ResultRepairer repairer;
     /** By hub, the results whose hedge delay has passed without an acknowledgement. */
     private final Map<String, Integer> overdueCounts = new HashMap<>();
 
-    public ResultReplicator(String hubName, ResultLog log, HubCaller peers) {
+    public ResultReplicator(String hubName, ResultLog log, HubCaller peers, ResultRepairer repairer) {
         this.hubName = hubName;
         this.log = log;
         this.peers = peers;
+        this.repairer = repairer;
     }
 
     /** Returns the hubs that hold the result: this one, and the first of {@code replicaHubs} to store it, if any. */
     public CompletableFuture<List<String>> storeResult(
             String resultId, EncodedResult result, List<String> replicaHubs) {
         List<ResultPage> pages = result.toPages(resultId);
+        return storePages(pages, replicaHubs).thenApply(hubs -> {
+            pages.forEach(page -> repairer.recordCopy(page.key(), hubs.getLast()));
+            return hubs;
+        });
+    }
+
+    /** Stores the second copy of a page that {@code sourceHub} holds. */
+    public CompletableFuture<Void> storeCopy(ResultPage page, String sourceHub) {
+        return log.appendPage(page).thenRun(() -> repairer.recordCopy(page.key(), sourceHub));
+    }
+
+    private CompletableFuture<List<String>> storePages(List<ResultPage> pages, List<String> replicaHubs) {
         CompletableFuture<Void> local =
                 CompletableFuture.allOf(pages.stream().map(log::appendPage).toArray(CompletableFuture<?>[]::new));
         if (replicaHubs.isEmpty()) {

@@ -1,0 +1,155 @@
+package dev.carpool.hub.result;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.planner.protocol.HubCaller;
+import dev.carpool.planner.protocol.HubMethods;
+import dev.carpool.planner.protocol.ResultPage;
+import dev.carpool.transport.rpc.Priority;
+import dev.carpool.transport.rpc.RpcMethod;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Restores the second copy of result pages. It refills a hub that restarts without them, and copies them to a third
+ * hub if that one stays unreachable. It knows only the pages that were stored since this hub started.
+ */
+public final class ResultRepairer {
+    public static final Duration PASS_INTERVAL = Duration.ofSeconds(5);
+    public static final RpcMethod<PageKeys, MissingPages> FIND_MISSING_PAGES =
+            new RpcMethod<>(48, "find_missing_pages", PageKeys.class, MissingPages.class, Priority.DELTA);
+
+    /** A restart takes fewer passes than this, and usually keeps the disk. */
+    static final int MAX_FAILED_PASS_COUNT = 6;
+
+    private static final Logger LOG = LoggerFactory.getLogger(ResultRepairer.class);
+    private static final Duration CHECK_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(60);
+    private static final int KEYS_PER_CALL = 1000;
+
+    private final long epoch = ThreadLocalRandom.current().nextLong();
+    private final String hubName;
+    private final ResultLog log;
+    private final HubCaller peers;
+    private final Supplier<List<String>> hubNames;
+
+    /** The pages whose other copy each hub holds. Those without one are under this hub's own name. */
+    private final Map<String, Set<ResultPage.Key>> keysByHub = new ConcurrentHashMap<>();
+
+    private final Map<String, Long> verifiedEpochs = new HashMap<>();
+    private final Map<String, Integer> failedPassCounts = new HashMap<>();
+
+    /** The pages to look for. */
+    public record PageKeys(List<ResultPage.Key> keys) {}
+
+    /** The requested pages that a hub lacks. The epoch changes when the hub restarts. */
+    public record MissingPages(long epoch, List<ResultPage.Key> keys) {}
+
+    public ResultRepairer(String hubName, ResultLog log, HubCaller peers, Supplier<List<String>> hubNames) {
+        this.hubName = hubName;
+        this.log = log;
+        this.peers = peers;
+        this.hubNames = hubNames;
+    }
+
+    /** Records the hub with the other copy of a page in the log; this hub itself if there is none. */
+    public void recordCopy(ResultPage.Key key, String hub) {
+        keysByHub.computeIfAbsent(hub, _ -> ConcurrentHashMap.newKeySet()).add(key);
+    }
+
+    public MissingPages findMissingPages(PageKeys request) {
+        return new MissingPages(
+                epoch, request.keys().stream().filter(key -> !log.hasPage(key)).toList());
+    }
+
+    /** Checks each hub that holds copies once, and blocks until the repairs end. One thread calls it. */
+    public void runPass() {
+        keysByHub.forEach((hub, keys) -> {
+            keys.removeIf(key -> !log.hasPage(key));
+            if (keys.isEmpty() || (!hub.equals(hubName) && verifyCopies(hub, keys))) {
+                failedPassCounts.remove(hub);
+            } else if (hub.equals(hubName) || failedPassCounts.merge(hub, 1, Integer::sum) > MAX_FAILED_PASS_COUNT) {
+                moveCopies(hub, keys);
+            }
+        });
+    }
+
+    /** Returns whether the hub responds and holds the pages. They are compared only after its restart. */
+    private boolean verifyCopies(String hub, Set<ResultPage.Key> keys) {
+        Optional<Long> currentEpoch = findEpoch(hub);
+        if (currentEpoch.isEmpty()
+                || (!currentEpoch.get().equals(verifiedEpochs.get(hub)) && !sendMissingPages(hub, List.copyOf(keys)))) {
+            return false;
+        }
+        verifiedEpochs.put(hub, currentEpoch.get());
+        return true;
+    }
+
+    private void moveCopies(String failedHub, Set<ResultPage.Key> keys) {
+        List<ResultPage.Key> movedKeys = List.copyOf(keys);
+        List<String> candidates = new ArrayList<>(hubNames.get());
+        candidates.removeAll(List.of(hubName, failedHub));
+        Collections.shuffle(candidates);
+        for (String hub : candidates) {
+            if (sendMissingPages(hub, movedKeys)) {
+                movedKeys.forEach(key -> recordCopy(key, hub));
+                movedKeys.forEach(keys::remove);
+                LOG.info("Copied result pages: page_count={}, hub={}", movedKeys.size(), hub);
+                return;
+            }
+        }
+    }
+
+    private Optional<Long> findEpoch(String hub) {
+        try {
+            return Optional.of(requestMissingPages(hub, List.of()).epoch());
+        } catch (CompletionException e) {
+            LOG.debug("Cannot check the result copies of hub={}", hub, e);
+            return Optional.empty();
+        }
+    }
+
+    /** Returns whether the hub now holds every page that this one can read. */
+    private boolean sendMissingPages(String hub, List<ResultPage.Key> keys) {
+        try {
+            for (int start = 0; start < keys.size(); start += KEYS_PER_CALL) {
+                List<ResultPage.Key> batch = keys.subList(start, Math.min(keys.size(), start + KEYS_PER_CALL));
+                for (ResultPage.Key key : requestMissingPages(hub, batch).keys()) {
+                    findPage(key)
+                            .ifPresent(page -> peers.call(hub, HubMethods.STORE_PAGE, page, PAGE_TIMEOUT)
+                                    .join());
+                }
+            }
+            return true;
+        } catch (CompletionException e) {
+            LOG.debug("Cannot copy result pages to hub={}", hub, e);
+            return false;
+        }
+    }
+
+    private MissingPages requestMissingPages(String hub, List<ResultPage.Key> keys) {
+        return peers.call(hub, FIND_MISSING_PAGES, new PageKeys(keys), CHECK_TIMEOUT)
+                .join();
+    }
+
+    /** A page that has expired or is unreadable must not hold up the others. */
+    private Optional<ResultPage> findPage(ResultPage.Key key) {
+        try {
+            return Optional.of(log.readPage(key));
+        } catch (CarpoolException e) {
+            LOG.info("Cannot copy a result page: {}", e.getMessage());
+            return Optional.empty();
+        }
+    }
+}

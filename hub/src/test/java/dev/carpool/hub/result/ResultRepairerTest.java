@@ -1,0 +1,128 @@
+package dev.carpool.hub.result;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.planner.protocol.HubCaller;
+import dev.carpool.planner.protocol.ResultPage;
+import dev.carpool.transport.rpc.Empty;
+import dev.carpool.transport.rpc.RpcMethod;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ResultRepairerTest {
+    private static final List<String> HUB_NAMES = List.of("hub-1", "hub-2", "hub-3");
+    private static final long DIGEST = 42;
+    private static final List<List<String>> ROWS = List.of(List.of("1"));
+    private static final ResultPage PAGE =
+            ResultPage.create(new ResultPage.Key("0123456789abcdef".repeat(2), 0), DIGEST, ResultPage.encodeRows(ROWS));
+
+    private final Map<String, Hub> liveHubs = new HashMap<>();
+    private int startCount;
+
+    @TempDir
+    private Path directory;
+
+    private record Hub(ResultLog log, ResultRepairer repairer) {}
+
+    @BeforeEach
+    void startHubs() {
+        HUB_NAMES.forEach(this::startEmptyHub);
+        getHub("hub-1").log().appendPage(PAGE).join();
+    }
+
+    @AfterEach
+    void stopHubs() {
+        liveHubs.values().forEach(hub -> hub.log().close());
+    }
+
+    @Test
+    void refillsAHubThatRestartsWithAnEmptyDisk() {
+        storeSecondCopy();
+        stopHub("hub-2");
+        runPasses(1);
+        startEmptyHub("hub-2");
+
+        runPasses(1);
+
+        assertThat(getHub("hub-2").log().readPage(PAGE.key()).decodeRows(PAGE.key(), DIGEST))
+                .isEqualTo(ROWS);
+        assertThat(getHub("hub-3").log().hasPage(PAGE.key())).isFalse();
+    }
+
+    @Test
+    void copiesToAThirdHubOnceTheSecondStaysUnreachable() {
+        storeSecondCopy();
+        stopHub("hub-2");
+
+        runPasses(ResultRepairer.MAX_FAILED_PASS_COUNT);
+        assertThat(getHub("hub-3").log().hasPage(PAGE.key())).isFalse();
+        runPasses(1);
+        assertThat(getHub("hub-3").log().hasPage(PAGE.key())).isTrue();
+    }
+
+    @Test
+    void copiesASinglePageOnceAnotherHubIsLive() {
+        stopHub("hub-2");
+        stopHub("hub-3");
+        getHub("hub-1").repairer().recordCopy(PAGE.key(), "hub-1");
+        runPasses(1);
+        startEmptyHub("hub-3");
+
+        runPasses(1);
+
+        assertThat(getHub("hub-3").log().hasPage(PAGE.key())).isTrue();
+    }
+
+    private void storeSecondCopy() {
+        getHub("hub-2").log().appendPage(PAGE).join();
+        getHub("hub-1").repairer().recordCopy(PAGE.key(), "hub-2");
+        runPasses(1);
+    }
+
+    private void runPasses(int passCount) {
+        for (int index = 0; index < passCount; index++) {
+            getHub("hub-1").repairer().runPass();
+        }
+    }
+
+    private Hub getHub(String name) {
+        return Objects.requireNonNull(liveHubs.get(name));
+    }
+
+    private void stopHub(String name) {
+        getHub(name).log().close();
+        liveHubs.remove(name);
+    }
+
+    private void startEmptyHub(String name) {
+        ResultLog log = ResultLog.open(
+                new ResultLog.Options(directory.resolve("disk-" + startCount++), Duration.ofHours(1), 1 << 20),
+                () -> 0);
+        liveHubs.put(name, new Hub(log, new ResultRepairer(name, log, new DirectCaller(), () -> HUB_NAMES)));
+    }
+
+    private final class DirectCaller implements HubCaller {
+        @Override
+        public <Q, R> CompletableFuture<R> call(String name, RpcMethod<Q, R> method, Q request, Duration timeout) {
+            Hub hub = liveHubs.get(name);
+            if (hub == null) {
+                return CompletableFuture.failedFuture(new CarpoolException(ErrorCode.CONNECTION_FAILURE, name));
+            }
+            CompletableFuture<?> reply = request instanceof ResultRepairer.PageKeys keys
+                    ? CompletableFuture.completedFuture(hub.repairer().findMissingPages(keys))
+                    : hub.log().appendPage((ResultPage) request).thenApply(_ -> Empty.INSTANCE);
+            return reply.thenApply(method.responseType()::cast);
+        }
+    }
+}
