@@ -47,7 +47,8 @@ final class RetryPolicy {
                 query.minVersion = Math.max(query.minVersion, version + 1);
                 yield wasFallback ? new WaitForSites() : createBoundedRetry(query);
             }
-            case DATA_CORRUPTED, IO_ERROR, OBJECT_NOT_IN_PREREQUISITE_STATE, OUT_OF_MEMORY -> createBoundedRetry(query);
+            case DATA_CORRUPTED, DISK_FULL, IO_ERROR, OBJECT_NOT_IN_PREREQUISITE_STATE, OUT_OF_MEMORY ->
+                createBoundedRetry(query);
             default -> new Fail();
         };
     }
