@@ -46,7 +46,39 @@ Single runs on a shared, loaded 32-core machine.
 - 18 nested aggregates with a distinct count each did not compile in 4 s, since each level repeats its input. The
   operator limit refuses the query in 236 ms.
 
+## Date bounds from subqueries
+
+`sale_date > (SELECT max(calendar_date) FROM calendar) - 7` made the date a key and fetched every date. A `DateBound` now
+carries the subquery to the hub that resolves calendar filters, and the fragment equals that of a constant bound. The
+sizes are of the old and new fragments' cells in the site codec, for one store of 400 days and 25,000 lines a day:
+
+| Query over the last 7 days | Before | After |
+| --- | --- | --- |
+| Net amount by product | 3,697,657 bytes | 49,158 |
+| Basket count | 536,081 | 16 |
+
+No benchmark template has such a bound, so the benchmark's totals do not change.
+
+## The expensive templates
+
+In 30 minutes of the mixed workload on 8 such stores with `sharing=full` (117 MB in all), the three largest
+distinct-customer templates were charged 25 MB, `top_products` 11 MB, and the three cross-site joins without a bound on
+their second input 3.4 MB. One store's (customer, date) cells over 400 days take:
+
+| Columns besides the keys | Bytes |
+| --- | --- |
+| The row count and four sums, as the planner first bought them | 3,599,639 |
+| The row count and one sum | 1,719,968 |
+| The row count | 867,385 |
+| None | 548,044 |
+
+So the planner now also considers a cover with only the measures that its query needs. Dropping the row count would save
+another 37% of those cells, but the change log could no longer maintain them.
+
 ## Not done
 
+- Exact top N in rounds. Each site sends all of its products.
+- Date slices for derived sources. A receipt can span two dates, so a date filter does not commute with an aggregate
+  per receipt unless the site verifies that none does.
 - Semi-join reduction from data. In a cross-site join, an input without its own date bound sends all of its keys.
 - Windows partitioned by site could run in a derived source, but the window's SQL template is opaque to the analysis.

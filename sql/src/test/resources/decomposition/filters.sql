@@ -117,3 +117,7 @@ SELECT count(*) FROM products p LEFT JOIN sales s USING (product_id) WHERE sale_
 SELECT net_amount FROM sales WHERE sale_date > (SELECT min(ends_on) FROM promotions) - 1 ORDER BY 1 DESC LIMIT 3;
 SELECT max(net) FROM (SELECT sum(net_amount) AS net FROM sales WHERE sale_date > (SELECT min(ends_on) FROM promotions) - 1 GROUP BY site_id, receipt_id) b;
 SELECT count(*), sum(d.quantity) FROM shipments h LEFT JOIN deliveries d USING (shipment_id, product_id) WHERE h.ship_date > (SELECT min(ends_on) FROM promotions);
+
+-- name: volatile_date_bound_stays_in_the_residual
+-- fragment: sales by[sale_date]
+SELECT count(*) FROM sales WHERE sale_date > (SELECT min(ends_on) FROM promotions WHERE random() < 2);

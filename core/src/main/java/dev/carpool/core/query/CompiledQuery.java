@@ -37,6 +37,11 @@ public record CompiledQuery(
         this(fragments, residualSql, referenceColumns, columns, false);
     }
 
+    /** Returns whether generated SQL can give another result on the same rows. The current time is a literal in it. */
+    public static boolean isVolatile(String sql) {
+        return sql.contains("random()") || sql.contains(SNAPSHOT_VERSION_TOKEN);
+    }
+
     /** Returns the unquoted relation name of a fragment. User tables cannot start with a dollar sign. */
     public static String getFragmentName(int index) {
         return "$fragment" + index;

@@ -23,9 +23,6 @@ import org.jspecify.annotations.Nullable;
  * snapshot version at which the fragments have the same cells.
  */
 final class ResidualCache {
-    /** The one volatile function that the binder emits. The current time is a literal in the residual. */
-    private static final String VOLATILE_CALL = "random()";
-
     private static final int ENTRY_OVERHEAD_BYTES = 1024;
 
     private final Catalog catalog;
@@ -60,7 +57,7 @@ final class ResidualCache {
             @Nullable ReferenceSnapshot references,
             Supplier<EncodedResult> runner) {
         String sql = request.residualSql();
-        if (sql.contains(VOLATILE_CALL) || sql.contains(CompiledQuery.SNAPSHOT_VERSION_TOKEN)) {
+        if (CompiledQuery.isVolatile(sql)) {
             return runner.get();
         }
         Key key = new Key(

@@ -31,7 +31,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * Turns comparisons of a date column with subqueries over reference tables into {@link DateBound}s on the scan. Derived
@@ -151,14 +150,7 @@ final class DateBoundExtractor {
                 row = new Apply(row, apply.kind(), apply.subquery(), null, apply.output());
             }
         }
-        boolean isVolatile = Stream.concat(
-                        Stream.of(value), Relations.streamNodes(row).flatMap(Relations::streamExpressions))
-                .flatMap(Expression::streamNodes)
-                .anyMatch(node -> node instanceof Call call
-                        && call.canFail()
-                        && call.arguments().isEmpty());
         if (!missingColumns.isEmpty()
-                || isVolatile
                 || Relations.readsSiteTable(row, catalog)
                 || !Relations.getCorrelatedColumns(row).isEmpty()) {
             return Optional.empty();
@@ -173,7 +165,7 @@ final class DateBoundExtractor {
                             name, column, List.of(), table.getColumn(column).type())));
         });
         return inputs.isEmpty()
-                        || sql.contains(CompiledQuery.SNAPSHOT_VERSION_TOKEN)
+                        || CompiledQuery.isVolatile(sql)
                         || inputs.stream()
                                 .anyMatch(lookup ->
                                         !catalog.getTable(lookup.table()).isReference())
