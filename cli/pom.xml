@@ -147,6 +147,8 @@
         <version>3.5.6</version>
         <configuration>
           <argLine>--enable-native-access=ALL-UNNAMED -Xmx3g</argLine>
+          <!-- Each class starts its own cluster: one at a time on a small machine, and four on 32 cores. -->
+          <forkCount>0.125C</forkCount>
           <systemPropertyVariables>
             <carpool.home>${project.build.directory}/carpool</carpool.home>
           </systemPropertyVariables>

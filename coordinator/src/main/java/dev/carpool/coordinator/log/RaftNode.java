@@ -174,6 +174,7 @@ final class RaftNode implements AutoCloseable {
     @Override
     public void close() throws IOException {
         try (peers) {
+            transport.refuseRequests();
             server.close();
         }
     }

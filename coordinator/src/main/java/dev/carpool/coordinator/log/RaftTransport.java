@@ -61,6 +61,7 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     private final RecoveryGate gate;
     private final InetSocketAddress address;
     private final Map<String, LogAppender> appendersByFollower = new ConcurrentHashMap<>();
+    private volatile boolean isRefusing;
 
     /** A serialized protobuf message or log entry. */
     @SuppressWarnings("ArrayRecordComponent") // The RPC layer sends byte[] components without encoding them.
@@ -184,6 +185,11 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     @Override
     public void close() {}
 
+    /** Precedes the server's close, during which Ratis would log a stack trace for each request. */
+    void refuseRequests() {
+        isRefusing = true;
+    }
+
     private static RpcMethod<Payload, Payload> defineMethod(int id, String name) {
         return new RpcMethod<>(id, "raft_" + name, Payload.class, Payload.class, Priority.DELTA);
     }
@@ -191,6 +197,9 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     private void register(
             RpcMethod<Payload, Payload> method, CheckedFunction<byte[], MessageLite, IOException> handler) {
         peers.getHandlers().register(method, (request, call) -> {
+            if (isRefusing) {
+                throw new CarpoolException(ErrorCode.CANNOT_CONNECT_NOW, "The coordinator is stopping");
+            }
             try {
                 return new Payload(handler.apply(request.bytes()).toByteArray());
             } catch (IOException e) {

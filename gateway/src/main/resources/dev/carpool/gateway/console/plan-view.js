@@ -190,7 +190,7 @@ export function createPlanView(plan, queryId) {
       createPicture(paths, (title, subset) => showSelections([...selections, { title, paths: subset }])),
       createNote(
         "Select a box to see only what passes through it. A line's width shows its share of the queries. " +
-          "The hubs already held a transfer marked retained. An estimate stands where no bytes were counted for this window.",
+          "The hubs already held a transfer marked retained. A box shows an estimate if no bytes were counted for it.",
       ),
       ...createTables(paths),
     );
