@@ -1,0 +1,61 @@
+# Faults at peak load
+
+## Problem
+
+The unit tests and the simulation check each role alone. The promises concern a whole cluster in a burst, so `bench/faults` injects each fault into real processes, and passes the clients' history to the checker.
+
+## What the scenarios found
+
+| Finding | How we knew | Response |
+| --- | --- | --- |
+| **A wrong answer.** A distinct count was 146 instead of 117, in 4 of 1,759 answers of one cluster. | The oracle, in the clock scenario. The excess was exactly one store's count. | A statement is prepared and executed in one transaction (472dfd2). |
+| A standby hub could not answer for an offline site after the primary failed. | From the code: it held cells, but no confirmation of their version. | The standby copies the site's change log, confirmations and subscriptions. |
+| A hub kill in a cold burst cost 15.3% more site bytes. 42 of the 52 kB were transfers. | Scenario `hub` | Transfers of up to 256 KiB travel inside the standby's offers. The next run measured 2.9%, with a larger burst. |
+| A silent site delayed the first query by 15 s: 3 s until the probe, 10 s until the transport closed, and a wait for the reconnection. | Measured earlier | The site counts as unreachable 2 s after the probe. Its downloads stay open. The first query now waits 5.0 s. |
+| Two hub failures lost a result, however far apart they were. | From the code | `ResultRepairer` |
+
+The wrong answer had nothing to do with clocks, which was the first guess. DuckDB drops a filter that the table's statistics prove true when the statement is prepared. A hub prepared a roll-up of one store's only segment, a standby copy of another store arrived before the execution, and the fragment cache kept the sum. Preparing, inserting and executing by hand gives the same 55 + 29. The default sample of the runner is therefore every answer: a 20% sample showed only one of the four.
+
+The extra bytes were first blamed on TLS handshakes. The ledgers showed transfers instead. Copying one needed an SQL worker on each hub, and a burst occupies those.
+
+## Options not built
+
+- **Shorter transport timeouts for silent sites.** They would close congested links and discard their downloads.
+- **Every transfer inside its offer.** The standby would decode the site links' slow format a second time.
+- **Repair driven by the leader.** It would also cover results from before a hub's restart, but needs the query log to record each move.
+
+## Figures
+
+```sh
+CARPOOL_JAVA_OPTIONS=-XX:TieredStopAtLevel=1 taskset -c 20-23 \
+  python3 bench/faults --products 200 --lines-per-day 60 --burst-size 500 --sample 0.2
+```
+
+Two such clusters shared 4 cores with other work, at a load average of 130 to 340 on 32 cores. Without any fault, a burst took 19 to 74 s. **Waits and byte differences therefore say little**: windows, versions and covers all depend on timing. Each row is one run, and the runs span several commits. The hub and paused-leader rows use `--burst-size 800`.
+
+| Case | Figures | Verdict |
+| --- | --- | --- |
+| No fault, cold and warm | Longest wait 74.0 and 38.2 s; 475 and 236 kB | |
+| Hub killed, cold and warm | 304 and 489 queries on it, none failed; 62.4 and 15.5 s; bytes +2.9% and -58% | Holds |
+| Hub paused, cold | 541 queries on it, none failed; 60.0 s; bytes +22.6% | **Misses** the bytes |
+| Hub paused, warm | 522 queries on it, none failed; 28.4 s; bytes -38% | Holds |
+| Hub wiped, cold | 461 queries on it, none failed; 45.6 s; bytes -6.8% | Holds |
+| Leader killed | Acknowledgement after 1.47 s, answer after 3.65 s; none of 575 answers lost or changed | **Misses** 3 s for the answer |
+| Leader paused, cold | Acknowledgement after 1.53 s, answer after 9.04 s; none of 875 lost or changed | **Misses** 3 s for the answer |
+| Coordinator with an empty, and an old disk | It denied no query, and returned all 575 answers. The burst had ended when the leader was killed. | Holds |
+| Every node killed | 309 unfinished queries, and 13 commits before the kill; all 575 answered | Holds |
+| Site with an empty, and an old disk | `/health` gave the recovery steps; all 1,240 queries answered | Holds |
+| Site offline for 120 s | 22 of 22 covered probes stale and naming it, and 22 of 22 others fresh; 491 of the burst's 500 answered; 161 of 1,726 queries failed at their timeout and named it; the probe caught up with 144 bytes | Holds |
+| The same with its hub killed | 23 of 23, 23 of 23, and 494 of 500; 42 failed at their timeout | Holds |
+| Site 0 offline | 7 of 7 joins stale and naming it, and 7 of 7 others fresh; none of 1,726 failed. The cut came late, so it lasted about 85 s. | Holds |
+| 1 Mbit/s with 2% loss | 1.24 MB of bulk took 26.2 s; snapshots at most 9.1 s old; probes waited 2.75 s longer with that site, and 2.98 s without it | **Misses** 2 s |
+| Clocks skewed, and jumping | Versions up to 420 s off; no query failed; no fresh answer omitted a commit older than 35.9 s | **Failed** on the wrong answer above, before its fix |
+
+The runner first reported the offline site as a miss, because one error was 57014 instead of 08006. That query was running again after the site's return, and its message named the site. The check now accepts 57014 only after the return.
+
+## Open
+
+- A site probably keeps sending small replies to a paused hub until that connection closes, and then sends them to the standby too. That would explain the 22.6%, but was not verified.
+- After an election, a new query waits behind the burst that the new leader compiles and runs again.
+- The slow link delayed the probes that avoid it as much as those that use it, which points to the CPU. It needs an idle machine.
+- Not run: a hub that is cut off, a partitioned leader, a loss of power, and an outage of hours.
