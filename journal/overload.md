@@ -73,3 +73,13 @@ and a local cluster has no service manager.
 The first scenario exercised only the hub: small writes at the site and the coordinator fitted into allocated pages, and
 corrupt cells were still in DuckDB's buffer cache. It now sends large transactions and statements, to a hub with 128 MiB.
 
+| Fault, for 15 s | Probe queries | Healthy and answering after the fault |
+| --- | --- | --- |
+| A hub's disk is full | 10 succeed; 1 fails with 53100 | 2.9 s |
+| A site's disk is full | 7 succeed; 1 fails with 08006. Its 8 transactions get 500 or 503. | 2.0 s |
+| A coordinator's disk is full | 17 succeed | 3.1 s |
+| `cells.duckdb` is corrupt | 24 succeed; the hub restarts once | 0.9 s |
+
+The replay beside them had 138 answers, all equal to the oracle's, and one error, 53100. That error is now retried; the scenario
+has not run since. Corrupting spool files, result pages and `site.duckdb` made no read fail, so those cases show nothing: the
+bytes had probably been read or cached already. `SpoolTest`, `HubResultReaderTest` and `DatabaseTest` cover their detection.

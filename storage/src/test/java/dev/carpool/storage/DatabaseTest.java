@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.SqlType;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -41,6 +43,30 @@ class DatabaseTest {
     }
 
     /** Each transaction moves one row from a table to its history, where statistics exclude it until then. */
+    @Test
+    void corruptBlockIsAStorageFailureButAQuotedErrorIsNot(@TempDir Path directory) throws IOException {
+        Path file = directory.resolve("corrupt.duckdb");
+        Database.Options options = new Database.Options(file, 1, 64, null);
+        try (Database intact = Database.open(options)) {
+            intact.execute("CREATE TABLE t AS SELECT hash(range) AS n FROM range(200000)");
+            assertThatThrownBy(() -> intact.execute("SELECT CAST('FATAL Error: x' AS INTEGER)"))
+                    .isInstanceOfSatisfying(
+                            CarpoolException.class,
+                            error -> assertThat(error.getCode()).isEqualTo(ErrorCode.INVALID_TEXT_REPRESENTATION));
+            assertThat(intact.findStorageFailure()).isEmpty();
+        }
+        try (Database corrupt = Database.open(options)) {
+            byte[] bytes = Files.readAllBytes(file);
+            bytes[bytes.length / 2] ^= 1;
+            Files.write(file, bytes);
+            assertThatThrownBy(() -> corrupt.queryLong("SELECT sum(n % 7) FROM t"))
+                    .isInstanceOfSatisfying(
+                            CarpoolException.class,
+                            error -> assertThat(error.getCode()).isEqualTo(ErrorCode.DATA_CORRUPTED));
+            assertThat(corrupt.findStorageFailure()).isPresent();
+        }
+    }
+
     @Test
     void plansAndExecutesAQueryOnTheSameSnapshot() {
         int rowCount = 400;
