@@ -35,6 +35,7 @@ one it is also decoding and the JIT compiler.
 | One thread for each statement, by itself | 8 | 159 s | 46 s |
 | Before | 2 | 158 s | 48 s, then 51 s |
 | One thread, and the residual cache | 2 | 111 s | 31 s, then 22 s |
+| The same, with the faster decoder and checkpoints on growth | 2 | 116 s | 28 s, then 24 s |
 
 **One thread for each statement.** DuckDB sizes operator state by its thread count, and the caller polls under a mutex
 while other threads run its tasks. The count is global to an instance, so the instance with the cells now has one. The
@@ -48,7 +49,22 @@ ignores it, so more hubs need more repetitions.
 
 **Checkpoints.** One ran every minute, and rewrote the last row group of each of 1,100 tables. It took up to 6.7 s, and
 the patches that reads wait for queued behind it. One now runs after 256 MiB of growth, and DuckDB's automatic
-checkpoints are off. It still stalls writers when it runs.
+checkpoints are off. It still stalls writers when it runs: three ran while a hub warmed up for five minutes, and took 1.8 to 2.4 s each.
+
+## Waits
+
+Two stores, two hubs. The targets are for an idle machine, where none of this was measured.
+
+| Load | Load average | p99 | Target |
+| --- | --- | --- | --- |
+| Cold burst, before | 264 | 62 s | 30 s |
+| Cold burst, after | 149; 220 | 32 s; 55 s | 30 s |
+| Second repetition, before | 266 | 10.4 s | 5 s |
+| Second repetition, after | 139; 196 | 4.0 s; 5.9 s | 5 s |
+| Warm roll-ups of the mixed workload at `--speed 10` | 394 | 3.5 s | 1 s |
+
+The last run cost 22 ms of hub CPU, 7 ms at the coordinator and 6 ms at the sites for each query. At that rate 250,000
+queries an hour need 1.6 hub cores for these two stores.
 
 ## Wrong guesses
 

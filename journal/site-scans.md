@@ -58,11 +58,24 @@ average of 140 to 290 on 32 cores:
 | Version | Stores | Before | After |
 | --- | --- | --- | --- |
 | Keys added while the aggregate stays small | 8 | 454 s | 410 s |
-| Keys added only for an estimated gain; inner joins kept as a predicate | 2 | 139 s | 113 s |
+| Keys added only for an estimated gain; inner joins kept as a predicate | 2 | 139 s | 113 s; 140 s in a later run |
 
 The first version built aggregates of up to nine keys, and turned `product IS NOT NULL` into a key so that one aggregate
 could serve scans with and without the join. After the resulting outer join DuckDB takes 78 ns a row rather than 31 to
 45. In the second version, scans of one store that join fell from 1,033 to 302, for 19 passes.
+
+Those runs differ in load, so two clusters then ran side by side, with and without sharing and with one DuckDB thread a
+site. CPU time of the scan threads of the two stores, one run each at a load average of about 300:
+
+| Burst | Separate scans | Shared scans |
+| --- | --- | --- |
+| One long-lived snapshot, no commits; about 1,370 scans a store on both sides | 42.9 s, 61.9 s | 37.3 s, 39.0 s |
+| Snapshots of 10 s with commits, which the starved cluster took 2 minutes to answer | 39.6 s, 48.5 s | 42.8 s, 52.0 s |
+
+Admission refused some queries in each of these runs (16 and 891, then 160 and 147). So sharing saves 13% to 37% in the
+first case, and costs 8% in the second, probably because each version repeats the passes. That is far less than the 88
+table reads suggest. Passes took 22 s of a store's statement time, and four wide ones over a whole year took 12 s of
+that. A higher `BUILD_COST_IN_SCANS`, or integer codes for looked-up keys (19 ns a row), is the next thing to try.
 
 What remains at a site: about 11 s of JIT compilation in a fresh JVM, the fixed cost of 1,500 statements, distinct
 counts, and scans by product, whose aggregate would be too large.
