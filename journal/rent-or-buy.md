@@ -29,8 +29,8 @@ runs. They rank policies; docs/performance.md has measured bytes. Unshared: 42,7
   the customer aggregate. On a real cluster that one transfer was 30 MB of 80. Hence the cap at the narrowest cover.
 - **The narrowest measures.** With the cap, the product aggregate was bought without cost, and bought again with it. A
   further measure costs about 2 bits a cell, so it is now always included.
-- **Spending the budget on the second-best purchase.** It kept the credit at zero, so the best one never became
-  affordable. The planner now saves up.
+- **Spending the budget on the second-best purchase.** We suspected that it kept the best one unaffordable, and
+  the planner now saves up. On the small random workload that raised the suspicion, the total did not change.
 - **Every amount comparison as a key.** The low-overlap trace has unique bounds, so each query made a new need, and
   windows took up to 8.6 s to plan. Only comparisons with 0 are keys now, and a family keeps at most 600 needs.
 
