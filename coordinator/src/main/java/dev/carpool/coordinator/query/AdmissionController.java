@@ -63,7 +63,8 @@ final class AdmissionController {
     /** Updates the backlog, and decides whether the cluster is overloaded. The owner calls it periodically. */
     synchronized void observeLoad(Load observed) {
         long nowNanos = observed.timeNanos;
-        int queryCount = Math.max(0, countSlots(getSlotsByUser()) - observed.blockedCount);
+        // Reservations are left out: a query that is committed but not yet released would count twice.
+        int queryCount = Math.max(0, countSlots(activeSlotsByUser.get()) - observed.blockedCount);
         estimator.recordInterval(
                 Duration.ofNanos(nowNanos - load.timeNanos), queryCount, observed.finishedCount - load.finishedCount);
         load = observed;

@@ -75,6 +75,17 @@ class AdmissionControllerTest {
     }
 
     @Test
+    void burstIsNotAnOverloadWhileItsReservationsAreBeingReleased() {
+        admission.reserve("dashboards", 1800);
+        activeSlots.put("dashboards", 1800);
+        for (int second = 0; second < 25; second++) {
+            runSecond(0);
+        }
+        admission.release("dashboards", 1800);
+        assertThat(submitQueries("dashboards", 200)).isEqualTo(200);
+    }
+
+    @Test
     void oneUserCannotFillEverySlot() {
         assertThat(submitQueries("heavy", 30_000)).isEqualTo(20_000);
         assertThat(submitQueries("other", 30_000)).isEqualTo(5_000);
