@@ -83,3 +83,33 @@ corrupt cells were still in DuckDB's buffer cache. It now sends large transactio
 The replay beside them had 138 answers, all equal to the oracle's, and one error, 53100. That error is now retried; the scenario
 has not run since. Corrupting spool files, result pages and `site.duckdb` made no read fail, so those cases show nothing: the
 bytes had probably been read or cached already. `SpoolTest`, `HubResultReaderTest` and `DatabaseTest` cover their detection.
+
+## Slow nodes
+
+`python3 bench/faults slow-node --burst-size 300 --sample 0.2`. With 500 ms added to every fsync of a site, a hub or the
+leader, none of 355 queries failed, the longest wait was 7.6 s, and the 76 answers compared in each case were right.
+
+With one of three hubs paused for 80% of each second, no query failed either, and the median wait was 5.9 s. The control
+had run first, on a colder cluster, and took 8.4 s, so that comparison is invalid; later runs took 4.1 to 5.6 s. The control
+now runs last, and the scenario has not run since. Expect a miss of the 10% target: a query that reads a slow hub's sites waits for it.
+
+## Soak
+
+`soak.py --minutes 26 --rate 7200`, on a build from before the running limit: 17 kills and 9 pauses, and 1,519 commits.
+All 3,293 queries were answered, and the 352 compared with the oracle were right. 217 answers were marked stale, and the longest
+wait was 98 s; about 400 queries were in flight while two other clusters shared the cores. An hour was not run.
+
+| Size on a node that was never killed | Minute 1 | 7 | 13 | 19 | 25 |
+| --- | --- | --- | --- | --- | --- |
+| Raft log, KiB | 4,124 | 4,220 | 4,644 | 4,340 | 4,316 |
+| Coordinator, MiB resident | 271 | 298 | 461 | 485 | 486 |
+| `cells.duckdb`, MiB | 10 | 64 | 115 | 115 | 114 |
+| Results, KiB | 48 | 208 | 544 | 556 | 456 |
+| Hub, MiB resident | 345 | 481 | 863 | 869 | 843 |
+| Site, MiB resident | 202 | 221 | 247 | 241 | 241 |
+| Ledger, KiB | 4 | 20 | 44 | 60 | 76 |
+| Commit log, KiB | 12 | 52 | 96 | 128 | 172 |
+| Site's DuckDB log, KiB | 456 | 692 | 1,052 | 1,120 | 1,200 |
+
+The last three were still growing, below the sizes at which they are rewritten (1 MiB for the ledger, 4 MiB for a commit log
+segment), so this run does not show their bounds. Spools stayed empty, and too few rows changed to show that old versions are purged.

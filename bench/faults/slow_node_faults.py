@@ -43,17 +43,17 @@ def record_waits(replay: Replay) -> float:
 
 def run_slow_node_faults(environment: Environment) -> Iterator[Case]:
     with start_cluster(environment, "slow-node") as cluster:
-        for name in ("slow-node-warm-up", "slow-node-control"):
-            with Replay(cluster, name, DURATION_S, [2]) as control:
-                pass
-        normal_wait_s = record_waits(control)
-        yield control.case
-        with Replay(cluster, "slow-hub", DURATION_S, [2]) as replay:
-            throttle_node(cluster, "hub-1", replay)
-        replay.case.require_at_most("extra_wait_percent", 100 * (record_waits(replay) / normal_wait_s - 1), 10)
-        yield replay.case
+        with Replay(cluster, "slow-node-warm-up", DURATION_S, [2]):
+            pass
         for name in ("site-1", "hub-1", cluster.get_leader()):
             with Replay(cluster, f"slow-disk-{name}", DURATION_S, [2]) as replay:
                 delay_fsync(cluster, name, replay)
             record_waits(replay)
             yield replay.case
+        with Replay(cluster, "slow-hub", DURATION_S, [2]) as replay:
+            throttle_node(cluster, "hub-1", replay)
+        # The control runs last, because the cluster gets faster with each run.
+        with Replay(cluster, "slow-hub-control", DURATION_S, [2]) as control:
+            pass
+        replay.case.require_at_most("extra_wait_percent", 100 * (record_waits(replay) / record_waits(control) - 1), 10)
+        yield from (control.case, replay.case)
