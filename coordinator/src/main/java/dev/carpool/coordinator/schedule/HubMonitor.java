@@ -12,6 +12,7 @@ import dev.carpool.planner.protocol.Heartbeat;
 import dev.carpool.planner.protocol.HubMethods;
 import dev.carpool.planner.protocol.ProbeSite;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -137,13 +138,12 @@ final class HubMonitor {
                 hubTimeout,
                 reply -> {
                     loop.schedule(HEARTBEAT_INTERVAL, () -> sendHeartbeat(hub));
-                    if (!hub.isLive) {
-                        LOG.info("Hub is live: hub={}", hub.name);
-                        retained = null;
-                    }
-                    hub.isLive = true;
+                    hub.isResponsive = true;
+                    hub.unreachableHubs = reply.unreachableHubs();
+                    updateLiveHubs();
                     IntRanges lostSites = hub.connectedSites.subtract(reply.connectedSites());
-                    hub.connectedSites = reply.connectedSites().subtract(hub.probedSites);
+                    hub.connectedSites =
+                            hub.isLive ? reply.connectedSites().subtract(hub.probedSites) : IntRanges.EMPTY;
                     streamLiveHubs().forEach(other -> probeSites(other, other.connectedSites.intersect(lostSites)));
                     status = createStatus();
                     listener.onHeartbeatReply(reply);
@@ -154,10 +154,37 @@ final class HubMonitor {
                     // load.
                     boolean isBusy = loop.getNanos() - sentAtNanos >= hubTimeout.toNanos()
                             && calls.hasRepliedWithin(hub.name, hubTimeout.dividedBy(2));
+                    hub.isResponsive &= isBusy;
                     if (hub.isLive && !isBusy) {
                         markFailed(hub, failure.message());
                     }
                 });
+    }
+
+    /**
+     * A query needs its hubs to reach each other, so the live hubs are a fully connected subset of the responsive ones.
+     * Hubs with fewer broken links are kept first, then those that are live already, then those that their peers reach.
+     */
+    private void updateLiveHubs() {
+        List<HubState> responsive =
+                hubs.values().stream().filter(hub -> hub.isResponsive).toList();
+        Comparator<HubState> preference = Comparator.<HubState>comparingLong(
+                        hub -> responsive.stream().filter(hub::isCutOffFrom).count())
+                .thenComparing(hub -> !hub.isLive)
+                .thenComparing(hub -> responsive.stream().anyMatch(peer -> peer.unreachableHubs.contains(hub.name)));
+        List<HubState> connected = new ArrayList<>();
+        for (HubState hub : responsive.stream().sorted(preference).toList()) {
+            if (connected.stream().noneMatch(hub::isCutOffFrom)) {
+                connected.add(hub);
+                if (!hub.isLive) {
+                    LOG.info("Hub is live: hub={}", hub.name);
+                    hub.isLive = true;
+                    retained = null;
+                }
+            } else if (hub.isLive) {
+                markFailed(hub, "disconnected from other hubs");
+            }
+        }
     }
 
     /**
@@ -180,7 +207,7 @@ final class HubMonitor {
     }
 
     private void markFailed(HubState hub, String reason) {
-        LOG.warn("Hub failed its heartbeat: hub={}, reason={}", hub.name, reason);
+        LOG.warn("Hub is not live: hub={}, reason={}", hub.name, reason);
         hub.isLive = false;
         hub.connectedSites = IntRanges.EMPTY;
         retained = null;
@@ -235,7 +262,9 @@ final class HubMonitor {
 
     private static final class HubState {
         final String name;
+        boolean isResponsive;
         boolean isLive;
+        List<String> unreachableHubs = List.of();
         IntRanges connectedSites = IntRanges.EMPTY;
         IntRanges probedSites = IntRanges.EMPTY;
         long statisticsTag;
@@ -245,6 +274,10 @@ final class HubMonitor {
 
         HubState(String name) {
             this.name = name;
+        }
+
+        boolean isCutOffFrom(HubState peer) {
+            return unreachableHubs.contains(peer.name) || peer.unreachableHubs.contains(name);
         }
     }
 }

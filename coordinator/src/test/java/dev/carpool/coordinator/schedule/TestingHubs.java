@@ -87,6 +87,7 @@ final class TestingHubs implements HubCaller {
         /** The sites whose loss the hub notices only by a probe. */
         IntRanges idleSites = IntRanges.EMPTY;
 
+        List<String> unreachableHubs = List.of();
         long term;
         boolean isDown;
         boolean isPaused;
@@ -182,7 +183,8 @@ final class TestingHubs implements HubCaller {
                 reply.accept(new Heartbeat.Reply(
                         IntRanges.range(0, SITE_COUNT + 1)
                                 .subtract(getOfflineSites().subtract(hub.idleSites)),
-                        0));
+                        0,
+                        hub.unreachableHubs));
             }
             case ProbeSite probe ->
                 loop.schedule(Duration.ofSeconds(offlineSites.contains(probe.siteId()) ? 10 : 0), () -> {
@@ -245,7 +247,11 @@ final class TestingHubs implements HubCaller {
             return;
         }
         try {
-            if (holders.size() == 1 && !run.replicaHubs().isEmpty()) {
+            boolean isSourceUnreachable = run.inputs().stream()
+                    .flatMap(input -> input.sourceHubs().stream())
+                    .anyMatch(hubs.get(name).unreachableHubs::contains);
+            if (isSourceUnreachable
+                    || (holders.size() == 1 && !run.replicaHubs().isEmpty())) {
                 throw createConnectionFailure();
             }
             reply.accept(computeAnswer(run, version, receivedAtNanos, holders));

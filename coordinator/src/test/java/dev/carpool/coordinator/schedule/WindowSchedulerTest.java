@@ -39,6 +39,25 @@ class WindowSchedulerTest {
     }
 
     @Test
+    void avoidsAHubThatOnlyTheOtherHubsCannotReach() {
+        simulation.runFor(SECOND);
+        simulation.hubs.hubs.forEach((name, hub) ->
+                hub.unreachableHubs = name.equals("hub-1") ? List.of("hub-2", "hub-3") : List.of("hub-1"));
+        Submission submission = simulation.submit("SELECT 1", Sites.ALL);
+        simulation.runFor(SECOND);
+
+        assertThat(submission.outcome).isCompleted();
+        assertThat(simulation.getAnswer(submission).hubs()).containsExactlyInAnyOrder("hub-2", "hub-3");
+
+        simulation.hubs.hubs.values().forEach(hub -> hub.unreachableHubs = List.of());
+        simulation.runFor(SECOND);
+
+        assertThat(simulation.scheduler.getStatus().get("hubs"))
+                .asInstanceOf(list(ClusterStatus.HubStatus.class))
+                .allMatch(ClusterStatus.HubStatus::live);
+    }
+
+    @Test
     void startsTheQueriesOfEachUserInTurnUnderARunningLimit() {
         simulation.scheduler.setRunningLimit(2);
         List<Submission> heavy = IntStream.range(0, 40)

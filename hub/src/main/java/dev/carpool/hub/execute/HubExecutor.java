@@ -42,6 +42,7 @@ public final class HubExecutor implements AutoCloseable {
     private final WindowRegistry windows = new WindowRegistry();
     private final ResultLog resultLog;
     private final ResultRepairer repairer;
+    private final HubCaller peers;
     private final ResultReplicator replicator;
     private final HubWindow.Services windowServices;
     private final QueryExecution.Services services;
@@ -68,6 +69,7 @@ public final class HubExecutor implements AutoCloseable {
             NodeConfig config, LiveTopology topology, Databases databases, Sources sources, HubCaller peers) {
         this.config = config;
         this.topology = topology;
+        this.peers = peers;
         gateway = sources.gateway;
 
         Settings settings = config.settings();
@@ -156,7 +158,8 @@ public final class HubExecutor implements AutoCloseable {
 
     private Heartbeat.Reply handleHeartbeat(Heartbeat request) {
         windows.applyHeartbeat(request);
-        return new Heartbeat.Reply(gateway.getConnectedSites(), gateway.getLatestCommitVersion());
+        return new Heartbeat.Reply(
+                gateway.getConnectedSites(), gateway.getLatestCommitVersion(), peers.getUnreachableHubs());
     }
 
     private Empty openWindow(OpenWindow request) {

@@ -8,6 +8,11 @@ import java.util.List;
  * {@code nextWindowId} that are not in {@code openWindowIds}.
  */
 public record Heartbeat(long term, List<Long> openWindowIds, long nextWindowId) {
-    /** {@code latestCommitVersion} is the highest commit version that any site has reported to the hub. */
-    public record Reply(IntRanges connectedSites, long latestCommitVersion) {}
+    /**
+     * A hub's state.
+     *
+     * @param latestCommitVersion the highest commit version that any site has reported to the hub
+     * @param unreachableHubs the other hubs to which it has no connection
+     */
+    public record Reply(IntRanges connectedSites, long latestCommitVersion, List<String> unreachableHubs) {}
 }

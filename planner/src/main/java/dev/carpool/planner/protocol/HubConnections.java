@@ -7,6 +7,7 @@ import dev.carpool.transport.rpc.RpcClients;
 import dev.carpool.transport.rpc.RpcMethod;
 import dev.carpool.transport.rpc.RpcOptions;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** A node's reconnecting clients of every other hub. */
@@ -28,6 +29,11 @@ public final class HubConnections implements HubCaller, AutoCloseable {
     @Override
     public <Q, R> CompletableFuture<R> call(String hub, RpcMethod<Q, R> method, Q request, Duration timeout) {
         return clients.call(hub, method, request, timeout);
+    }
+
+    @Override
+    public List<String> getUnreachableHubs() {
+        return clients.getDisconnectedNames();
     }
 
     @Override

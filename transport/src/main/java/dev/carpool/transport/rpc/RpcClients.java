@@ -43,6 +43,13 @@ public final class RpcClients implements AutoCloseable {
         return Set.copyOf(entries.keySet());
     }
 
+    public List<String> getDisconnectedNames() {
+        return entries.values().stream()
+                .filter(entry -> !entry.client().isConnected())
+                .map(entry -> entry.address().name())
+                .toList();
+    }
+
     /** Throws CONNECTION_FAILURE if no such node is listed. */
     public RpcClient getClient(String name) {
         Entry entry = entries.get(name);
