@@ -40,6 +40,8 @@ Two such clusters shared 4 cores with other work, at a load average of 130 to 34
 | Hub paused, cold | 541 queries on it, none failed; 60.0 s; bytes +22.6% | **Misses** the bytes |
 | Hub paused, warm | 522 queries on it, none failed; 28.4 s; bytes -38% | Holds |
 | Hub wiped, cold | 461 queries on it, none failed; 45.6 s; bytes -6.8% | Holds |
+| Hub wiped, warm | 448 queries on it, none failed; 40.5 s; bytes +21.2% | **Misses** the bytes |
+| Every hub wiped, 20 s apart | All 575 answers still readable | Holds |
 | Leader killed | Acknowledgement after 1.47 s, answer after 3.65 s; none of 575 answers lost or changed | **Misses** 3 s for the answer |
 | Leader paused, cold | Acknowledgement after 1.53 s, answer after 9.04 s; none of 875 lost or changed | **Misses** 3 s for the answer |
 | Coordinator with an empty, and an old disk | It denied no query, and returned all 575 answers. The burst had ended when the leader was killed. | Holds |
@@ -49,13 +51,14 @@ Two such clusters shared 4 cores with other work, at a load average of 130 to 34
 | The same with its hub killed | 23 of 23, 23 of 23, and 494 of 500; 42 failed at their timeout | Holds |
 | Site 0 offline | 7 of 7 joins stale and naming it, and 7 of 7 others fresh; none of 1,726 failed. The cut came late, so it lasted about 85 s. | Holds |
 | 1 Mbit/s with 2% loss | 1.24 MB of bulk took 26.2 s; snapshots at most 9.1 s old; probes waited 2.75 s longer with that site, and 2.98 s without it | **Misses** 2 s |
-| Clocks skewed, and jumping | Versions up to 420 s off; no query failed; no fresh answer omitted a commit older than 35.9 s | **Failed** on the wrong answer above, before its fix |
+| Clocks skewed, and jumping | Versions up to 420 s off; no query failed; no fresh answer omitted a commit older than 49.4 s; all 1,759 answers equal the oracle's | Holds since the fix above |
 
 The runner first reported the offline site as a miss, because one error was 57014 instead of 08006. That query was running again after the site's return, and its message named the site. The check now accepts 57014 only after the return.
 
 ## Open
 
 - A site probably keeps sending small replies to a paused hub until that connection closes, and then sends them to the standby too. That would explain the 22.6%, but was not verified.
+- The warm runs' bytes range from -58% to +21% of the run without a fault, so one run cannot show a 10% limit.
 - After an election, a new query waits behind the burst that the new leader compiles and runs again.
 - The slow link delayed the probes that avoid it as much as those that use it, which points to the CPU. It needs an idle machine.
 - Not run: a hub that is cut off, a partitioned leader, a loss of power, and an outage of hours.
