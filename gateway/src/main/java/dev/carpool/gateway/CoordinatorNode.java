@@ -1,6 +1,7 @@
 package dev.carpool.gateway;
 
 import dev.carpool.coordinator.CoordinatorPeers;
+import dev.carpool.coordinator.HubReachabilityCheck;
 import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.coordinator.membership.MembershipService;
 import dev.carpool.coordinator.query.QueryService;
@@ -24,6 +25,7 @@ import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
@@ -51,20 +53,30 @@ public final class CoordinatorNode implements Node {
     public static CoordinatorNode start(NodeConfig config) {
         return create(config, node -> {
             HubCluster hubs = node.addComponent(new HubCluster(config, node.topology));
-            node.startServices(config, hubs::startScheduler, hubs, hubs.getCaller());
+            node.startServices(
+                    config,
+                    hubs::startScheduler,
+                    hubs,
+                    hubs.getCaller(),
+                    () -> hubs.getCaller().getUnreachableHubs().size()
+                            < node.topology.get().hubs().size());
         });
     }
 
     /** Starts a coordinator whose queries run on the given schedulers instead of on the topology's hubs. */
     static CoordinatorNode start(
-            NodeConfig config, LongFunction<QueryScheduler> schedulerFactory, ResultReader resultReader) {
+            NodeConfig config,
+            LongFunction<QueryScheduler> schedulerFactory,
+            ResultReader resultReader,
+            BooleanSupplier isAnyHubReachable) {
         return create(
                 config,
                 node -> node.startServices(
                         config,
                         (term, _) -> schedulerFactory.apply(term),
                         resultReader,
-                        node.addComponent(new HubConnections(config, node.topology))));
+                        node.addComponent(new HubConnections(config, node.topology)),
+                        isAnyHubReachable));
     }
 
     @Override
@@ -97,9 +109,14 @@ public final class CoordinatorNode implements Node {
     }
 
     private void startServices(
-            NodeConfig config, QueryScheduler.Factory schedulerFactory, ResultReader resultReader, HubCaller hubs) {
+            NodeConfig config,
+            QueryScheduler.Factory schedulerFactory,
+            ResultReader resultReader,
+            HubCaller hubs,
+            BooleanSupplier isAnyHubReachable) {
         CoordinatorPeers peers = addComponent(new CoordinatorPeers(config, topology, NodeAddress::rpcPort));
         QueryLog log = addComponent(QueryLog.start(config, topology));
+        addComponent(new HubReachabilityCheck(log, peers, isAnyHubReachable));
         MembershipRoutes.addTo(
                 routes,
                 addComponent(new MembershipService(config, topology, log, peers, hubs, InstantSource.system())));

@@ -45,6 +45,18 @@ class CoordinatorFailureTest {
     }
 
     @Test
+    void leaderThatReachesNoHubStepsDown() throws IOException {
+        try (TestingCoordinators cluster = new TestingCoordinators(directory, 3, Map.of())) {
+            int leader = cluster.getLeaderIndex(0);
+            cluster.indexWithoutHubs = leader;
+
+            TestingCoordinators.waitUntil(
+                    "another node leads", () -> !List.of(-1, leader).contains(cluster.getLeaderIndex(leader)));
+            assertAnswers(cluster, leader, runQueries(cluster, leader, 1));
+        }
+    }
+
+    @Test
     void majorityResumesAfterEveryNodeStopped() throws IOException {
         try (TestingCoordinators cluster =
                 new TestingCoordinators(directory, 3, Map.of("raft.snapshot_entries", "10"))) {

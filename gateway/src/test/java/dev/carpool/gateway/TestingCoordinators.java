@@ -41,6 +41,8 @@ final class TestingCoordinators implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
     final TestingScheduler scheduler = new TestingScheduler();
+    /** The node that reaches no hub, or -1. */
+    volatile int indexWithoutHubs = -1;
 
     private final HttpClient httpClient =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
@@ -111,7 +113,10 @@ final class TestingCoordinators implements AutoCloseable {
     }
 
     void startNode(int index) {
-        nodesByIndex.put(index, CoordinatorNode.start(configs.get(index), scheduler::startScheduler, scheduler));
+        nodesByIndex.put(
+                index,
+                CoordinatorNode.start(
+                        configs.get(index), scheduler::startScheduler, scheduler, () -> index != indexWithoutHubs));
     }
 
     void stopNode(int index) {

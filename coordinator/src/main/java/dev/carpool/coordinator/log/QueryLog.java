@@ -144,6 +144,11 @@ public final class QueryLog implements AutoCloseable {
         return raft.getVoters();
     }
 
+    /** Ends this node's leadership. It starts no election until the others have had time for theirs. */
+    public CompletableFuture<?> stepDown() {
+        return raft.stepDown();
+    }
+
     /** Changes the Raft configuration. Only the leader can, and a new voter must be running. */
     public CompletableFuture<?> setVoters(List<NodeAddress> voters) {
         return raft.setVoters(voters);

@@ -35,6 +35,7 @@ import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
@@ -158,6 +159,22 @@ final class RaftNode implements AutoCloseable {
         try {
             return server.setConfigurationAsync(new SetConfigurationRequest(
                             clientId, server.getId(), GROUP_ID, nextCallId.incrementAndGet(), toRaftPeers(voters)))
+                    .thenAccept(RaftNode::checkReply);
+        } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    CompletableFuture<?> stepDown() {
+        try {
+            // Ratis steps down when the request names no new leader.
+            return server.transferLeadershipAsync(new TransferLeadershipRequest(
+                            clientId,
+                            server.getId(),
+                            GROUP_ID,
+                            nextCallId.incrementAndGet(),
+                            null,
+                            CALL_TIMEOUT.toMillis()))
                     .thenAccept(RaftNode::checkReply);
         } catch (IOException e) {
             return CompletableFuture.failedFuture(e);
