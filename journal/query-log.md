@@ -21,6 +21,12 @@ An acknowledged query must survive any minority of coordinators, including one t
 
 The gate waits for the log positions of enough peers to intersect every earlier majority, and then acts as a node at the highest position would. Doing that on every start would stop two intact nodes of three from forming a majority. So the bootstrap marker holds the last applied index, and only a node whose log is behind its marker waits without limit; any other waits 2 s. The marker is written on apply, so a disk image taken between an append and its apply, or restored together with the marker, counts as intact.
 
+## A conflict at index 0
+
+On an overloaded machine, a new coordinator never caught up. It had led term 2 briefly and held its own entry at index 0, while the leader of term 3 held one of term 1. The first guess, that Ratis cannot truncate index 0, was wrong. A request that starts at index 0 has no previous entry, and `ServerImplUtils.effectiveCommitIndex` takes the missing index as 0 instead of -1. A heartbeat that arrives before the entries therefore commits the follower's conflicting entry. The follower then refuses index 0 as committed and index 1 for its previous term, and the leader alternates between them without end.
+
+`RaftTransport` limits the commit index of such a request to its last entry, or to -1 for a heartbeat. A lower commit index is always safe, and the next request raises it. `RaftTransportTest` sends these requests to a real follower; both cases fail without the limit.
+
 ## Other choices
 
 - **One append in flight per coordinator**, holding whatever arrived during the last. There is no linger timer.

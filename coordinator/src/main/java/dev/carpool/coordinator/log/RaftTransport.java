@@ -40,6 +40,7 @@ import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.util.function.CheckedFunction;
 
@@ -111,7 +112,7 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
         register(APPEND_ENTRIES, bytes -> {
             AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(bytes);
             checkLeader(request.getLeaderTerm());
-            return server.appendEntries(request);
+            return server.appendEntries(limitLeaderCommit(request));
         });
         register(INSTALL_SNAPSHOT, bytes -> {
             InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(bytes);
@@ -206,6 +207,23 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
                 throw new CarpoolException(ErrorCode.CANNOT_CONNECT_NOW, e.toString(), e);
             }
         });
+    }
+
+    /**
+     * Limits leaderCommit to the last entry of a request without previousLog. Ratis 3.3.0 takes the previous index of
+     * such a request as 0 instead of -1, so a follower would commit one entry that it has not matched with the leader's
+     * log, and could never truncate it.
+     */
+    private static AppendEntriesRequestProto limitLeaderCommit(AppendEntriesRequestProto request) {
+        if (request.hasPreviousLog()) {
+            return request;
+        }
+        long lastIndex = request.getEntriesCount() == 0
+                ? RaftLog.INVALID_LOG_INDEX
+                : request.getEntriesList().getLast().getIndex();
+        return request.toBuilder()
+                .setLeaderCommit(Math.min(request.getLeaderCommit(), lastIndex))
+                .build();
     }
 
     private void checkVote(RequestVoteRequestProto request) throws IOException {

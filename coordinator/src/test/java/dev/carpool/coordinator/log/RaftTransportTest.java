@@ -1,0 +1,165 @@
+package dev.carpool.coordinator.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.carpool.coordinator.CoordinatorPeers;
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.config.LiveTopology;
+import dev.carpool.core.config.NodeAddress;
+import dev.carpool.core.config.NodeConfig;
+import dev.carpool.core.config.Role;
+import dev.carpool.core.config.Settings;
+import dev.carpool.core.config.Topology;
+import dev.carpool.transport.security.CertificateAuthority;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Sends a leader's requests to a real follower on loopback. */
+class RaftTransportTest {
+    private final BaseStateMachine stateMachine = new BaseStateMachine();
+
+    @TempDir
+    Path directory;
+
+    private RaftNode follower;
+    private CoordinatorPeers leaderPeers;
+    private RaftTransport leader;
+
+    @BeforeEach
+    void startNodes() throws IOException, InterruptedException {
+        Topology topology = createTopology();
+        NodeConfig followerConfig = createConfig("follower", topology);
+        follower = new RaftNode(followerConfig, new LiveTopology(followerConfig), stateMachine, 1000);
+        follower.start(new ProgressMarker(followerConfig.bootstrapMarker()));
+        follower.openGate();
+        NodeConfig leaderConfig = createConfig("leader", topology);
+        leaderPeers = new CoordinatorPeers(leaderConfig, new LiveTopology(leaderConfig), NodeAddress::raftPort);
+        leader = new RaftTransport(leaderPeers, new RecoveryGate(leaderPeers::getPeerNames), new InetSocketAddress(0));
+        waitUntilConnected();
+    }
+
+    @AfterEach
+    void stopNodes() throws IOException {
+        leaderPeers.close();
+        follower.close();
+    }
+
+    @Test
+    void heartbeatDoesNotCommitConflictingEntryAtIndexZero() throws IOException {
+        send(createRequest(2, -1, createEntry(2, 0)));
+
+        assertThat(send(createRequest(3, 1)).getFollowerCommit()).isEqualTo(-1);
+
+        AppendEntriesReplyProto reply = send(createRequest(3, 1, createEntry(1, 0), createEntry(3, 1)));
+        assertThat(reply.getFollowerCommit()).isEqualTo(1);
+        send(createRequest(3, 1).setPreviousLog(TermIndex.valueOf(1, 0).toProto()));
+    }
+
+    @Test
+    void appendFromIndexZeroDoesNotCommitConflictingEntryAfterIt() throws IOException {
+        send(createRequest(2, -1, createEntry(1, 0), createEntry(2, 1)));
+
+        assertThat(send(createRequest(3, 1, createEntry(1, 0))).getFollowerCommit())
+                .isZero();
+
+        AppendEntriesReplyProto reply = send(createRequest(3, 1, createEntry(3, 1))
+                .setPreviousLog(TermIndex.valueOf(1, 0).toProto()));
+        assertThat(reply.getFollowerCommit()).isEqualTo(1);
+    }
+
+    /** Asserts that the follower accepts the request. */
+    private AppendEntriesReplyProto send(AppendEntriesRequestProto.Builder request) throws IOException {
+        AppendEntriesReplyProto reply = leader.appendEntries(request.build());
+        assertThat(reply.getResult()).isEqualTo(AppendResult.SUCCESS);
+        return reply;
+    }
+
+    private void waitUntilConnected() throws IOException, InterruptedException {
+        for (int attemptCount = 1; ; attemptCount++) {
+            try {
+                send(createRequest(2, -1));
+                return;
+            } catch (IOException e) {
+                if (attemptCount == 600) {
+                    throw e;
+                }
+                Thread.sleep(Duration.ofMillis(50));
+            }
+        }
+    }
+
+    private AppendEntriesRequestProto.Builder createRequest(long term, long leaderCommit, LogEntryProto... entries) {
+        return AppendEntriesRequestProto.newBuilder()
+                .setServerRequest(RaftRpcRequestProto.newBuilder()
+                        .setRequestorId(ByteString.copyFromUtf8("leader"))
+                        .setReplyId(ByteString.copyFromUtf8("follower"))
+                        .setRaftGroupId(RaftGroupIdProto.newBuilder()
+                                .setId(stateMachine.getGroupId().toByteString())))
+                .setLeaderTerm(term)
+                .setLeaderCommit(leaderCommit)
+                .addAllEntries(List.of(entries));
+    }
+
+    /** Returns the configuration entry with which a leader starts its term. */
+    private static LogEntryProto createEntry(long term, long index) {
+        return LogEntryProto.newBuilder()
+                .setTerm(term)
+                .setIndex(index)
+                .setConfigurationEntry(RaftConfigurationProto.newBuilder()
+                        .addPeers(RaftPeer.newBuilder().setId("leader").build().getRaftPeerProto())
+                        .addPeers(
+                                RaftPeer.newBuilder().setId("follower").build().getRaftPeerProto()))
+                .build();
+    }
+
+    private static Topology createTopology() throws IOException {
+        try (ServerSocket leaderSocket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+                ServerSocket followerSocket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            List<NodeAddress> coordinators = List.of(
+                    new NodeAddress("leader", "127.0.0.1", 0, leaderSocket.getLocalPort(), "main"),
+                    new NodeAddress("follower", "127.0.0.1", 0, followerSocket.getLocalPort(), "main"));
+            return new Topology(coordinators, List.of(), List.of(), 1000);
+        }
+    }
+
+    private NodeConfig createConfig(String name, Topology topology) throws IOException {
+        Path home = directory.resolve(name);
+        return new NodeConfig(
+                name,
+                Role.COORDINATOR,
+                0,
+                "127.0.0.1",
+                0,
+                0,
+                home.resolve("data"),
+                null,
+                home.resolve("marker"),
+                CertificateAuthority.loadOrCreate(directory.resolve("authority"))
+                        .issue(name, List.of("127.0.0.1"), home.resolve("tls")),
+                List.of(),
+                new Catalog(List.of()),
+                topology,
+                new Settings(Map.of("raft.election_timeout_ms", "600000")));
+    }
+}
