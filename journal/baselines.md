@@ -37,6 +37,7 @@ The first hour of `mixed`, restricted to the 19,646 queries that are rewritten f
 
 A template's bytes span orders of magnitude, so the sample is stratified by template, and a pilot steers it to the expensive ones. 7% of an hour's queries give a standard error of 2%.
 
+- **Review of a widened limit.** 0dc2fb9 raised the limit on the standard error in `StratifiedSampleTest.smallSampleEstimatesSkewedTotal` from 10% to 20%, which also doubled the error that the test accepts. The test was right and the sampler was wrong: the pilot's only large query had an eighth of its group's mean, so the sample took 16 of the 100 large queries, and its standard error was 14.2%. The main sample now has two halves, and the second is allocated with the first's observations. The same seed takes 48 and gives 6.2%, and the limit is 10% again. Over seeds 1 to 200, those above 10% fell from 20 to 4, the root mean square error from 8.9% to 6.8%, and the mean error from -1.3% to -0.5%. The figures in this entry predate the change, so their seeds now draw other samples.
 - One sample serves `none`, `cache` and the first fetches of `per-query`, because the strata also separate new texts, repeats and cache hits. Their differences are then not sampling noise between runs.
 - The pilot pays 3.0 MB once for reference data and statistics. Scaled with the sample, that would have added about 40 MB to `none`. Only the main phase's overhead, 650 bytes a query, is extrapolated.
 - The 1-hour and 8-hour samples are independent, and give 531 ± 10 and 495 ± 17 MB an hour. That is 1.8 standard errors apart. With a heavy tail and a variance taken from the sample itself, the stated errors are probably a little too small. No extrapolation was compared with a whole replay at this size.

@@ -55,6 +55,11 @@ Two such clusters shared 4 cores with other work, at a load average of 130 to 34
 
 The runner first reported the offline site as a miss, because one error was 57014 instead of 08006. That query was running again after the site's return, and its message named the site. The check now accepts 57014 only after the return.
 
+### Review of two changed tests
+
+- **The offline check.** The test was wrong: a timeout can end between the site's return and the end of its catch-up, and 08006 would then call a connected site unreachable. The replacement matched the site's id more exactly, but accepted 57014 at any later time, so a query that hung after the return would have passed. It now accepts 57014 only for a query submitted before the link was restored, and only until new answers must be fresh again, 24 s after the scheduled return. The table's runs predate this limit, and were not repeated.
+- **`ReferenceStoreTest.aStalledSourceLeavesTheCopyReadableAndCatchesUp`.** The test was outdated: since 5beb058, requests to an unresponsive site fail until its next reply, so a read just after the stall raced with that reply. But the added wait allowed 60 s, where the original allowed the store's update timeout of 5 s. That would have hidden a hub that recovers only by reconnecting. The wait now has a timeout of 5 s, and the assertions are unchanged.
+
 ## Open
 
 - A site probably keeps sending small replies to a paused hub until that connection closes, and then sends them to the standby too. That would explain the 22.6%, but was not verified.

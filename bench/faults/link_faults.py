@@ -12,6 +12,7 @@ OUTAGE_START_S = 15
 OUTAGE_END_S = 135
 DURATION_S = 165
 QUERY_TIMEOUT_S = 30
+RECOVERED_AT_S = DURATION_S - 6
 
 ALL_SITES_SQL = "SELECT site_id, count(*), sum(net_amount) FROM sales GROUP BY site_id ORDER BY site_id"
 OTHER_SITES_SQL = f"SELECT count(*), sum(quantity) FROM sales WHERE site_id <> {SITE_ID}"
@@ -59,16 +60,18 @@ def cut_off_site(cluster: Cluster, name: str, site_id: int, kills_hub: bool) -> 
                 cluster.kill(hub)
             replay.sleep_until(OUTAGE_END_S)
             bytes_before = cluster.get_link_bytes(site)
+            returned_at = time.time()
         replay.sleep_until(DURATION_S)
         bytes_after = cluster.get_link_bytes(site)
     if kills_hub:
         cluster.start(hub)
     case = replay.case
+    recovered_at = replay.started_at + RECOVERED_AT_S
     stale_interval = (cut_at + 62, replay.started_at + OUTAGE_END_S - 10)
     stale_probe, fresh_probe = ("reference", "all_sites") if site_id == 0 else ("all_sites", "other_sites")
     require_answers(case, "covered_stale", replay.get_queries(stale_probe, *stale_interval), site_id)
     require_answers(case, "others_fresh", replay.get_queries(fresh_probe, *stale_interval), None)
-    require_answers(case, "fresh_after_return", replay.get_queries(stale_probe, replay.started_at + DURATION_S - 6), None)
+    require_answers(case, "fresh_after_return", replay.get_queries(stale_probe, recovered_at), None)
     burst = replay.get_queries(BURST_PREFIX)
     case.figures["burst_answered"] = f"{sum(bool(query.answer) for query in burst)}/{len(burst)}"
     case.figures["covered_max_wait_s"] = round(get_max_wait_s(replay.get_queries(stale_probe)), 2)
@@ -77,9 +80,10 @@ def cut_off_site(cluster: Cluster, name: str, site_id: int, kills_hub: bool) -> 
     case.figures["site_bytes_after_return"] = bytes_after - bytes_before
     case.require(all(query.answer for query in replay.get_queries(stale_probe)), "no covered query fails")
     for query in replay.get_failed_queries():
-        # A query that is running again when its timeout ends, after the site's return, fails with 57014.
-        has_returned = query.error.get("received_at_ms", 0) / 1000 > replay.started_at + OUTAGE_END_S
-        codes = ("08006", "57014") if has_returned else ("08006",)
+        # A query from the outage whose timeout ends while the site catches up fails with 57014.
+        failed_at = query.error.get("received_at_ms", 0) / 1000
+        is_catching_up = query.scheduled_at < returned_at < failed_at < recovered_at
+        codes = ("08006", "57014") if is_catching_up else ("08006",)
         is_explicit = query.error.get("code") in codes and f"site_ids=[{site_id}]" in query.error["message"]
         case.require(is_explicit, "every error is a timeout that names the site")
     for query in replay.get_queries():

@@ -215,9 +215,13 @@ final class CarpoolBaselines {
         });
         // The pilot pays for connections, statistics and reference data, which must not be extrapolated.
         ReplayReport pilot = run.reports().getFirst();
-        double unitOverheadBytes = unitCounts.getLast() == 0
-                ? 0
-                : getUnattributedBytes(run.reports().getLast()) / unitCounts.getLast();
+        int mainUnitCount =
+                unitCounts.stream().skip(1).mapToInt(Integer::intValue).sum();
+        double mainOverheadBytes = run.reports().stream()
+                .skip(1)
+                .mapToDouble(CarpoolBaselines::getUnattributedBytes)
+                .sum();
+        double unitOverheadBytes = mainUnitCount == 0 ? 0 : mainOverheadBytes / mainUnitCount;
         double initialBytes = pilot.bytesBeforeStart().getTotal()
                 + Math.max(0, getUnattributedBytes(pilot) - unitOverheadBytes * unitCounts.getFirst());
         progress.accept("Requests and other overhead: %,.0f bytes once, and %,.0f for each %s"

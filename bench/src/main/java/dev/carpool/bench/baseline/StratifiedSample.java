@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 /**
  * Estimates the bytes of a trace from a sample of its units, which are queries or groups of queries. Units are drawn
  * uniformly without replacement within each stratum. A pilot takes one unit of each stratum, and the main sample
- * favours the groups in which the pilot found the most bytes.
+ * favours the groups in which earlier phases found the most bytes.
  */
 final class StratifiedSample {
     /** Queries that are sampled together. The strata of one group have similar bytes, and share a variance estimate. */
@@ -55,9 +55,14 @@ final class StratifiedSample {
                 seed);
     }
 
-    /** Returns the pilot and the main sample. The latter is proportional unless the pilot's observations are added first. */
+    /**
+     * Returns the pilot and the two halves of the main sample. Each half is allocated by the observations added before
+     * it, so the second corrects for a pilot unit that is far from its group's mean. Without any, it is proportional.
+     */
     List<Supplier<List<Unit>>> getPhases(int queryCount) {
-        return List.of(this::drawPilot, () -> drawMainSample(toUnitCount(queryCount)));
+        int unitCount = toUnitCount(queryCount);
+        return List.of(
+                this::drawPilot, () -> drawMainSample(Math.ceilDiv(unitCount, 2)), () -> drawMainSample(unitCount / 2));
     }
 
     private List<Unit> drawPilot() {

@@ -50,7 +50,7 @@ class StratifiedSampleTest {
 
         StratifiedSample.Estimate estimate = estimateBytes(trace, 200, Baseline.NONE);
         // An unstratified sample of this size has a standard error of about 80%.
-        assertThat(estimate.standardError()).isBetween(0.01 * expectedBytes, 0.2 * expectedBytes);
+        assertThat(estimate.standardError()).isBetween(0.01 * expectedBytes, 0.1 * expectedBytes);
         assertThat(sumBytes(estimate)).isCloseTo(expectedBytes, within(3 * estimate.standardError()));
 
         StratifiedSample.Estimate census = estimateBytes(trace, trace.size(), Baseline.NONE);

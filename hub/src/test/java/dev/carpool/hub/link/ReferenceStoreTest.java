@@ -19,6 +19,7 @@ import dev.carpool.storage.version.Change;
 import dev.carpool.storage.version.TableLoader;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -138,8 +139,8 @@ class ReferenceStoreTest {
                         error -> assertThat(error.getReadableVersion()).isEqualTo(version));
 
         cluster.getProxy(0, 0).resume();
-        TestingLinkCluster.waitUntil(
-                () -> cluster.getGateway(0).getConnectedSites().contains(0));
+        // Requests fail until the site's first reply, which must arrive within the store's own update timeout.
+        waitUntil(() -> cluster.getGateway(0).getConnectedSites().contains(0), Duration.ofSeconds(5));
         assertThat(readRows(0, "products", laterVersion)).hasSize(PRODUCT_COUNT);
         assertThat(open(0, laterVersion).getFreshness().unreachableSites()).isEqualTo(IntRanges.EMPTY);
     }

@@ -26,6 +26,7 @@ import dev.carpool.transport.rpc.RpcServer;
 import dev.carpool.transport.security.CertificateAuthority;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -169,10 +170,14 @@ final class TestingLinkCluster implements AutoCloseable {
     }
 
     static void waitUntil(BooleanSupplier condition) {
-        long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(60);
+        waitUntil(condition, Duration.ofSeconds(60));
+    }
+
+    static void waitUntil(BooleanSupplier condition, Duration timeout) {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
         while (!condition.getAsBoolean()) {
             if (System.nanoTime() - deadlineNanos > 0) {
-                throw new AssertionError("The condition did not hold within 60 s");
+                throw new AssertionError("The condition did not hold within timeout=" + timeout);
             }
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
         }
