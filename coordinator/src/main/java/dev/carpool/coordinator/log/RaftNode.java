@@ -58,6 +58,7 @@ final class RaftNode implements AutoCloseable {
             new RpcMethod<>(68, "raft_forward", Payload.class, LogIndex.class, Priority.DELTA);
     private static final RpcMethod<Empty, PeerPosition> GET_POSITION =
             new RpcMethod<>(69, "raft_get_position", Empty.class, PeerPosition.class, Priority.CONTROL);
+    private static final Duration CANDIDACY_SUSPENSION = Duration.ofSeconds(5);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
 
     private final ClientId clientId = ClientId.randomId();
@@ -166,6 +167,7 @@ final class RaftNode implements AutoCloseable {
     }
 
     CompletableFuture<?> stepDown() {
+        transport.suspendCandidacy(CANDIDACY_SUSPENSION);
         try {
             // Ratis steps down when the request names no new leader.
             return server.transferLeadershipAsync(new TransferLeadershipRequest(

@@ -63,6 +63,7 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     private final InetSocketAddress address;
     private final Map<String, LogAppender> appendersByFollower = new ConcurrentHashMap<>();
     private volatile boolean isRefusing;
+    private volatile long candidacyResumesAtNanos = System.nanoTime();
 
     /** A serialized protobuf message or log entry. */
     @SuppressWarnings("ArrayRecordComponent") // The RPC layer sends byte[] components without encoding them.
@@ -126,8 +127,16 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
         appendersByFollower.values().forEach(LogAppender::triggerHeartbeat);
     }
 
+    /** Drops this node's vote requests for a time. After a step-down it would otherwise win the next election. */
+    void suspendCandidacy(Duration duration) {
+        candidacyResumesAtNanos = System.nanoTime() + duration.toNanos();
+    }
+
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+        if (System.nanoTime() - candidacyResumesAtNanos < 0) {
+            throw new IOException("This node has stepped down and is not a candidate");
+        }
         checkVote(request);
         return RequestVoteReplyProto.parseFrom(send(REQUEST_VOTE, request.getServerRequest(), request, VOTE_TIMEOUT));
     }
