@@ -4,6 +4,7 @@
 import argparse
 import contextlib
 import json
+import os
 import random
 import signal
 import subprocess
@@ -26,7 +27,12 @@ SHORT_RETENTION = {
     "retention.history_s": 180,
     "retention.budget_mib": 256,
 }
-SAMPLE_INTERVAL_S = 60
+METRICS = {
+    "coordinator": ["carpool_heap_used_bytes", "carpool_queries_retained"],
+    "hub": ["carpool_heap_used_bytes", "carpool_store_held_bytes", "carpool_hub_open_windows"],
+    "site": ["carpool_heap_used_bytes", "carpool_site_history_rows"],
+}
+SAMPLE_INTERVAL_S = 30
 
 
 def measure_size_kib(path: Path) -> int:
@@ -37,15 +43,25 @@ def measure_size_kib(path: Path) -> int:
     return byte_count >> 10
 
 
+def count_process_entries(pid: int, directory_name: str) -> int:
+    try:
+        return len(os.listdir(f"/proc/{pid}/{directory_name}"))
+    except OSError:
+        return 0
+
+
 def sample_sizes(cluster: LocalCluster, stopped: threading.Event) -> None:
     start = time.monotonic()
     with (cluster.directory / "sizes.jsonl").open("a", buffering=1) as output:
         while not stopped.wait(SAMPLE_INTERVAL_S):
             for node in cluster.get_nodes():
                 sample = {
-                    "minute": round((time.monotonic() - start) / 60),
+                    "minute": round((time.monotonic() - start) / 60, 1),
                     "node": node["name"],
                     "resident_mib": cluster.get_memory_mib(node["name"]),
+                    "threads": count_process_entries(node["pid"], "task"),
+                    "open_files": count_process_entries(node["pid"], "fd"),
+                    "metrics": {metric: cluster.read_metric(node["name"], metric) for metric in METRICS[node["role"]]},
                     "disk_kib": {path.name: measure_size_kib(path) for path in Path(node["data_directory"]).iterdir()},
                 }
                 output.write(json.dumps(sample) + "\n")
@@ -81,7 +97,7 @@ def main() -> int:
     parser.add_argument("--minutes", type=int, default=60)
     parser.add_argument("--rate", type=int, default=12_000, help="queries per hour")
     parser.add_argument("--sample", default="0.1", help="the share of answers to compare with the oracle")
-    parser.add_argument("--write-multiplier", type=int, default=200)
+    parser.add_argument("--write-multiplier", type=int, default=3000, help="scales the commit rate of a peak hour")
     parser.add_argument("--seed", type=int, default=1)
     arguments = parser.parse_args()
     cluster = LocalCluster(arguments)

@@ -11,15 +11,18 @@ import dev.carpool.site.source.SiteSource;
 import dev.carpool.site.transfer.HubLinks;
 import dev.carpool.sql.function.PostgresFunctions;
 import dev.carpool.storage.Database;
+import dev.carpool.storage.version.StoreOptions;
 import dev.carpool.storage.version.VersionedStore;
 import dev.carpool.transport.http.HttpServer;
 import dev.carpool.transport.http.Routes;
+import io.micrometer.core.instrument.Metrics;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,11 +30,12 @@ import org.slf4j.LoggerFactory;
 /** A site process: its source, its versioned store, its links to the hubs, and its HTTP API. */
 public final class SiteNode implements Node {
     private static final Logger LOGGER = LoggerFactory.getLogger(SiteNode.class);
-    private static final long PURGE_INTERVAL_MINUTES = 10;
+    private static final long MAX_PURGE_INTERVAL_SECONDS = 600;
 
     /** Closed from first to last, the reverse of the order in which they were opened. */
     private final Deque<AutoCloseable> resources = new ArrayDeque<>();
 
+    private final AtomicLong historyRowCount = new AtomicLong();
     private Supplier<Optional<String>> failureCheck = Optional::empty;
     private int httpPort;
 
@@ -95,8 +99,12 @@ public final class SiteNode implements Node {
         ScheduledExecutorService purger = Executors.newSingleThreadScheduledExecutor(
                 Thread.ofPlatform().name("history-purge").daemon().factory());
         register(purger);
+        // The history exceeds its retention by at most one interval.
+        long intervalSeconds =
+                Math.clamp(StoreOptions.of(config).historyRetention().toSeconds() / 10, 1, MAX_PURGE_INTERVAL_SECONDS);
+        Metrics.gauge("carpool.site.history.rows", historyRowCount);
         var _ = purger.scheduleWithFixedDelay(
-                () -> purgeHistory(store), PURGE_INTERVAL_MINUTES, PURGE_INTERVAL_MINUTES, TimeUnit.MINUTES);
+                () -> purgeHistory(store), intervalSeconds, intervalSeconds, TimeUnit.SECONDS);
         httpPort = register(HttpServer.start(config, routes)).getPort();
     }
 
@@ -122,11 +130,12 @@ public final class SiteNode implements Node {
                 config.dataDirectory().resolve("spill"));
     }
 
-    private static void purgeHistory(VersionedStore store) {
+    private void purgeHistory(VersionedStore store) {
         try {
             store.purgeHistory();
+            historyRowCount.set(store.countHistoryRows());
         } catch (RuntimeException e) {
-            LOGGER.warn("Cannot purge the history; retrying in {} minutes", PURGE_INTERVAL_MINUTES, e);
+            LOGGER.warn("Cannot purge the history; retrying after the purge interval", e);
         }
     }
 }

@@ -23,7 +23,7 @@ import java.util.zip.CRC32C;
 final class LedgerFile {
     private static final byte FORMAT_VERSION = 1;
     private static final int FRAME_HEADER_BYTES = 2 * Integer.BYTES;
-    private static final long MIN_REWRITE_BYTES = 1 << 20;
+    private static final long MIN_REWRITE_BYTES = 64 << 10;
 
     private final Path path;
     private long rewrittenBytes;

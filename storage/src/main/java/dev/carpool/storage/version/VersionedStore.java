@@ -295,6 +295,15 @@ public final class VersionedStore implements AutoCloseable {
         });
     }
 
+    /** Returns how many replaced and deleted rows the store keeps for older versions; 0 while it is unavailable. */
+    public long countHistoryRows() {
+        return findUnavailableReason().isPresent()
+                ? 0
+                : tables.getTables().stream()
+                        .mapToLong(table -> database.queryLong("SELECT count(*) FROM " + table.getHistorySql()))
+                        .sum();
+    }
+
     /** Closes the store's own files. Pending commits stay in the log. The caller closes the database. */
     @Override
     public void close() {
