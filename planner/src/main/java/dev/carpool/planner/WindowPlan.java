@@ -26,13 +26,22 @@ public record WindowPlan(
      */
     public record Cover(Slice slice, List<Long> queryIds, long estimatedBytes) {}
 
-    /** A distinct fragment. Lookups that are not keys of its cover are joined at the hubs. */
+    /**
+     * A distinct fragment, or those of its sites and dates that one cover serves. Lookups that are not keys of the cover
+     * are joined at the hubs.
+     */
     public record FragmentPlan(Slice slice, int coverIndex) {}
 
     /**
-     * A query's fragments, in the order of its compiled form, and the hub that runs its residual.
+     * A query's fragments, and the hub that runs its residual.
      *
+     * @param inputs for each fragment of the query, the indexes of the plan's fragments that partition its sites and
+     *     dates
      * @param unsharedBytes the estimated bytes that the query would transfer if it were planned alone
      */
-    public record QueryPlan(long queryId, List<Integer> fragmentIndexes, String mergeHub, long unsharedBytes) {}
+    public record QueryPlan(long queryId, List<List<Integer>> inputs, String mergeHub, long unsharedBytes) {
+        public List<Integer> getFragmentIndexes() {
+            return inputs.stream().flatMap(List::stream).toList();
+        }
+    }
 }

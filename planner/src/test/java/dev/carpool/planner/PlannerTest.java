@@ -55,7 +55,7 @@ class PlannerTest {
             WindowPlan plan = planner.plan(toQueries(fragments), VIEW, window % 5 == 0 ? Duration.ZERO : UNLIMITED);
             for (QueryPlan query : plan.queries()) {
                 FragmentPlan fragment =
-                        plan.fragments().get(query.fragmentIndexes().getFirst());
+                        plan.fragments().get(query.getFragmentIndexes().getFirst());
                 Cover cover = plan.covers().get(fragment.coverIndex());
                 assertThat(fragment.slice()).isEqualTo(fragments.get((int) query.queryId()));
                 assertThat(cover.queryIds()).contains(query.queryId());

@@ -141,7 +141,7 @@ final class DispatchedWindow {
         if (run == null) {
             return;
         }
-        for (int fragmentIndex : run.plan.fragmentIndexes()) {
+        for (int fragmentIndex : run.plan.getFragmentIndexes()) {
             int coverIndex = placed.getCoverIndex(fragmentIndex);
             if (attempt.result == null) {
                 incompleteCovers.set(coverIndex);
@@ -162,18 +162,20 @@ final class DispatchedWindow {
     private void addRun(Attempt attempt) {
         Run run = new Run(placed.getQueryPlan(attempt.queryId));
         run.hubs.add(run.plan.mergeHub());
-        Iterator<Integer> fragmentIndexes = run.plan.fragmentIndexes().iterator();
+        Iterator<List<Integer>> inputs = run.plan.inputs().iterator();
         for (Slice slice : attempt.slices) {
-            int fragmentIndex = Failure.NO_FRAGMENT;
-            List<String> sourceHubs = List.of();
-            if (Attempt.readsData(slice)) {
-                fragmentIndex = fragmentIndexes.next();
-                sourceHubs = List.copyOf(placed.assignSites(slice).keySet());
+            List<RunQuery.Part> parts = new ArrayList<>();
+            for (int fragmentIndex : Attempt.readsData(slice) ? inputs.next() : List.<Integer>of()) {
+                for (String hub : placed.assignSites(
+                                placed.plan.fragments().get(fragmentIndex).slice())
+                        .keySet()) {
+                    parts.add(new RunQuery.Part(fragmentIndex, hub));
+                    run.hubs.add(hub);
+                }
                 fragmentUserCounts[fragmentIndex]++;
                 coverUserCounts[placed.getCoverIndex(fragmentIndex)]++;
             }
-            run.inputs.add(new RunQuery.Input(fragmentIndex, Cells.getColumns(slice.definition()), sourceHubs));
-            run.hubs.addAll(sourceHubs);
+            run.inputs.add(new RunQuery.Input(Cells.getColumns(slice.definition()), parts));
         }
         runs.put(attempt, run);
         attempt.window = this;

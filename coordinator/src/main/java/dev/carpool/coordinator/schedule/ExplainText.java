@@ -56,12 +56,16 @@ final class ExplainText {
         if (!referenceTables.isEmpty()) {
             lines.add("  Reference tables: " + String.join(", ", referenceTables));
         }
-        Iterator<Integer> fragmentIndexes = query.fragmentIndexes().iterator();
+        Iterator<List<Integer>> inputs = query.inputs().iterator();
         for (int index = 0; index < attempt.slices.size(); index++) {
             if (Attempt.readsData(attempt.slices.get(index))) {
                 RunQuery.InputProfile profile =
                         completed == null ? null : completed.profile().inputs().get(index);
-                lines.addAll(formatFragment(window, attempt, index, fragmentIndexes.next(), profile));
+                // The profile is that of all parts together, and is shown with the first.
+                for (int fragmentIndex : inputs.next()) {
+                    lines.addAll(formatFragment(window, attempt, index, fragmentIndex, profile));
+                    profile = null;
+                }
             } else {
                 lines.add(String.format(
                         Locale.ROOT, "  -> Fragment %d selects no site or no date, and reads nothing", index));

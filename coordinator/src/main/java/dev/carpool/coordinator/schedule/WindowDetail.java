@@ -38,7 +38,7 @@ record WindowDetail(
                 plan.queries().stream()
                         .map(query -> new Query(
                                 formatQueryIds(window, List.of(query.queryId())),
-                                query.fragmentIndexes(),
+                                query.getFragmentIndexes(),
                                 query.mergeHub(),
                                 query.unsharedBytes()))
                         .toList());

@@ -237,7 +237,8 @@ final class TestingHubs implements HubCaller {
                                 .limit(1))
                 .toList();
         Optional<Hub> pausedHub = Stream.concat(
-                        run.inputs().stream().flatMap(input -> input.sourceHubs().stream()),
+                        run.inputs().stream()
+                                .flatMap(input -> input.parts().stream().map(RunQuery.Part::hub)),
                         holders.size() == 1 ? run.replicaHubs().stream() : Stream.empty())
                 .map(hubs::get)
                 .filter(hub -> hub.isPaused)
@@ -248,7 +249,7 @@ final class TestingHubs implements HubCaller {
         }
         try {
             boolean isSourceUnreachable = run.inputs().stream()
-                    .flatMap(input -> input.sourceHubs().stream())
+                    .flatMap(input -> input.parts().stream().map(RunQuery.Part::hub))
                     .anyMatch(hubs.get(name).unreachableHubs::contains);
             if (isSourceUnreachable
                     || (holders.size() == 1 && !run.replicaHubs().isEmpty())) {
@@ -264,9 +265,10 @@ final class TestingHubs implements HubCaller {
         List<List<Integer>> sitesByInput = new ArrayList<>();
         for (RunQuery.Input input : run.inputs()) {
             List<Integer> sites = new ArrayList<>();
-            for (String hub : input.sourceHubs()) {
-                OpenWindow window = getWindow(hubs.get(hub), run.term(), run.windowId());
-                WindowPlan.FragmentPlan fragment = window.fragments().get(input.fragmentIndex());
+            Map<Integer, IntRanges> datesBySite = new HashMap<>();
+            for (RunQuery.Part part : input.parts()) {
+                OpenWindow window = getWindow(hubs.get(part.hub()), run.term(), run.windowId());
+                WindowPlan.FragmentPlan fragment = window.fragments().get(part.fragmentIndex());
                 WindowPlan.Cover cover =
                         fragment == null ? null : window.covers().get(fragment.coverIndex());
                 if (cover == null) {
@@ -275,10 +277,18 @@ final class TestingHubs implements HubCaller {
                 }
                 if (!cover.slice().definition().determinedKeys().isEmpty()) {
                     violationCount++;
-                    return new RunQuery.Failed(Failure.of(ErrorCode.CHECK_VIOLATION, "violation")
-                            .withFragmentIndex(input.fragmentIndex()));
+                    return new RunQuery.Failed(
+                            Failure.of(ErrorCode.CHECK_VIOLATION, "violation").withFragmentIndex(part.fragmentIndex()));
                 }
-                fragment.slice().sites().stream().forEach(sites::add);
+                // A site is listed again only if some of its dates are read twice.
+                IntRanges dates = fragment.slice().dates();
+                fragment.slice().sites().stream().forEach(siteId -> {
+                    IntRanges readDates = datesBySite.get(siteId);
+                    if (readDates == null || !readDates.intersect(dates).isEmpty()) {
+                        sites.add(siteId);
+                    }
+                    datesBySite.merge(siteId, dates, IntRanges::union);
+                });
             }
             sitesByInput.add(sites.stream().sorted().toList());
         }

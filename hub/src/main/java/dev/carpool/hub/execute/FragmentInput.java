@@ -4,7 +4,7 @@ import dev.carpool.hub.link.Freshness;
 import dev.carpool.planner.protocol.RunQuery;
 import java.util.List;
 
-/** A fragment's cells from one or more hubs. Cells of different hubs may have the same keys. */
+/** A fragment's cells from one or more hubs and covers. Cells of different parts may have the same keys. */
 record FragmentInput(List<byte[]> chunks, Freshness freshness, RunQuery.InputProfile profile) {
     static FragmentInput concatenate(List<FragmentInput> parts) {
         return new FragmentInput(

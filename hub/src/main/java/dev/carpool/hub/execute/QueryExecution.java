@@ -80,8 +80,8 @@ final class QueryExecution {
     }
 
     private CompletableFuture<Optional<FragmentInput>> gatherFragment(RunQuery.Input input) {
-        return Replies.collectAll(input.sourceHubs().stream()
-                        .map(hub -> window.getFragmentPart(input.fragmentIndex(), hub))
+        return Replies.collectAll(input.parts().stream()
+                        .map(part -> window.getFragmentPart(part.fragmentIndex(), part.hub()))
                         .toList())
                 .thenApply(parts -> parts.isEmpty() ? Optional.empty() : Optional.of(FragmentInput.concatenate(parts)));
     }

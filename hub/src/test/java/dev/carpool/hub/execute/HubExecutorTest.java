@@ -243,8 +243,8 @@ class HubExecutorTest {
     }
 
     private CompletableFuture<RunQuery.Reply> startQuery(long windowId, String sql, RunQuery.AgeLimit limit) {
-        List<RunQuery.Input> inputs =
-                List.of(new RunQuery.Input(0, Cells.getColumns(COUNT), List.of("hub-1", "hub-2")));
+        List<RunQuery.Input> inputs = List.of(new RunQuery.Input(
+                Cells.getColumns(COUNT), List.of(new RunQuery.Part(0, "hub-1"), new RunQuery.Part(0, "hub-2"))));
         RunQuery request = new RunQuery(
                 TERM,
                 windowId,

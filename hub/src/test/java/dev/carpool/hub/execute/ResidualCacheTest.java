@@ -92,7 +92,7 @@ class ResidualCacheTest {
         List<byte[]> cells = serial.call(connection ->
                 ChunkIo.export(connection, "FROM range(%d)".formatted(cellCount), List.of(SqlType.BIGINT)));
         List<List<byte[]>> chunks = List.of(cells);
-        RunQuery.Input input = new RunQuery.Input(0, List.of(new Column("k0", SqlType.BIGINT)), List.of());
+        RunQuery.Input input = new RunQuery.Input(List.of(new Column("k0", SqlType.BIGINT)), List.of());
         RunQuery request = new RunQuery(1, 1, "result", List.of(input), sql, 1, List.of("stores"), List.of(), null);
         Snapshot snapshot = new Snapshot(changeVersion);
         EncodedResult result = cache.getResult(request, chunks, snapshot, () -> {

@@ -25,10 +25,12 @@ public record RunQuery(
     /**
      * A fragment of the query.
      *
-     * @param fragmentIndex its index in the plan; unused if sourceHubs is empty
-     * @param sourceHubs the hubs that hold its cells; empty if it selects no site or no date
+     * @param parts its cells, which may have equal keys in different parts; empty if it selects no site or no date
      */
-    public record Input(int fragmentIndex, List<Expression.Column> columns, List<String> sourceHubs) {}
+    public record Input(List<Expression.Column> columns, List<Part> parts) {}
+
+    /** The cells of one of the plan's fragments at the sites that one hub reads. */
+    public record Part(int fragmentIndex, String hub) {}
 
     /**
      * The snapshot age above which the hub replies {@link Outdated} once the inputs have arrived.
