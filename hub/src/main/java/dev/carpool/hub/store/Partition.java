@@ -4,7 +4,6 @@ import dev.carpool.core.IntRanges;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /** The cells of one definition, site and set of dates, at the versions held. Its aggregate's lock guards it. */
 final class Partition {
@@ -18,9 +17,11 @@ final class Partition {
     /** The bytes that the base segment cost on the site's link. */
     volatile long transferBytes;
 
-    /** The work in flight that adds a revision. There is at most one, so concurrent readers never fetch twice. */
-    @Nullable
-    Update update;
+    /**
+     * The work in flight that adds revisions, by version. Versions do not wait for each other: a slow site would then
+     * serve one for each round trip, while several arrive.
+     */
+    final NavigableMap<Long, Update> updates = new TreeMap<>();
 
     /** Other hubs learn of the newest revision when this passes their cursor. */
     long offerSequence;

@@ -66,8 +66,9 @@ final class StoreMaintenance {
         checkpoints.runIfDue();
     }
 
-    /** Keeps the newest revision, those read lately, and all of an unreachable site, which cannot send a diff. */
+    /** Keeps the newest revision, those awaited or read lately, and all of an unreachable site, which sends no diff. */
     private static void expireRevisions(StoredAggregate aggregate, IntRanges connectedSites) {
+        Set<Long> awaitedVersions = aggregate.getAwaitedVersions();
         aggregate.visitPartitions((partition, newest) -> {
             if (connectedSites.contains(partition.siteId)) {
                 Set<Long> keptVersions = partition.revisions.values().stream()
@@ -76,7 +77,11 @@ final class StoreMaintenance {
                         .limit(MAX_REVISIONS)
                         .map(Revision::version)
                         .collect(Collectors.toSet());
-                partition.revisions.headMap(newest.version()).keySet().retainAll(keptVersions);
+                partition
+                        .revisions
+                        .headMap(newest.version())
+                        .keySet()
+                        .removeIf(version -> !keptVersions.contains(version) && !awaitedVersions.contains(version));
             }
         });
     }

@@ -116,7 +116,7 @@ final class StoredAggregate {
     /** Ends an update with a new revision. It is discarded if the site's history was replaced meanwhile. */
     synchronized void publish(Update update, long incarnation, List<Segment> segments) {
         Partition partition = update.partition;
-        partition.update = null;
+        abort(update);
         register(segments);
 
         if (store.getTimeline(partition.siteId).observeIncarnation(incarnation)) {
@@ -129,9 +129,7 @@ final class StoredAggregate {
 
     /** Ends an update without a revision. */
     synchronized void abort(Update update) {
-        if (update.equals(update.partition.update)) {
-            update.partition.update = null;
-        }
+        update.partition.updates.remove(update.context.version, update);
     }
 
     /** Adds a revision that another hub computed, unless other partitions have some of its dates. */
@@ -228,6 +226,15 @@ final class StoredAggregate {
         }
     }
 
+    /** Returns the versions for which a read waits. It needs that version's revisions of the other partitions too. */
+    synchronized Set<Long> getAwaitedVersions() {
+        Set<Long> versions = new HashSet<>();
+        partitionsBySite.values().stream()
+                .flatMap(List::stream)
+                .forEach(partition -> versions.addAll(partition.updates.keySet()));
+        return versions;
+    }
+
     /** Offers newer revisions to other hubs: at once if the site cannot send them again, otherwise at intervals. */
     void offerRevisions(IntRanges connectedSites) {
         visitPartitions((partition, newest) -> {
@@ -244,8 +251,9 @@ final class StoredAggregate {
         Map<Long, Segment> garbage = new HashMap<>(storedSegments);
         Stream<List<Segment>> revisions = partitionsBySite.values().stream()
                 .flatMap(List::stream)
-                .flatMap(partition ->
-                        Stream.concat(partition.revisions.values().stream(), streamSource(partition.update)))
+                .flatMap(partition -> Stream.concat(
+                        partition.revisions.values().stream(),
+                        partition.updates.values().stream().flatMap(StoredAggregate::streamSource)))
                 .map(Revision::segments);
         Stream.concat(revisions, pins.stream().map(pin -> pin.segments))
                 .flatMap(List::stream)
@@ -284,10 +292,13 @@ final class StoredAggregate {
     }
 
     private void awaitUpdate(Partition partition, Route route, ReadContext context, ReadPlan plan) {
-        Update update = partition.update;
+        // A partition is fetched once, and other versions follow from that revision.
+        Update update = route instanceof Route.Fetch && !partition.updates.isEmpty()
+                ? partition.updates.firstEntry().getValue()
+                : partition.updates.get(context.version);
         if (update == null) {
             update = new Update(partition, route, context);
-            partition.update = update;
+            partition.updates.put(context.version, update);
             plan.started().add(update);
         }
         if (!(route instanceof Route.Fetch) && inputs.table() != null && inputs.logColumns() != null) {
@@ -376,7 +387,7 @@ final class StoredAggregate {
                 partition.revisions.clear();
             }
         }
-        partitions.removeIf(partition -> partition.revisions.isEmpty() && partition.update == null);
+        partitions.removeIf(partition -> partition.revisions.isEmpty() && partition.updates.isEmpty());
         return partitions;
     }
 
@@ -384,13 +395,11 @@ final class StoredAggregate {
         return partitions.stream().map(partition -> partition.dates).reduce(dates, IntRanges::subtract);
     }
 
-    private static Stream<Revision> streamSource(@Nullable Update update) {
-        return update == null
-                ? Stream.empty()
-                : switch (update.route) {
-                    case Route.Replay replay -> Stream.of(replay.source());
-                    case Route.Diff diff -> Stream.of(diff.source());
-                    case Route.Held _, Route.Fetch _ -> Stream.empty();
-                };
+    private static Stream<Revision> streamSource(Update update) {
+        return switch (update.route) {
+            case Route.Replay replay -> Stream.of(replay.source());
+            case Route.Diff diff -> Stream.of(diff.source());
+            case Route.Held _, Route.Fetch _ -> Stream.empty();
+        };
     }
 }

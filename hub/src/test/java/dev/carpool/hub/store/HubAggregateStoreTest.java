@@ -28,6 +28,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Shows which requests reach the sites. Every read is also compared with recomputation. */
@@ -88,6 +89,36 @@ class HubAggregateStoreTest {
             hub.verifyCells(blocked, FINE_SLICE, 1);
         }
         assertThat(hub.gateway.fetches).hasSize(3);
+    }
+
+    @Test
+    @Timeout(60)
+    void slowDiffNeitherBlocksOtherVersionsNorLosesItsRevisions() throws InterruptedException {
+        startHub(TestingHub.RETAINING);
+        Slice cover = new Slice(DAILY_MAX, SITES, IntRanges.ALL);
+        hub.verifyRead(cover, 1);
+        CompletableFuture<Boolean> gate = new CompletableFuture<>();
+        hub.gateway.transferGates.put(1, gate);
+        SITES.stream().forEach(siteId -> sources.insert(siteId, 3));
+        long slowVersion = sources.getVersion();
+        try (CoverLease lease = hub.acquire(cover, slowVersion)) {
+            CompletableFuture<FragmentCells> slowRead = lease.read(cover);
+            hub.verifyRead(new Slice(DAILY_MAX, IntRanges.of(2, 3), IntRanges.ALL), slowVersion);
+            while (gate.getNumberOfDependents() == 0) {
+                Thread.sleep(1);
+            }
+            hub.gateway.transferGates.clear();
+            for (int round = 0; round < 34; round++) {
+                hub.verifyRead(cover, sources.insert(2, 3));
+            }
+            hub.store.getMaintenance().run();
+            int fetchCount = hub.gateway.fetches.size();
+
+            gate.complete(true);
+            hub.verifyCells(slowRead, cover, slowVersion);
+            assertThat(hub.gateway.fetches.subList(fetchCount, hub.gateway.fetches.size()))
+                    .allMatch(fetch -> fetch.siteId() == 1);
+        }
     }
 
     @Test
