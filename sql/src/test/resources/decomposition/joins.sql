@@ -69,7 +69,7 @@ SELECT t.site_name, (SELECT sum(net_amount) FROM sales s WHERE s.site_id = t.sit
   FROM sites t WHERE t.region = 'North';
 
 -- name: basket_affinity
--- fragment: derived[products, sales] by[products[$c5].category] sites[(sites[$site].region = North), is_not_null(sites[$site].site_id)]
+-- fragment: derived[products, sales] per[receipt_id] by[products[$c6].category] sites[(sites[$site].region = North), is_not_null(sites[$site].site_id)]
 SELECT p.category, count(*) FROM sales a JOIN sales b ON b.site_id = a.site_id AND b.receipt_id = a.receipt_id
   JOIN products p ON p.product_id = b.product_id JOIN sites t ON t.site_id = a.site_id
   WHERE a.product_id = 3 AND t.region = 'North' GROUP BY 1;
@@ -81,12 +81,12 @@ SELECT k.site_id, count(*) FROM stock k WHERE k.site_id < 3 AND NOT EXISTS (SELE
   GROUP BY 1;
 
 -- name: site_local_semi_join
--- fragment: derived[sales] measures[SUM($c2)] where[$c6]
+-- fragment: derived[sales] per[receipt_id] measures[SUM($c2)] where[$c7]
 SELECT sum(net_amount) FROM sales WHERE (site_id, receipt_id) IN (SELECT site_id, receipt_id
   FROM sales WHERE product_id = 3);
 
 -- name: basket_size_histogram
--- fragment: derived[sales] by[$c4] sites[($site <> 2)]
+-- fragment: derived[sales] per[receipt_id] by[$c6] sites[($site <> 2)]
 SELECT line_count, count(*) FROM (SELECT site_id, receipt_id, count(*) AS line_count
   FROM sales WHERE site_id <> 2 GROUP BY 1, 2) t GROUP BY 1;
 
@@ -140,3 +140,26 @@ SELECT count(*) FROM shipments h JOIN deliveries d ON d.shipment_id = h.shipment
   WHERE h.ship_date BETWEEN '2026-06-01' AND '2026-06-30';
 SELECT count(*) FROM shipments h LEFT JOIN deliveries d ON d.shipment_id = h.shipment_id AND h.ship_date < d.delivery_date
   WHERE h.ship_date BETWEEN '2026-06-01' AND '2026-06-30';
+
+-- name: receipt_totals_have_the_dates_of_their_fragment
+-- fragment: derived[sales] per[receipt_id] by[$c8] dates[2026-01-01, *]
+SELECT net, count(*) FROM (SELECT sum(net_amount) AS net FROM sales WHERE sale_date >= '2026-01-01'
+  GROUP BY site_id, receipt_id) t GROUP BY 1;
+
+-- name: receipt_totals_with_a_calendar_join
+SELECT net, count(*) FROM (SELECT sum(net_amount) AS net FROM sales JOIN calendar ON calendar_date = sale_date
+  WHERE fiscal_quarter = 1 AND sale_date > '2025-12-29' GROUP BY site_id, receipt_id, is_holiday) t GROUP BY 1;
+
+-- name: self_join_on_equal_dates_is_sliced
+SELECT b.product_id, count(*) FROM sales a JOIN sales b ON b.site_id = a.site_id AND b.receipt_id = a.receipt_id
+  WHERE a.sale_date >= '2026-01-01' AND b.sale_date >= '2026-01-01' GROUP BY 1;
+
+-- name: self_join_on_different_dates_is_not_sliced
+-- fragment: derived[sales]
+SELECT count(*) FROM sales a JOIN sales b ON b.site_id = a.site_id AND b.receipt_id = a.receipt_id
+  WHERE a.sale_date >= '2026-01-01';
+
+-- name: self_join_across_receipts_has_no_transaction_key
+-- fragment: derived[sales] dates[2026-01-01, *]
+SELECT count(*) FROM sales a JOIN sales b ON b.site_id = a.site_id AND b.customer_id = a.customer_id
+  WHERE a.sale_date >= '2026-01-01' AND b.sale_date >= '2026-01-01';

@@ -14,6 +14,7 @@ import dev.carpool.core.aggregate.LookupJoins;
 import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.config.Settings;
 import dev.carpool.core.expression.Expression;
@@ -37,7 +38,9 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.duckdb.DuckDBConnection;
@@ -175,7 +178,8 @@ public final class TestingDatabases implements AutoCloseable {
             }
             assertThat(query.referenceColumns().keySet())
                     .allMatch(table -> catalog.getTable(table).isReference());
-            return queryRows(duckDb, toWithSql(query.referenceColumns(), 0) + query.residualSql());
+            return queryRows(
+                    duckDb, toWithSql(query.referenceColumns(), table -> toTableSql(table, 0)) + query.residualSql());
         } catch (SQLException exception) {
             throw DuckDbErrors.translate(exception);
         }
@@ -197,25 +201,33 @@ public final class TestingDatabases implements AutoCloseable {
     private String toSiteSql(Fragment fragment, int site) {
         AggregateDefinition definition = fragment.definition();
         assertThat(definition.streamExpressions()).noneMatch(Expressions::canFail);
-        List<String> conditions = new ArrayList<>();
         String rows = switch (definition.source()) {
-            case Source.Derived derived -> "(" + toWithSql(derived.inputs(), site) + derived.sql() + ")";
-            case Source.Table(String name) -> {
-                catalog.getTable(name)
-                        .findDateColumn()
-                        .ifPresent(column -> conditions.add(toDatesSql(column.name(), resolveDates(fragment))));
-                yield toTableSql(name, site);
-            }
+            case Source.Derived derived ->
+                "(" + toWithSql(derived.inputs(), table -> toDatedRowsSql(fragment, table, site)) + derived.sql() + ")";
+            case Source.Table(String name) -> toDatedRowsSql(fragment, name, site);
         };
         LookupJoins joins = new LookupJoins(catalog, table -> toTableSql(table, site));
-        conditions.add(joins.toConjunctionSql(fragment.siteFilter()));
-        conditions.add(joins.toConjunctionSql(fragment.dateFilter().stream()
-                .filter(conjunct -> DateBound.fromConjunct(conjunct).isEmpty())
-                .toList()));
+        String condition = joins.toConjunctionSql(fragment.siteFilter());
         String labelled =
                 "(SELECT *, %d AS %s FROM %s)".formatted(site, SqlText.quoteIdentifier(Cells.SITE.name()), rows);
-        String input = "(SELECT i.*" + joins.getFromSql(labelled) + " WHERE " + String.join(" AND ", conditions) + ")";
+        String input = "(SELECT i.*" + joins.getFromSql(labelled) + " WHERE " + condition + ")";
         return Rollup.fromRows(definition, null).toSql(input, catalog, table -> toTableSql(table, site));
+    }
+
+    private String toDatedRowsSql(Fragment fragment, String table, int site) {
+        ColumnSchema date = catalog.getTable(table).findDateColumn().orElse(null);
+        if (date == null || !fragment.definition().source().findDatedTable().equals(Optional.of(table))) {
+            return toTableSql(table, site);
+        }
+        LookupJoins joins = new LookupJoins(catalog, name -> toTableSql(name, site));
+        String condition = joins.toConjunctionSql(fragment.dateFilter().stream()
+                .filter(conjunct -> DateBound.fromConjunct(conjunct).isEmpty())
+                .toList());
+        return "(SELECT i.*%s WHERE %s AND %s)"
+                .formatted(
+                        joins.getFromSql(toTableSql(table, site)),
+                        condition,
+                        toDatesSql(date.name(), resolveDates(fragment)));
     }
 
     private static String toDatesSql(String column, IntRanges dates) {
@@ -237,7 +249,7 @@ public final class TestingDatabases implements AutoCloseable {
                 .reduce(fragment.dates(), IntRanges::intersect);
     }
 
-    private String toWithSql(Map<String, List<String>> columnsByTable, int site) {
+    private String toWithSql(Map<String, List<String>> columnsByTable, UnaryOperator<String> tableSql) {
         return columnsByTable.isEmpty()
                 ? ""
                 : columnsByTable.entrySet().stream()
@@ -245,7 +257,7 @@ public final class TestingDatabases implements AutoCloseable {
                                 .formatted(
                                         entry.getKey(),
                                         String.join(", ", entry.getValue()),
-                                        toTableSql(entry.getKey(), site)))
+                                        tableSql.apply(entry.getKey())))
                         .collect(Collectors.joining(", ", "WITH ", " "));
     }
 
@@ -275,7 +287,13 @@ public final class TestingDatabases implements AutoCloseable {
         AggregateDefinition definition = fragment.definition();
         String source = switch (definition.source()) {
             case Source.Table table -> table.name();
-            case Source.Derived derived -> "derived" + derived.inputs().keySet();
+            case Source.Derived derived ->
+                "derived" + derived.inputs().keySet()
+                        + describeClause(
+                                "per",
+                                derived.datedInput() == null
+                                        ? List.of()
+                                        : derived.datedInput().transactionKey());
         };
         List<String> measures = definition.measures().stream()
                 .map(measure -> measure.kind() + "(" + String.join(", ", toTexts(measure.arguments())) + ")"

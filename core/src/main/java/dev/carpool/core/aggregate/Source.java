@@ -1,27 +1,67 @@
 package dev.carpool.core.aggregate;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.expression.Expression.Column;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The rows that a site aggregates. The relation as a whole is the multiset union over the sites. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "@")
 public sealed interface Source {
+    /** Returns the table whose rows the dates of a slice select. */
+    default Optional<String> findDatedTable() {
+        return switch (this) {
+            case Table table -> Optional.of(table.name());
+            case Derived derived -> Optional.ofNullable(derived.datedInput()).map(DatedInput::table);
+        };
+    }
+
+    /** Returns the column by which a definition must group, so that its cells can be selected by date. */
+    default Optional<Column> findDateColumn(Catalog catalog) {
+        boolean hasDate = !(this instanceof Derived derived)
+                || (derived.datedInput() != null
+                        && !derived.datedInput().transactionKey().isEmpty());
+        return findDatedTable()
+                .filter(_ -> hasDate)
+                .flatMap(table -> catalog.getTable(table).findDateColumn())
+                .map(column -> new Column(column.name(), column.type()));
+    }
+
+    /**
+     * The input of a derived source that is restricted to the dates of a slice before the query runs.
+     *
+     * @param transactionKey empty, or columns of the table such that each output row depends only on the rows with
+     *     one value of them. The output then has the table's date column, and is the union of the outputs of single
+     *     dates while these columns determine the date. A site verifies that before it groups by the date.
+     */
+    record DatedInput(String table, List<String> transactionKey) {}
+
     /** A site table. Its columns keep their names, except that the site column is {@link Cells#SITE}. */
     record Table(String name) implements Source {}
 
     /**
      * A site-local query: a many-to-many join or semi-join on the site column, or an aggregate grouped by it. It
-     * cannot fail. It has no date column.
+     * cannot fail.
      *
      * @param sql a DuckDB SELECT without top-level WITH that reads site and reference tables by their quoted names
-     * @param columns the output of {@code sql}; {@link Cells#SITE} is available in addition
+     * @param columns names for the output of {@code sql}, by position; {@link Cells#SITE} is available in addition
      * @param inputs the columns that {@code sql} reads, by table name
+     * @param datedInput null if the dates of a slice do not apply
      */
-    record Derived(String sql, List<Column> columns, Map<String, List<String>> inputs) implements Source {
+    record Derived(
+            String sql,
+            List<Column> columns,
+            Map<String, List<String>> inputs,
+            @Nullable DatedInput datedInput) implements Source {
+        public Derived(String sql, List<Column> columns, Map<String, List<String>> inputs) {
+            this(sql, columns, inputs, null);
+        }
+
         public Derived {
             columns = List.copyOf(columns);
             inputs = Collections.unmodifiableMap(new TreeMap<>(inputs));

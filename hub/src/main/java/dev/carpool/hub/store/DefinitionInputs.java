@@ -9,6 +9,7 @@ import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expression.Lookup;
 import dev.carpool.core.expression.Expressions;
 import dev.carpool.hub.link.ReferenceStore.ReferenceSnapshot;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the cells of a definition depend on.
  *
- * @param table the source table; null for a derived source
+ * @param table the table whose rows the dates select; null for a derived source without one
  * @param dateColumn the source table's date column, if it has one
  * @param dateKey the cell column that holds the date column, if that is a key
  * @param joinedSiteTables the site tables of which a change may affect cells of any date
@@ -39,7 +40,9 @@ record DefinitionInputs(
     static DefinitionInputs of(AggregateDefinition definition, Catalog catalog) {
         Map<String, Set<String>> referenceColumns = findLookups(definition.streamExpressions());
         if (definition.source() instanceof Source.Derived derived) {
-            derived.inputs().forEach((name, columns) -> {
+            Map<String, List<String>> undatedInputs = new TreeMap<>(derived.inputs());
+            derived.findDatedTable().ifPresent(undatedInputs::remove);
+            undatedInputs.forEach((name, columns) -> {
                 Set<String> readColumns = referenceColumns.computeIfAbsent(name, _ -> new TreeSet<>());
                 readColumns.addAll(columns);
                 // Any column reports a change of the set of rows.
@@ -53,13 +56,7 @@ record DefinitionInputs(
                 .filter(name -> !catalog.getTable(name).isReference())
                 .collect(Collectors.toSet());
         referenceColumns.keySet().removeAll(siteTables);
-        if (!(definition.source() instanceof Source.Table(String table))) {
-            return new DefinitionInputs(null, null, null, siteTables, referenceColumns, null);
-        }
-        Column dateColumn = catalog.getTable(table)
-                .findDateColumn()
-                .map(column -> new Column(column.name(), column.type()))
-                .orElse(null);
+        Column dateColumn = definition.source().findDateColumn(catalog).orElse(null);
         int dateIndex = dateColumn == null ? -1 : definition.keys().indexOf(dateColumn);
         Set<String> logColumns = Stream.concat(
                         definition.streamExpressions().flatMap(Expressions::streamColumns),
@@ -68,12 +65,14 @@ record DefinitionInputs(
                 .map(Column::name)
                 .collect(Collectors.toCollection(TreeSet::new));
         return new DefinitionInputs(
-                table,
+                definition.source().findDatedTable().orElse(null),
                 dateColumn,
                 dateIndex < 0 ? null : Cells.getKeyColumn(definition, dateIndex),
                 siteTables,
                 referenceColumns,
-                definition.isAdditive() && siteTables.isEmpty() ? logColumns : null);
+                definition.source() instanceof Source.Table && definition.isAdditive() && siteTables.isEmpty()
+                        ? logColumns
+                        : null);
     }
 
     /** Returns the looked-up columns, by table name. */

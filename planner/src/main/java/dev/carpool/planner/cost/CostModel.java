@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Estimates the compressed bytes that cross site links, from the sites' statistics and observed transfers. */
 public final class CostModel {
@@ -47,12 +48,12 @@ public final class CostModel {
         return true;
     }
 
-    /** A derived source is costed as its first site table. */
+    /** A derived source is costed as its dated input, or else as its first site table. */
     public TableProfile getProfile(Source source) {
         String table = switch (source) {
             case Source.Table(String name) -> name;
             case Source.Derived derived ->
-                derived.inputs().keySet().stream()
+                Stream.concat(derived.findDatedTable().stream(), derived.inputs().keySet().stream())
                         .filter(name -> !catalog.getTable(name).isReference())
                         .findFirst()
                         .orElseThrow();
@@ -63,9 +64,7 @@ public final class CostModel {
     /** Returns whether the definition's cells can be selected by date. */
     public boolean hasDateKey(AggregateDefinition definition) {
         Column dateColumn = getProfile(definition.source()).getDateColumn();
-        return definition.source() instanceof Source.Table
-                && dateColumn != null
-                && definition.keys().contains(dateColumn);
+        return dateColumn != null && definition.keys().contains(dateColumn);
     }
 
     public double getBytes(Slice slice) {

@@ -12,6 +12,7 @@ import dev.carpool.core.expression.Expression.Literal;
 import dev.carpool.core.expression.Expression.Lookup;
 import dev.carpool.core.expression.Expressions;
 import dev.carpool.planner.cost.CostModel;
+import dev.carpool.planner.cost.TableProfile;
 import dev.carpool.planner.share.Need.Family;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -76,11 +77,15 @@ final class NeedAnalyzer {
                 family.predicate(),
                 allKeys,
                 pushDown.reduceMeasures(measures, allKeys),
-                family.hasDistinctCount() ? widenedKeys : List.of());
+                family.hasDistinctCount()
+                        ? widenedKeys
+                        : widenedKeys.stream()
+                                .filter(key -> family.source() instanceof Source.Derived && key.equals(dateColumn))
+                                .toList());
     }
 
     private Optional<Need> analyze(AggregateDefinition fragment) {
-        if (!(fragment.source() instanceof Source.Table)) {
+        if (fragment.source() instanceof Source.Derived derived && !isSliceable(derived, fragment)) {
             return Optional.empty();
         }
         Set<Measure.Kind> nonAdditiveKinds = fragment.measures().stream()
@@ -129,6 +134,22 @@ final class NeedAnalyzer {
         Family family = new Family(
                 fragment.source(), familyPredicate, Expressions.toCanonicalList(familyKeys), nonAdditiveKinds);
         return Optional.of(internedNeeds.computeIfAbsent(new Need(family, attributes, measures), need -> need));
+    }
+
+    /** Returns whether the statistics show that each transaction of a derived source has one date. */
+    private boolean isSliceable(Source.Derived source, AggregateDefinition fragment) {
+        Source.DatedInput input = source.datedInput();
+        TableProfile profile = costModel.getProfile(source);
+        Column dateColumn = profile.getDateColumn();
+        return input != null
+                && dateColumn != null
+                && !input.transactionKey().isEmpty()
+                && !sourcesWithViolation.contains(source)
+                && fragment.measures().stream().noneMatch(measure -> measure.kind() == Measure.Kind.COUNT_DISTINCT)
+                && profile.findStatistics()
+                        .filter(statistics -> input.transactionKey().containsAll(statistics.determinant())
+                                && statistics.determinedColumns().contains(dateColumn.name()))
+                        .isPresent();
     }
 
     /** SUM(quantity * price) needs only SUM(quantity), if the looked-up price is an attribute. */

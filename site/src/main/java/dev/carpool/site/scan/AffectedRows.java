@@ -38,11 +38,7 @@ final class AffectedRows {
     }
 
     boolean isEmpty() {
-        boolean hasSourceChanged = switch (key.definition().source()) {
-            case Source.Table _ -> !getChangedDates().isEmpty();
-            case Source.Derived derived -> derived.inputs().keySet().stream().anyMatch(this::hasChanged);
-        };
-        return !hasSourceChanged && !haveLookupsChanged();
+        return getChangedDates().isEmpty() && !haveLookupsChanged();
     }
 
     /** Returns the affected rows of a table source as they are at one of the two versions. */
@@ -60,10 +56,13 @@ final class AffectedRows {
                 : changedSql;
     }
 
-    /** Returns the dates of the affected rows of a table source. */
+    /** Returns the dates of the affected rows. */
     IntRanges getDates(Column dateColumn) {
         if (!haveLookupsChanged()) {
             return getChangedDates();
+        }
+        if (key.definition().source() instanceof Source.Derived) {
+            return key.dates();
         }
         String sql = "SELECT DISTINCT %s - DATE '1970-01-01' FROM %s AS r"
                 .formatted(quoteIdentifier(dateColumn.name()), getRowsSql(key.fromVersion()));
@@ -77,9 +76,14 @@ final class AffectedRows {
     }
 
     private IntRanges getChangedDates() {
-        return changedDatesByTable
-                .getOrDefault(getSourceTable(), IntRanges.EMPTY)
-                .intersect(key.dates());
+        Source source = key.definition().source();
+        Optional<String> datedTable = source.findDatedTable();
+        if (source instanceof Source.Derived derived
+                && derived.inputs().keySet().stream()
+                        .anyMatch(table -> !datedTable.equals(Optional.of(table)) && hasChanged(table))) {
+            return key.dates();
+        }
+        return datedTable.map(changedDatesByTable::get).orElse(IntRanges.EMPTY).intersect(key.dates());
     }
 
     private boolean haveLookupsChanged() {

@@ -84,7 +84,8 @@ public final class CellScanner {
             findCachedCells(inputs, key).ifPresent(chunks -> cacheCells(inputs, key, chunks));
             return;
         }
-        Optional<Column> dateKey = inputs.findDateColumn().filter(definition.keys()::contains);
+        Optional<Column> dateKey =
+                definition.source().findDateColumn(inputs.catalog()).filter(definition.keys()::contains);
         if (definition.isAdditive() && definition.source() instanceof Source.Table) {
             exportDiff(inputs, key, version -> inputs.getCellsSql(affected.getRowsSql(version), version), output);
         } else if (dateKey.isPresent()) {

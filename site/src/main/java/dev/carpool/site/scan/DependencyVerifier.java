@@ -52,6 +52,9 @@ public final class DependencyVerifier {
     /** Throws CHECK_VIOLATION if the rows at the transfer's toVersion contradict a dependency. */
     public void verify(ScanInputs inputs, TransferKey transfer) {
         AggregateDefinition definition = transfer.definition();
+        if (definition.source() instanceof Source.Derived derived) {
+            verifyTransactionDates(inputs, transfer, derived);
+        }
         for (Measure measure : definition.measures()) {
             if (measure.kind() != Measure.Kind.COUNT_DISTINCT) {
                 continue;
@@ -74,6 +77,39 @@ public final class DependencyVerifier {
                 }
             }
         }
+    }
+
+    /** A derived source that is grouped by date relies on the same dependency as a daily count of its transactions. */
+    private void verifyTransactionDates(ScanInputs inputs, TransferKey transfer, Source.Derived derived) {
+        Source.DatedInput input = derived.datedInput();
+        List<Expression> dateKeys = derived.findDateColumn(inputs.catalog()).stream()
+                .filter(transfer.definition().keys()::contains)
+                .map(Expression.class::cast)
+                .toList();
+        if (input == null || dateKeys.isEmpty()) {
+            return;
+        }
+        List<Expression> transactionKey = input.transactionKey().stream()
+                .<Expression>map(name -> new Expression.Column(
+                        name,
+                        inputs.catalog().getTable(input.table()).getColumn(name).type()))
+                .toList();
+        AggregateDefinition counts = new AggregateDefinition(
+                new Source.Table(input.table()),
+                List.of(),
+                dateKeys,
+                List.of(new Measure(Measure.Kind.COUNT_DISTINCT, transactionKey, List.of())),
+                dateKeys);
+        verify(
+                new ScanInputs(
+                        inputs.connection(),
+                        inputs.siteId(),
+                        inputs.catalog(),
+                        counts,
+                        inputs.reader(),
+                        inputs.references()),
+                new TransferKey(
+                        counts, transfer.dates(), transfer.fromVersion(), transfer.toVersion(), transfer.stamp()));
     }
 
     private static List<?> getContext(ScanInputs inputs, TransferKey transfer, Stream<Expression> expressions) {

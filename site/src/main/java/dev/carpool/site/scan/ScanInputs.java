@@ -33,7 +33,7 @@ public record ScanInputs(
     String getRowsSql(long version, IntRanges dates) {
         return switch (definition.source()) {
             case Source.Table table -> restrictRows(reader.getSnapshotSql(table.name(), version), dates);
-            case Source.Derived derived -> restrictRows(getDerivedSql(derived, version), IntRanges.ALL);
+            case Source.Derived derived -> addSiteColumn(getDerivedSql(derived, version, dates), "true");
         };
     }
 
@@ -102,10 +102,21 @@ public record ScanInputs(
                 : reader.getSnapshotSql(table, version);
     }
 
-    private String getDerivedSql(Source.Derived derived, long version) {
+    private String getDatesSql(Source.Derived derived, String table, IntRanges dates) {
+        return catalog.getTable(table)
+                .findDateColumn()
+                .filter(_ -> derived.findDatedTable().equals(Optional.of(table)))
+                .map(column -> DateRanges.toPredicateSql(quoteIdentifier(column.name()), dates))
+                .orElse("true");
+    }
+
+    private String getDerivedSql(Source.Derived derived, long version, IntRanges dates) {
         String tablesSql = derived.inputs().keySet().stream()
-                .map(table -> "%s AS NOT MATERIALIZED (SELECT * FROM %s AS t)"
-                        .formatted(quoteIdentifier(table), getTableSql(table, version)))
+                .map(table -> "%s AS NOT MATERIALIZED (SELECT * FROM %s AS t WHERE %s)"
+                        .formatted(
+                                quoteIdentifier(table),
+                                getTableSql(table, version),
+                                getDatesSql(derived, table, dates)))
                 .collect(Collectors.joining(", "));
         String columnsSql = derived.columns().stream()
                 .map(column -> quoteIdentifier(column.name()))

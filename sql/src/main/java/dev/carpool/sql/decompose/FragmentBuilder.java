@@ -61,10 +61,11 @@ final class FragmentBuilder {
                 rows,
                 Relations.getColumns(Predicates.concat(
                         rows.conjuncts(), request.streamExpressions().toList())),
-                catalog);
+                catalog,
+                allocator);
         Substitution toSource = Substitution.of(binding.columns());
         List<Expression> conjuncts = Predicates.splitConjuncts(
-                Predicates.concat(toSource.applyAll(rows.conjuncts()), binding.siteConjuncts()));
+                Predicates.concat(toSource.applyAll(rows.conjuncts()), binding.outerConjuncts()));
         Set<Column> nonNullColumns =
                 Relations.getColumns(toSource.applyAll(rows.getNullability(catalog).nonNullColumns().stream()
                         .filter(binding.columns()::containsKey)

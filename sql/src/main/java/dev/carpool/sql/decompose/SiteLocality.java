@@ -25,7 +25,9 @@ import dev.carpool.sql.rewrite.SelectBlock;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the subplans that are site-local: they cannot fail, and equal the union of their results at each site. */
 final class SiteLocality {
@@ -34,8 +36,29 @@ final class SiteLocality {
 
     private final Catalog catalog;
 
+    /** The name of the column by which each site table is partitioned, or null if it has none. */
+    private final Function<TableSchema, @Nullable String> partitionColumn;
+
     SiteLocality(Catalog catalog) {
+        this(catalog, TableSchema::siteColumn);
+    }
+
+    private SiteLocality(Catalog catalog, Function<TableSchema, @Nullable String> partitionColumn) {
         this.catalog = catalog;
+        this.partitionColumn = partitionColumn;
+    }
+
+    /**
+     * Returns the transaction key columns of a table for which a site-local subplan that scans only this site table is
+     * also the union of its results for each value.
+     */
+    List<String> findLocalTransactionKey(Relation relation, TableSchema table) {
+        return table.primaryKey().stream()
+                .filter(name -> isTransactionKey(table, name))
+                .filter(name -> new SiteLocality(catalog, _ -> name)
+                        .findSiteColumns(relation)
+                        .isPresent())
+                .toList();
     }
 
     /** Matches an optional safe Filter over a site table, or over a site-local subplan that should run at the sites. */
@@ -52,7 +75,7 @@ final class SiteLocality {
     }
 
     /**
-     * A derived source is shared only with equal subplans and has no date slices, so it must avoid shipping rows at a
+     * A derived source is shared only with equal subplans, so it must avoid shipping rows at a
      * fine grain. Aggregates by dimensions, and joins between them, stay ordinary fragments.
      */
     private boolean shouldRunAtSites(Relation relation) {
@@ -93,16 +116,19 @@ final class SiteLocality {
     }
 
     private boolean isTransactionKey(Scan scan, ScanColumn column) {
-        String name = column.storedName();
         return catalog.findTable(scan.name())
-                        .filter(table -> !table.isReference()
-                                && table.primaryKey().contains(name)
-                                && !name.equals(table.siteColumn()))
-                        .isPresent()
-                && !column.output().type().equals(SqlType.DATE)
+                .filter(table -> isTransactionKey(table, column.storedName()))
+                .isPresent();
+    }
+
+    private boolean isTransactionKey(TableSchema table, String name) {
+        return !table.isReference()
+                && table.primaryKey().contains(name)
+                && !name.equals(table.siteColumn())
+                && !table.getColumn(name).type().equals(SqlType.DATE)
                 && catalog.tables().stream()
-                        .noneMatch(table ->
-                                table.isReference() && table.primaryKey().contains(name));
+                        .noneMatch(other ->
+                                other.isReference() && other.primaryKey().contains(name));
     }
 
     /** Returns the outputs that equal the site id, if the relation is site-local. */
@@ -114,7 +140,7 @@ final class SiteLocality {
             case Scan scan ->
                 catalog.findTable(scan.name())
                         .filter(table -> !table.isReference())
-                        .map(table -> Relations.findScanColumn(scan, table.siteColumn()).stream()
+                        .map(table -> Relations.findScanColumn(scan, partitionColumn.apply(table)).stream()
                                 .collect(Collectors.toSet()));
             case Filter filter -> findSiteColumns(filter.input());
             case Project project ->

@@ -10,31 +10,34 @@ import dev.carpool.sql.plan.Relation.Filter;
 import dev.carpool.sql.plan.Relation.Join;
 import dev.carpool.sql.plan.Relation.JoinKind;
 import dev.carpool.sql.plan.Relation.Scan;
+import dev.carpool.sql.rewrite.ColumnAllocator;
 import dev.carpool.sql.rewrite.ColumnPruner;
 import dev.carpool.sql.rewrite.Predicates;
 import dev.carpool.sql.rewrite.Relations;
 import dev.carpool.sql.rewrite.Substitution;
 import dev.carpool.sql.write.RelationWriter;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link Source} of some {@link SiteRows}.
  *
  * @param columns for each column of the query, the source's column
- * @param siteConjuncts conjuncts on {@link Cells#SITE} that were moved out of a derived source
+ * @param outerConjuncts conjuncts on {@link Cells#SITE} or on dateColumn that were moved out of a derived source
  */
 record SourceBinding(
         Source source,
         Map<Column, Expression> columns,
-        List<Expression> siteConjuncts,
+        List<Expression> outerConjuncts,
         @Nullable Column dateColumn) {
     /** A derived source exposes usedColumns only. */
-    static SourceBinding of(SiteRows rows, Set<Column> usedColumns, Catalog catalog) {
+    static SourceBinding of(SiteRows rows, Set<Column> usedColumns, Catalog catalog, ColumnAllocator allocator) {
         Map<Column, Expression> columns = new HashMap<>();
         rows.siteColumns().forEach(column -> columns.put(column, toSiteValue(column)));
         if (rows.base() instanceof Scan scan) {
@@ -42,11 +45,9 @@ record SourceBinding(
                     .forEach(column -> columns.putIfAbsent(
                             column.output(),
                             new Column(column.storedName(), column.output().type())));
-            Column dateColumn = catalog.getTable(scan.name())
-                    .findDateColumn()
-                    .map(column -> new Column(column.name(), column.type()))
-                    .orElse(null);
-            return new SourceBinding(new Source.Table(scan.name()), columns, List.of(), dateColumn);
+            Source source = new Source.Table(scan.name());
+            return new SourceBinding(
+                    source, columns, List.of(), source.findDateColumn(catalog).orElse(null));
         }
         List<Expression> siteConjuncts = findRequiredSiteConjuncts(rows.base(), catalog);
         List<Column> output = rows.base().getOutput().stream()
@@ -55,16 +56,28 @@ record SourceBinding(
                         usedColumns.contains(column) && !rows.siteColumns().contains(column))
                 .toList();
         RelationWriter writer = new RelationWriter(catalog);
-        String sql =
-                writer.toSql(ColumnPruner.pruneTo(removeSiteConjuncts(rows.base(), siteConjuncts, catalog), output));
-        List<Column> sourceColumns = output.stream()
+        Relation relation = removeSiteConjuncts(rows.base(), siteConjuncts, catalog);
+        DateSlicing slicing = DateSlicing.find(relation, catalog, allocator).orElse(null);
+        List<Column> dateOutput =
+                Stream.ofNullable(slicing == null ? null : slicing.dateOutput()).toList();
+        String sql = writer.toSql(ColumnPruner.pruneTo(
+                slicing == null ? relation : slicing.relation(), Predicates.concat(output, dateOutput)));
+        List<Column> sourceColumns = new ArrayList<>(output.stream()
                 .map(column -> new Column(writer.getColumnName(column), column.type()))
-                .toList();
+                .toList());
         for (int index = 0; index < output.size(); index++) {
             columns.put(output.get(index), sourceColumns.get(index));
         }
+        if (slicing == null) {
+            return new SourceBinding(
+                    new Source.Derived(sql, sourceColumns, writer.getStoredColumns()), columns, siteConjuncts, null);
+        }
+        dateOutput.forEach(_ -> sourceColumns.add(slicing.dateColumn()));
         return new SourceBinding(
-                new Source.Derived(sql, sourceColumns, writer.getStoredColumns()), columns, siteConjuncts, null);
+                new Source.Derived(sql, sourceColumns, writer.getStoredColumns(), slicing.input()),
+                columns,
+                Predicates.concat(siteConjuncts, slicing.conjuncts()),
+                slicing.dateColumn());
     }
 
     private static Expression toSiteValue(Column siteColumn) {

@@ -12,6 +12,7 @@ import dev.carpool.core.expression.Expression.Lookup;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Encodes aggregate definitions with every level interned: a repeated definition costs one or two bytes, and a new one
@@ -88,6 +89,7 @@ final class DefinitionCodec {
                 output.writeString(derived.sql());
                 output.writeList(derived.columns(), expressions::write);
                 writeColumnMap(output, derived.inputs());
+                output.writeList(Stream.ofNullable(derived.datedInput()).toList(), this::writeDatedInput);
             }
         }
     }
@@ -96,7 +98,17 @@ final class DefinitionCodec {
         return input.readBoolean()
                 ? new Source.Table(strings.read(input))
                 : new Source.Derived(
-                        input.readString(), input.readList(in -> (Column) expressions.read(in)), readColumnMap(input));
+                        input.readString(),
+                        input.readList(in -> (Column) expressions.read(in)),
+                        readColumnMap(input),
+                        input.readList(in -> new Source.DatedInput(strings.read(in), stringLists.read(in))).stream()
+                                .findFirst()
+                                .orElse(null));
+    }
+
+    private void writeDatedInput(WireWriter output, Source.DatedInput datedInput) {
+        strings.write(output, datedInput.table());
+        stringLists.write(output, datedInput.transactionKey());
     }
 
     private void writeMeasure(WireWriter output, Measure measure) {
