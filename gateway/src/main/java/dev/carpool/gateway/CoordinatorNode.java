@@ -1,6 +1,7 @@
 package dev.carpool.gateway;
 
 import dev.carpool.coordinator.CoordinatorPeers;
+import dev.carpool.coordinator.HubProbe;
 import dev.carpool.coordinator.HubReachabilityCheck;
 import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.coordinator.membership.MembershipService;
@@ -25,7 +26,6 @@ import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
@@ -58,8 +58,7 @@ public final class CoordinatorNode implements Node {
                     hubs::startScheduler,
                     hubs,
                     hubs.getCaller(),
-                    () -> hubs.getCaller().getUnreachableHubs().size()
-                            < node.topology.get().hubs().size());
+                    HubProbe.create(hubs.getCaller(), node.topology));
         });
     }
 
@@ -68,7 +67,7 @@ public final class CoordinatorNode implements Node {
             NodeConfig config,
             LongFunction<QueryScheduler> schedulerFactory,
             ResultReader resultReader,
-            BooleanSupplier isAnyHubReachable) {
+            HubProbe hubProbe) {
         return create(
                 config,
                 node -> node.startServices(
@@ -76,7 +75,7 @@ public final class CoordinatorNode implements Node {
                         (term, _) -> schedulerFactory.apply(term),
                         resultReader,
                         node.addComponent(new HubConnections(config, node.topology)),
-                        isAnyHubReachable));
+                        hubProbe));
     }
 
     @Override
@@ -113,10 +112,10 @@ public final class CoordinatorNode implements Node {
             QueryScheduler.Factory schedulerFactory,
             ResultReader resultReader,
             HubCaller hubs,
-            BooleanSupplier isAnyHubReachable) {
+            HubProbe hubProbe) {
         CoordinatorPeers peers = addComponent(new CoordinatorPeers(config, topology, NodeAddress::rpcPort));
         QueryLog log = addComponent(QueryLog.start(config, topology));
-        addComponent(new HubReachabilityCheck(log, peers, isAnyHubReachable));
+        addComponent(new HubReachabilityCheck(log, peers, hubProbe));
         MembershipRoutes.addTo(
                 routes,
                 addComponent(new MembershipService(config, topology, log, peers, hubs, InstantSource.system())));

@@ -3,6 +3,7 @@ package dev.carpool.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.carpool.planner.protocol.CommitMark;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +16,7 @@ import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CoordinatorFailureTest {
@@ -91,22 +93,32 @@ class CoordinatorFailureTest {
 
     /** The only two copies of a query are on a node that is down and on a node that loses them. */
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void nodeWithEmptyOrOldDiskDoesNotElectLaggingNode(boolean isEmpty) throws Exception {
+    @CsvSource({"true, true", "false, true", "false, false"})
+    void nodeWithEmptyOrOldDiskDoesNotElectLaggingNode(boolean isEmpty, boolean keepsMarker) throws Exception {
         try (TestingCoordinators cluster = new TestingCoordinators(directory, 3, Map.of())) {
             int leader = cluster.getLeaderIndex(0);
             int restored = (leader + 1) % 3;
             int lagging = (leader + 2) % 3;
             Path dataDirectory = cluster.getConfig(restored).dataDirectory();
             Path backup = directory.resolve("backup");
+            Path marker = cluster.getConfig(restored).bootstrapMarker();
+            byte[] oldMarker = Files.readAllBytes(marker);
             copyDirectory(dataDirectory, backup);
             cluster.stopNode(lagging);
             List<String> queryIds = runQueries(cluster, restored, 3);
+            cluster.hubMark.set(CommitMark.NONE);
+            TestingCoordinators.waitUntil(
+                    "the leader reports its mark", () -> !cluster.hubMark.get().equals(CommitMark.NONE));
             cluster.stopNode(leader);
             cluster.stopNode(restored);
             FileUtils.deleteFully(dataDirectory);
             if (!isEmpty) {
                 Files.move(backup, dataDirectory);
+            }
+            if (keepsMarker) {
+                cluster.hubMark.set(CommitMark.NONE);
+            } else {
+                Files.write(marker, oldMarker);
             }
 
             cluster.startNode(restored);

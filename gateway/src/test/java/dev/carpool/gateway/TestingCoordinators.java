@@ -1,6 +1,8 @@
 package dev.carpool.gateway;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Json;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
@@ -9,6 +11,7 @@ import dev.carpool.core.config.Settings;
 import dev.carpool.core.config.Topology;
 import dev.carpool.core.config.User;
 import dev.carpool.core.config.User.UserRole;
+import dev.carpool.planner.protocol.CommitMark;
 import dev.carpool.transport.security.CertificateAuthority;
 import dev.carpool.transport.security.Credentials;
 import java.io.IOException;
@@ -31,7 +34,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -43,6 +48,8 @@ final class TestingCoordinators implements AutoCloseable {
     final TestingScheduler scheduler = new TestingScheduler();
     /** The node that reaches no hub, or -1. */
     volatile int indexWithoutHubs = -1;
+    /** The mark that the hubs hold. */
+    final AtomicReference<CommitMark> hubMark = new AtomicReference<>(CommitMark.NONE);
 
     private final HttpClient httpClient =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
@@ -116,7 +123,17 @@ final class TestingCoordinators implements AutoCloseable {
         nodesByIndex.put(
                 index,
                 CoordinatorNode.start(
-                        configs.get(index), scheduler::startScheduler, scheduler, () -> index != indexWithoutHubs));
+                        configs.get(index),
+                        scheduler::startScheduler,
+                        scheduler,
+                        (mark, _) -> List.of(exchangeMark(index, mark))));
+    }
+
+    private CompletableFuture<CommitMark> exchangeMark(int index, CommitMark mark) {
+        return index == indexWithoutHubs
+                ? CompletableFuture.failedFuture(new CarpoolException(ErrorCode.CONNECTION_FAILURE, "No hub"))
+                : CompletableFuture.completedFuture(
+                        hubMark.updateAndGet(current -> mark.equals(CommitMark.NONE) ? current : mark));
     }
 
     void stopNode(int index) {

@@ -6,6 +6,7 @@ import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.Topology;
+import dev.carpool.planner.protocol.CommitMark;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
@@ -144,9 +145,19 @@ public final class QueryLog implements AutoCloseable {
         return raft.getVoters();
     }
 
-    /** Ends this node's leadership. It starts no election until the others have had time for theirs. */
-    public CompletableFuture<?> stepDown() {
-        return raft.stepDown();
+    /** Makes a peer the leader, or else steps down. This node starts no election until the others have had theirs. */
+    public CompletableFuture<?> transferLeadership(String peerName) {
+        return raft.transferLeadership(peerName);
+    }
+
+    /** Returns the last entry that this node has applied. */
+    public CommitMark getCommitMark() {
+        return raft.getCommitMark();
+    }
+
+    /** Records an entry that a hub knows to be committed. Until it has caught up, this node elects no log without it. */
+    public void addCommitMark(CommitMark mark) {
+        raft.addCommitMark(mark);
     }
 
     /** Changes the Raft configuration. Only the leader can, and a new voter must be running. */
@@ -221,7 +232,7 @@ public final class QueryLog implements AutoCloseable {
                 }
                 raft.pollPeerPositions();
                 if (!raft.isDiskOutdated() && System.nanoTime() - graceEndNanos > 0) {
-                    raft.openGate();
+                    raft.trustDisk();
                 }
                 Thread.sleep(50);
             }

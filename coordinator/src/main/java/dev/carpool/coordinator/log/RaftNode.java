@@ -8,6 +8,7 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
+import dev.carpool.planner.protocol.CommitMark;
 import dev.carpool.transport.rpc.Empty;
 import dev.carpool.transport.rpc.Priority;
 import dev.carpool.transport.rpc.RpcMethod;
@@ -46,6 +47,7 @@ import org.apache.ratis.statemachine.StateMachine;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -59,6 +61,7 @@ final class RaftNode implements AutoCloseable {
     private static final RpcMethod<Empty, PeerPosition> GET_POSITION =
             new RpcMethod<>(69, "raft_get_position", Empty.class, PeerPosition.class, Priority.CONTROL);
     private static final Duration CANDIDACY_SUSPENSION = Duration.ofSeconds(5);
+    private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
 
     private final ClientId clientId = ClientId.randomId();
@@ -123,6 +126,11 @@ final class RaftNode implements AutoCloseable {
         return isDiskOutdated;
     }
 
+    /** Lets this node vote without its peers' positions, for a candidate that has the entries known to the hubs. */
+    void trustDisk() {
+        gate.trustDisk();
+    }
+
     /** Lets this node vote by Raft's ordinary rules. */
     void openGate() {
         gate.open();
@@ -166,21 +174,19 @@ final class RaftNode implements AutoCloseable {
         }
     }
 
-    CompletableFuture<?> stepDown() {
+    CompletableFuture<?> transferLeadership(String peerName) {
         transport.suspendCandidacy(CANDIDACY_SUSPENSION);
-        try {
-            // Ratis steps down when the request names no new leader.
-            return server.transferLeadershipAsync(new TransferLeadershipRequest(
-                            clientId,
-                            server.getId(),
-                            GROUP_ID,
-                            nextCallId.incrementAndGet(),
-                            null,
-                            CALL_TIMEOUT.toMillis()))
-                    .thenAccept(RaftNode::checkReply);
-        } catch (IOException e) {
-            return CompletableFuture.failedFuture(e);
-        }
+        // Ratis steps down when the request names no new leader.
+        return requestTransfer(RaftPeerId.valueOf(peerName)).exceptionallyCompose(_ -> requestTransfer(null));
+    }
+
+    CommitMark getCommitMark() {
+        TermIndex applied = division.getStateMachine().getLastAppliedTermIndex();
+        return new CommitMark(applied.getTerm(), applied.getIndex());
+    }
+
+    void addCommitMark(CommitMark mark) {
+        gate.addCommittedEntry(TermIndex.valueOf(mark.term(), mark.index()));
     }
 
     /** Sends an entry to the given leader. After a failure, the entry may or may not commit. */
@@ -195,6 +201,21 @@ final class RaftNode implements AutoCloseable {
         try (peers) {
             transport.refuseRequests();
             server.close();
+        }
+    }
+
+    private CompletableFuture<Void> requestTransfer(@Nullable RaftPeerId successor) {
+        try {
+            return server.transferLeadershipAsync(new TransferLeadershipRequest(
+                            clientId,
+                            server.getId(),
+                            GROUP_ID,
+                            nextCallId.incrementAndGet(),
+                            successor,
+                            TRANSFER_TIMEOUT.toMillis()))
+                    .thenAccept(RaftNode::checkReply);
+        } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
         }
     }
 

@@ -52,6 +52,7 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     private static final RpcMethod<Payload, Payload> REQUEST_VOTE = defineMethod(64, "request_vote");
     private static final RpcMethod<Payload, Payload> APPEND_ENTRIES = defineMethod(65, "append_entries");
     private static final RpcMethod<Payload, Payload> INSTALL_SNAPSHOT = defineMethod(66, "install_snapshot");
+    private static final RpcMethod<Payload, Payload> START_ELECTION = defineMethod(59, "start_election");
     private static final RpcMethod<Empty, Empty> PING =
             new RpcMethod<>(67, "raft_ping", Empty.class, Empty.class, Priority.CONTROL);
     private static final Duration VOTE_TIMEOUT = Duration.ofSeconds(1);
@@ -115,6 +116,7 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
             checkLeader(request.getLeaderTerm());
             return server.appendEntries(limitLeaderCommit(request));
         });
+        register(START_ELECTION, bytes -> server.startLeaderElection(StartLeaderElectionRequestProto.parseFrom(bytes)));
         register(INSTALL_SNAPSHOT, bytes -> {
             InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(bytes);
             checkLeader(request.getLeaderTerm());
@@ -156,7 +158,8 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     @Override
     public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
             throws IOException {
-        throw new IOException("Leadership transfer is not supported");
+        return StartLeaderElectionReplyProto.parseFrom(
+                send(START_ELECTION, request.getServerRequest(), request, VOTE_TIMEOUT));
     }
 
     @Override

@@ -13,10 +13,16 @@ import org.apache.ratis.server.protocol.TermIndex;
  * <p>A closed gate refuses all Raft messages until enough peers have reported their positions: so many that one of them
  * shares every majority that this node once belonged to. It then passes only what a node at the highest reported
  * position would accept. The gate opens when the node has caught up.
+ *
+ * <p>A disk that looks intact is trusted after a grace period, since two nodes of three must be able to restart without
+ * the third. It may still have been rolled back together with its marker, so the gate then passes only the candidates
+ * and leaders that reach the latest entry that a hub knows to be committed.
  */
 final class RecoveryGate {
     private final Supplier<Set<String>> peerNames;
     private final Map<String, PeerPosition> positionsByPeer = new HashMap<>();
+    private TermIndex committedEntry = TermIndex.INITIAL_VALUE;
+    private boolean isDiskTrusted;
     private boolean isOpen;
 
     /**
@@ -39,12 +45,18 @@ final class RecoveryGate {
         positionsByPeer.putIfAbsent(peerName, position);
     }
 
-    synchronized void open() {
-        isOpen = true;
+    synchronized void addCommittedEntry(TermIndex entry) {
+        if (entry.compareTo(committedEntry) > 0) {
+            committedEntry = entry;
+        }
     }
 
-    synchronized boolean isOpen() {
-        return isOpen;
+    synchronized void trustDisk() {
+        isDiskTrusted = true;
+    }
+
+    synchronized void open() {
+        isOpen = true;
     }
 
     synchronized boolean hasEnoughPositions() {
@@ -60,13 +72,17 @@ final class RecoveryGate {
 
     /** Returns whether this node may vote for a candidate, which may be this node itself. */
     synchronized boolean allowsVote(boolean isPreVote, long candidateTerm, TermIndex candidateLastEntry) {
+        if (isDiskTrusted && candidateLastEntry.compareTo(committedEntry) >= 0) {
+            return true;
+        }
         return allowsAll(position -> candidateLastEntry.compareTo(position.getLastEntry()) >= 0
                 && (isPreVote || candidateTerm > position.currentTerm()));
     }
 
     /** Returns whether this node may accept entries from a leader: it may have promised not to in a forgotten vote. */
     synchronized boolean allowsLeader(long leaderTerm) {
-        return allowsAll(position -> leaderTerm >= position.currentTerm());
+        return (isDiskTrusted && leaderTerm >= committedEntry.getTerm())
+                || allowsAll(position -> leaderTerm >= position.currentTerm());
     }
 
     private boolean allowsAll(Predicate<PeerPosition> condition) {

@@ -31,6 +31,7 @@ final class HubMonitor {
     private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(200);
     private static final Duration INVENTORY_INTERVAL = Duration.ofMillis(500);
     private static final Duration INVENTORY_TIMEOUT = Duration.ofSeconds(30);
+    private static final int RESULT_COPY_COUNT = 2;
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(30);
     /** How long a new leader waits for the slowest hub's inventory before it plans with the others. */
     private static final Duration STARTUP_WAIT = Duration.ofMillis(750);
@@ -39,6 +40,7 @@ final class HubMonitor {
     private final HubCalls calls;
     private final Topology topology;
     private final Duration hubTimeout;
+    private final SlowHubDetector slowHubs;
     private final Listener listener;
     private final Map<String, HubState> hubs = new LinkedHashMap<>();
     private final TrafficMonitor traffic = new TrafficMonitor();
@@ -56,11 +58,12 @@ final class HubMonitor {
         void onHubFailure(String hub, Failure failure);
     }
 
-    HubMonitor(EventLoop loop, HubCalls calls, Topology topology, Duration hubTimeout, Listener listener) {
+    HubMonitor(EventLoop loop, HubCalls calls, Topology topology, SchedulerOptions options, Listener listener) {
         this.loop = loop;
         this.calls = calls;
         this.topology = topology;
-        this.hubTimeout = hubTimeout;
+        hubTimeout = options.hubTimeout();
+        slowHubs = new SlowHubDetector(options.slowHubRoundTrip());
         this.listener = listener;
         topology.hubs().forEach(address -> hubs.put(address.name(), new HubState(address.name())));
         status = createStatus();
@@ -140,6 +143,8 @@ final class HubMonitor {
                     loop.schedule(HEARTBEAT_INTERVAL, () -> sendHeartbeat(hub));
                     hub.isResponsive = true;
                     hub.unreachableHubs = reply.unreachableHubs();
+                    hub.reportedSites = reply.connectedSites();
+                    slowHubs.addRoundTrip(hub.name, loop.getNanos() - sentAtNanos, loop.getNanos());
                     updateLiveHubs();
                     IntRanges lostSites = hub.connectedSites.subtract(reply.connectedSites());
                     hub.connectedSites =
@@ -155,6 +160,11 @@ final class HubMonitor {
                     boolean isBusy = loop.getNanos() - sentAtNanos >= hubTimeout.toNanos()
                             && calls.hasRepliedWithin(hub.name, hubTimeout.dividedBy(2));
                     hub.isResponsive &= isBusy;
+                    if (isBusy) {
+                        slowHubs.addRoundTrip(hub.name, loop.getNanos() - sentAtNanos, loop.getNanos());
+                    } else {
+                        slowHubs.removeHub(hub.name);
+                    }
                     if (hub.isLive && !isBusy) {
                         markFailed(hub, failure.message());
                     }
@@ -176,15 +186,40 @@ final class HubMonitor {
         for (HubState hub : responsive.stream().sorted(preference).toList()) {
             if (connected.stream().noneMatch(hub::isCutOffFrom)) {
                 connected.add(hub);
-                if (!hub.isLive) {
-                    LOG.info("Hub is live: hub={}", hub.name);
-                    hub.isLive = true;
-                    retained = null;
-                }
             } else if (hub.isLive) {
                 markFailed(hub, "disconnected from other hubs");
             }
         }
+        List<HubState> excluded = removeSlowHubs(connected);
+        for (HubState hub : connected) {
+            if (!hub.isLive) {
+                LOG.info("Hub is live: hub={}", hub.name);
+                hub.isLive = true;
+                retained = null;
+            }
+        }
+        excluded.stream().filter(hub -> hub.isLive).forEach(hub -> markFailed(hub, "slower than the other hubs"));
+    }
+
+    /**
+     * Removes and returns the slow hubs whose work can move: other hubs reach all their sites, and enough remain to
+     * store each result twice.
+     */
+    private List<HubState> removeSlowHubs(List<HubState> candidates) {
+        List<HubState> removed = new ArrayList<>();
+        for (HubState hub : List.copyOf(candidates)) {
+            if (slowHubs.isSlow(hub.name, loop.getNanos())
+                    && candidates.size() > RESULT_COPY_COUNT
+                    && candidates.stream()
+                            .filter(other -> !other.equals(hub))
+                            .map(other -> other.reportedSites)
+                            .reduce(IntRanges.EMPTY, IntRanges::union)
+                            .containsAll(hub.reportedSites)) {
+                candidates.remove(hub);
+                removed.add(hub);
+            }
+        }
+        return removed;
     }
 
     /**
@@ -267,6 +302,9 @@ final class HubMonitor {
         List<String> unreachableHubs = List.of();
         IntRanges connectedSites = IntRanges.EMPTY;
         IntRanges probedSites = IntRanges.EMPTY;
+        /** The sites in the last heartbeat, also while the hub is not live. */
+        IntRanges reportedSites = IntRanges.EMPTY;
+
         long statisticsTag;
         long retainedTag;
         List<Slice> retained = List.of();

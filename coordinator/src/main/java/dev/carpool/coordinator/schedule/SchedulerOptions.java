@@ -21,6 +21,7 @@ record SchedulerOptions(
         Duration versionInterval,
         Duration rerunAge,
         Duration hubTimeout,
+        Duration slowHubRoundTrip,
         TransferLimit transferLimit) {
     static SchedulerOptions from(Settings settings) {
         SharingMode sharing = settings.getSharingMode();
@@ -37,6 +38,7 @@ record SchedulerOptions(
                 Duration.ofMillis(settings.getLong("snapshot.interval_ms", 10_000)),
                 Duration.ofMillis(settings.getLong("snapshot.rerun_age_ms", 45_000)),
                 Duration.ofMillis(settings.getLong("scheduler.hub_timeout_ms", 2000)),
+                Duration.ofMillis(settings.getLong("scheduler.slow_hub_ms", 300)),
                 TransferLimit.from(settings));
     }
 }

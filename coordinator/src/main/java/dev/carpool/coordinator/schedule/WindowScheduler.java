@@ -79,7 +79,7 @@ final class WindowScheduler implements QueryScheduler {
         Topology topology = membership.getPlannedTopology();
         Events events = new Events();
         calls = new HubCalls(loop, environment.hubs);
-        monitor = new HubMonitor(loop, calls, topology, options.hubTimeout(), events);
+        monitor = new HubMonitor(loop, calls, topology, options, events);
         versions = new VersionSequence(loop, options.versionInterval());
         versions.observeCommit(membership.getSitesVersion());
         gatherer = new WindowGatherer(loop, options, this::closeWindowIfDue);

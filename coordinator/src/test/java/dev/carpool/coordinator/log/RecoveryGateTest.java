@@ -31,6 +31,22 @@ class RecoveryGateTest {
     }
 
     @Test
+    void trustedDiskElectsOnlyALogWithTheCommittedEntryUntilEveryPeerHasReported() {
+        RecoveryGate gate = new RecoveryGate(() -> Set.of("a", "b"));
+        gate.addCommittedEntry(TermIndex.valueOf(2, 9));
+        gate.trustDisk();
+        gate.addPosition("a", new PeerPosition(1, 1, 5, false));
+
+        assertThat(gate.allowsVote(false, 3, TermIndex.valueOf(1, 5))).isFalse();
+        assertThat(gate.allowsVote(false, 3, TermIndex.valueOf(2, 9))).isTrue();
+        assertThat(gate.allowsLeader(1)).isFalse();
+        assertThat(gate.allowsLeader(2)).isTrue();
+
+        gate.addPosition("b", new PeerPosition(1, 1, 5, false));
+        assertThat(gate.allowsVote(false, 3, TermIndex.valueOf(1, 5))).isTrue();
+    }
+
+    @Test
     void peerThatLostStateDoesNotCountAmongFiveNodes() {
         RecoveryGate gate = new RecoveryGate(() -> Set.of("a", "b", "c", "wiped"));
         gate.addPosition("a", new PeerPosition(1, 1, 5, false));

@@ -91,6 +91,8 @@ final class TestingHubs implements HubCaller {
         long term;
         boolean isDown;
         boolean isPaused;
+        /** The time that the hub's link adds to each message. */
+        Duration linkDelay = Duration.ZERO;
     }
 
     TestingHubs(TestingEventLoop loop, Random random, Topology topology) {
@@ -160,7 +162,9 @@ final class TestingHubs implements HubCaller {
     private void transmit(Hub hub, CompletableFuture<?> call, Runnable delivery) {
         boolean isLost = random.nextDouble() < lossProbability;
         loop.schedule(
-                Duration.ofNanos(random.nextLong(100_000, random.nextInt(50) == 0 ? 80_000_000 : 2_000_000)), () -> {
+                Duration.ofNanos(random.nextLong(100_000, random.nextInt(50) == 0 ? 80_000_000 : 2_000_000))
+                        .plus(hub.linkDelay),
+                () -> {
                     if (hub.isDown || isLost) {
                         call.completeExceptionally(createConnectionFailure());
                     } else if (hub.isPaused) {

@@ -58,6 +58,59 @@ class WindowSchedulerTest {
     }
 
     @Test
+    void avoidsASlowHubUntilItHasRecovered() {
+        simulation.runFor(SECOND);
+        simulation.hubs.hubs.get("hub-1").linkDelay = Duration.ofMillis(300);
+        simulation.runFor(Duration.ofSeconds(2));
+        Submission submission = simulation.submit("SELECT 1", Sites.ALL);
+        simulation.runFor(Duration.ofMillis(250));
+
+        assertThat(submission.outcome).isCompleted();
+        assertThat(getLiveHubs()).containsExactly("hub-2", "hub-3");
+
+        simulation.hubs.hubs.get("hub-1").linkDelay = Duration.ZERO;
+        simulation.runFor(Duration.ofSeconds(12));
+
+        assertThat(getLiveHubs()).containsExactly("hub-1", "hub-2", "hub-3");
+    }
+
+    @Test
+    void usesASlowHubAgainWhenAnotherFails() {
+        simulation.hubs.hubs.get("hub-1").linkDelay = Duration.ofMillis(300);
+        simulation.runFor(Duration.ofSeconds(3));
+        assertThat(getLiveHubs()).containsExactly("hub-2", "hub-3");
+
+        simulation.hubs.crashHub("hub-2");
+        simulation.runFor(SECOND);
+
+        assertThat(getLiveHubs()).containsExactly("hub-1", "hub-3");
+    }
+
+    @Test
+    void keepsEveryHubWhenMostAreSlowOrOnePausesOnce() {
+        simulation.runFor(SECOND);
+        simulation.hubs.pauseHub("hub-1");
+        simulation.runFor(Duration.ofMillis(1500));
+        simulation.hubs.recoverHub("hub-1");
+        simulation.runFor(SECOND);
+        assertThat(getLiveHubs()).hasSize(3);
+
+        simulation.hubs.hubs.get("hub-1").linkDelay = Duration.ofMillis(300);
+        simulation.hubs.hubs.get("hub-2").linkDelay = Duration.ofMillis(200);
+        simulation.runFor(Duration.ofSeconds(5));
+        assertThat(getLiveHubs()).hasSize(3);
+    }
+
+    private List<String> getLiveHubs() {
+        return ((List<?>) simulation.scheduler.getStatus().get("hubs"))
+                .stream()
+                        .map(ClusterStatus.HubStatus.class::cast)
+                        .filter(ClusterStatus.HubStatus::live)
+                        .map(ClusterStatus.HubStatus::name)
+                        .toList();
+    }
+
+    @Test
     void startsTheQueriesOfEachUserInTurnUnderARunningLimit() {
         simulation.scheduler.setRunningLimit(2);
         List<Submission> heavy = IntStream.range(0, 40)

@@ -9,6 +9,7 @@ import dev.carpool.hub.result.ResultLog;
 import dev.carpool.hub.result.ResultRepairer;
 import dev.carpool.hub.result.ResultReplicator;
 import dev.carpool.hub.store.AggregateStore;
+import dev.carpool.planner.protocol.CommitMark;
 import dev.carpool.planner.protocol.FetchFragment;
 import dev.carpool.planner.protocol.Heartbeat;
 import dev.carpool.planner.protocol.HubCaller;
@@ -125,6 +126,7 @@ public final class HubExecutor implements AutoCloseable {
     public void registerMethods(RpcHandlers handlers) {
         handlers.addListener(traffic);
         RpcHandlers forCoordinators = handlers.restrictTo(topology::isCoordinator);
+        CommitMark.register(handlers, topology);
         PublishTopology.register(handlers, topology, gateway::getConnectedSites);
         forCoordinators.register(HubMethods.HEARTBEAT, (request, _) -> handleHeartbeat(request));
         forCoordinators.register(HubMethods.GET_INVENTORY, (request, _) -> inventory.getInventory(request));

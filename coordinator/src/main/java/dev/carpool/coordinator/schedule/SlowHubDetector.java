@@ -1,0 +1,82 @@
+package dev.carpool.coordinator.schedule;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Finds the hubs that are live but much slower than their peers, from the round trips of the heartbeats. A congested
+ * link and a starved process both delay those. A single pause does not count, nor does a delay of most hubs.
+ */
+final class SlowHubDetector {
+    private static final int SAMPLE_COUNT = 4;
+    private static final int MIN_SLOW_SAMPLE_COUNT = 2;
+    private static final int MIN_RATIO_TO_PEERS = 8;
+    /** A congested link looks healthy once it is idle, so each further detection doubles the exclusion. */
+    private static final Duration MIN_EXCLUSION = Duration.ofSeconds(10);
+
+    private static final Duration MAX_EXCLUSION = Duration.ofSeconds(320);
+
+    private final long slowRoundTripNanos;
+    private final Map<String, History> historiesByHub = new HashMap<>();
+
+    private static final class History {
+        final Deque<Long> roundTripsNanos = new ArrayDeque<>();
+        long exclusionNanos;
+        long detectedAtNanos;
+
+        long getTotalNanos() {
+            return roundTripsNanos.stream().mapToLong(Long::longValue).sum();
+        }
+
+        boolean isExcluded(long nowNanos) {
+            return exclusionNanos > 0 && nowNanos - detectedAtNanos < exclusionNanos;
+        }
+    }
+
+    SlowHubDetector(Duration slowRoundTrip) {
+        slowRoundTripNanos = slowRoundTrip.toNanos();
+    }
+
+    void addRoundTrip(String hub, long roundTripNanos, long nowNanos) {
+        History history = historiesByHub.computeIfAbsent(hub, _ -> new History());
+        history.roundTripsNanos.addLast(roundTripNanos);
+        if (history.roundTripsNanos.size() > SAMPLE_COUNT) {
+            history.roundTripsNanos.removeFirst();
+        }
+        if (roundTripNanos > slowRoundTripNanos && isOutlier(hub, history)) {
+            if (!history.isExcluded(nowNanos)) {
+                boolean isRepeated = nowNanos - history.detectedAtNanos < 2 * MAX_EXCLUSION.toNanos();
+                history.exclusionNanos = Math.clamp(
+                        isRepeated ? 2 * history.exclusionNanos : 0, MIN_EXCLUSION.toNanos(), MAX_EXCLUSION.toNanos());
+            }
+            history.detectedAtNanos = nowNanos;
+        }
+    }
+
+    /** Forgets a hub that has failed: its next process starts without an exclusion. */
+    void removeHub(String hub) {
+        historiesByHub.remove(hub);
+    }
+
+    boolean isSlow(String hub, long nowNanos) {
+        History history = historiesByHub.get(hub);
+        return history != null && history.isExcluded(nowNanos);
+    }
+
+    private boolean isOutlier(String hub, History history) {
+        long slowSampleCount = history.roundTripsNanos.stream()
+                .filter(nanos -> nanos > slowRoundTripNanos)
+                .count();
+        long[] peerTotalsNanos = historiesByHub.entrySet().stream()
+                .filter(entry -> !entry.getKey().equals(hub))
+                .mapToLong(entry -> entry.getValue().getTotalNanos())
+                .sorted()
+                .toArray();
+        return slowSampleCount >= MIN_SLOW_SAMPLE_COUNT
+                && peerTotalsNanos.length > 0
+                && history.getTotalNanos() > MIN_RATIO_TO_PEERS * peerTotalsNanos[peerTotalsNanos.length / 2];
+    }
+}
