@@ -1,0 +1,166 @@
+package dev.carpool.storage.columnar;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.core.expression.Expression.Lookup;
+import dev.carpool.core.expression.Expressions;
+import dev.carpool.storage.Database;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Creates and caches the code maps of expressions over one column. An expression is split at its lookups, so that
+ * {@code products[product].supplier = 7} is evaluated for each supplier, not for each product, and a change of the
+ * products repeats only the lookup.
+ */
+final class CodeMapCache {
+    private static final String ARGUMENT_NAME = "$argument";
+    private static final int ENTRY_OVERHEAD_BYTES = 2048;
+    private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(30);
+
+    private final Database database;
+    private final Catalog catalog;
+    private final Cache<Key, Entry> cache;
+
+    /** Dictionaries compare by identity. In expressions, the column with the input's values has ARGUMENT_NAME. */
+    private record Key(
+            Class<?> type, ValueDictionary input, List<Expression> conjuncts, List<Expression> keys, long version) {}
+
+    /** {@code inputSize} is the size of the input when the entry was weighed. */
+    private record Entry(Object value, int inputSize) {}
+
+    CodeMapCache(Database database, Catalog catalog, long maxBytes) {
+        this.database = database;
+        this.catalog = catalog;
+        this.cache = Caffeine.newBuilder()
+                .maximumWeight(maxBytes)
+                .weigher(CodeMapCache::estimateBytes)
+                .expireAfterAccess(IDLE_TIMEOUT)
+                .executor(Runnable::run)
+                .build();
+    }
+
+    /** Returns the map of conjuncts and keys that read no other column than {@code column}. */
+    TupleMap getTupleMap(
+            Column column,
+            ValueDictionary input,
+            List<Expression> conjuncts,
+            List<Expression> keys,
+            @Nullable LookupTables tables) {
+        Supplier<TupleMap> factory = () -> new TupleMap(
+                input,
+                conjuncts.stream()
+                        .map(conjunct -> getCodedExpression(column, input, conjunct, tables))
+                        .toList(),
+                keys.stream()
+                        .map(key -> getCodedExpression(column, input, key, tables))
+                        .toList());
+        return getOrCreate(
+                new Key(
+                        TupleMap.class,
+                        input,
+                        toArgumentExpressions(conjuncts, column),
+                        toArgumentExpressions(keys, column),
+                        getVersion(Stream.concat(conjuncts.stream(), keys.stream()), tables)),
+                TupleMap.class,
+                factory);
+    }
+
+    /** Returns the maps of an expression that reads no other column than {@code column}. */
+    CodedExpression getCodedExpression(
+            Column column, ValueDictionary input, Expression expression, @Nullable LookupTables tables) {
+        if (expression instanceof Column) {
+            return new CodedExpression(List.of(), input);
+        }
+        List<Expression> operands = streamOperands(expression).distinct().toList();
+        Expression operand = operands.size() == 1 ? operands.getFirst() : column;
+        CodedExpression source = getCodedExpression(column, input, operand, tables);
+        Expression function = toArgumentExpression(expression, operand);
+        ValueDictionary values = source.values();
+        ExpressionMap map = getOrCreate(
+                new Key(
+                        ExpressionMap.class,
+                        values,
+                        List.of(),
+                        List.of(function),
+                        getVersion(Stream.of(function), tables)),
+                ExpressionMap.class,
+                () -> new ExpressionMap(
+                        database, catalog, toArgument(operand), function, values, getOutput(values, function)));
+        return new CodedExpression(
+                Stream.concat(source.maps().stream(), Stream.of(map)).toList(), map.output);
+    }
+
+    /** All versions of a function share their results' dictionary, so that the maps over it stay valid. */
+    private ValueDictionary getOutput(ValueDictionary input, Expression function) {
+        return getOrCreate(
+                new Key(ValueDictionary.class, input, List.of(), List.of(function), 0),
+                ValueDictionary.class,
+                () -> new ValueDictionary(function.type()));
+    }
+
+    /** The factory runs outside the cache's locks, since it reads the cache. An entry is weighed again as it grows. */
+    private <T> T getOrCreate(Key key, Class<T> type, Supplier<T> factory) {
+        Entry entry = cache.getIfPresent(key);
+        int inputSize = key.input().size();
+        if (entry == null) {
+            Entry created = new Entry(factory.get(), inputSize);
+            entry = Objects.requireNonNullElse(cache.asMap().putIfAbsent(key, created), created);
+        } else if (inputSize > 2L * entry.inputSize()) {
+            cache.put(key, new Entry(entry.value(), inputSize));
+        }
+        return type.cast(entry.value());
+    }
+
+    /** Returns the outermost columns, and lookups that read a column, below an expression. */
+    private static Stream<Expression> streamOperands(Expression expression) {
+        return expression.getChildren().stream()
+                .flatMap(child -> child instanceof Column
+                                || (child instanceof Lookup
+                                        && Expressions.streamColumns(child)
+                                                .findAny()
+                                                .isPresent())
+                        ? Stream.of(child)
+                        : streamOperands(child));
+    }
+
+    private static List<Expression> toArgumentExpressions(List<Expression> expressions, Expression operand) {
+        return expressions.stream()
+                .map(expression -> toArgumentExpression(expression, operand))
+                .toList();
+    }
+
+    private static Expression toArgumentExpression(Expression expression, Expression operand) {
+        return expression.equals(operand)
+                ? toArgument(operand)
+                : expression.mapChildren(child -> toArgumentExpression(child, operand));
+    }
+
+    private static Column toArgument(Expression operand) {
+        return new Column(ARGUMENT_NAME, operand.type());
+    }
+
+    private static long getVersion(Stream<Expression> expressions, @Nullable LookupTables tables) {
+        return expressions
+                .flatMap(Expressions::streamLookups)
+                .mapToLong(
+                        lookup -> Objects.requireNonNull(tables).getLastChangeVersion(lookup.table(), lookup.column()))
+                .max()
+                .orElse(0);
+    }
+
+    private static int estimateBytes(Key key, Entry entry) {
+        long bytesPerValue = Integer.BYTES
+                * (entry.value() instanceof ValueDictionary
+                        ? 6L
+                        : 2L + key.keys().size());
+        return (int) Math.min(Integer.MAX_VALUE, ENTRY_OVERHEAD_BYTES + bytesPerValue * entry.inputSize());
+    }
+}

@@ -1,0 +1,66 @@
+package dev.carpool.storage.columnar;
+
+import dev.carpool.core.IntRanges;
+import dev.carpool.transport.codec.ColumnVector;
+import java.util.Arrays;
+
+/** The runs of equal dates in rows that are sorted by date. */
+final class DateRuns {
+    static final DateRuns NONE = new DateRuns(new int[0], new int[] {0});
+
+    /** Ascending days since 1970-01-01. */
+    final int[] dates;
+
+    /** The first row of each run, then the row count. */
+    final int[] starts;
+
+    DateRuns(int[] dates, int[] starts) {
+        this.dates = dates;
+        this.starts = starts;
+    }
+
+    /** Sorts by counting, which keeps the order within a date. It fills sortedRows with the input row of each row. */
+    static DateRuns sort(ColumnVector vector, int[] sortedRows) {
+        if (!(vector instanceof ColumnVector.Longs days) || days.findNextNull(0) >= 0) {
+            throw new IllegalArgumentException("The date column of a block must hold dates without NULLs");
+        }
+        LongIndex index = new LongIndex();
+        int[] dateIndexes = new int[days.size()];
+        for (int row = 0; row < dateIndexes.length; row++) {
+            dateIndexes[row] = index.add(days.get(row));
+        }
+        int[] nextRows = new int[index.size()];
+        for (int dateIndex : dateIndexes) {
+            nextRows[dateIndex]++;
+        }
+        int[] dates = new int[index.size()];
+        Arrays.setAll(dates, dateIndex -> Math.toIntExact(index.getKey(dateIndex)));
+        Arrays.sort(dates);
+        int[] starts = new int[dates.length + 1];
+        for (int run = 0; run < dates.length; run++) {
+            int dateIndex = index.add(dates[run]);
+            starts[run + 1] = starts[run] + nextRows[dateIndex];
+            nextRows[dateIndex] = starts[run];
+        }
+        for (int row = 0; row < dateIndexes.length; row++) {
+            sortedRows[nextRows[dateIndexes[row]]++] = row;
+        }
+        return new DateRuns(dates, starts);
+    }
+
+    /** Returns the first run in a range of {@code ranges}. */
+    int findStartRun(IntRanges ranges, int rangeIndex) {
+        return findRun(ranges.getStart(rangeIndex));
+    }
+
+    /** Returns the run after a range. The greatest bound is an open end, which includes the date infinity. */
+    int findEndRun(IntRanges ranges, int rangeIndex) {
+        int end = ranges.getEnd(rangeIndex);
+        return end == Integer.MAX_VALUE ? dates.length : findRun(end);
+    }
+
+    private int findRun(int date) {
+        int index = Arrays.binarySearch(dates, date);
+        return index >= 0 ? index : -index - 1;
+    }
+}

@@ -1,0 +1,90 @@
+package dev.carpool.storage.columnar;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.aggregate.LookupJoins;
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.storage.ChunkIo;
+import dev.carpool.storage.ChunkScan;
+import dev.carpool.storage.Database;
+import dev.carpool.transport.codec.ChunkCodec;
+import dev.carpool.transport.codec.ColumnBatch;
+import dev.carpool.transport.codec.ColumnVector;
+import dev.carpool.transport.codec.Compression;
+import io.micrometer.core.instrument.Metrics;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** Maps the code of each input value to the code of an expression's result. DuckDB evaluates the expression. */
+final class ExpressionMap extends CodeMap {
+    private static final Column CODE = new Column("$code", SqlType.INTEGER);
+    private static final int CHUNK_ROWS = 131_072;
+    private static final String DATA_EXCEPTION_CLASS = "22";
+
+    final ValueDictionary output;
+    private final Database database;
+    private final Catalog catalog;
+    private final Column argument;
+    private final Expression expression;
+
+    /** {@code argument} is the only column that {@code expression} may read, and has the values of {@code input}. */
+    ExpressionMap(
+            Database database,
+            Catalog catalog,
+            Column argument,
+            Expression expression,
+            ValueDictionary input,
+            ValueDictionary output) {
+        super(input);
+        this.database = database;
+        this.catalog = catalog;
+        this.argument = argument;
+        this.expression = expression;
+        this.output = output;
+    }
+
+    @Override
+    int[] computeEntries(int start, int end, @Nullable LookupTables tables) {
+        Metrics.counter("carpool.columnar.statements").increment();
+        int[] entries = new int[end - start];
+        LookupJoins joins =
+                new LookupJoins(catalog, table -> Objects.requireNonNull(tables).getRelationSql(table));
+        try (ChunkScan scan = ChunkScan.open(List.of(CODE, argument), encodeInput(start, end))) {
+            String sql = "SELECT %s, %s%s"
+                    .formatted(joins.toSql(CODE), joins.toSql(expression), joins.getFromSql(scan.getRelationSql()));
+            database.run(connection ->
+                    ChunkIo.exportBatches(connection, sql, List.of(CODE.type(), expression.type()), batch -> {
+                        ColumnVector.Longs inputCodes =
+                                (ColumnVector.Longs) batch.columns().getFirst();
+                        long[] outputCodes = output.encode(batch.columns().getLast());
+                        for (int row = 0; row < outputCodes.length; row++) {
+                            entries[(int) inputCodes.get(row) - start] = (int) outputCodes[row];
+                        }
+                    }));
+        } catch (CarpoolException e) {
+            // The dictionary has the values of other queries' rows, whose errors must not reach this one.
+            if (e.getCode().getSqlState().startsWith(DATA_EXCEPTION_CLASS)) {
+                throw new UnsupportedAggregationException("A dictionary value raises an error: " + e.getMessage());
+            }
+            throw e;
+        }
+        return entries;
+    }
+
+    private List<byte[]> encodeInput(int start, int end) {
+        List<byte[]> chunks = new ArrayList<>();
+        for (int first = start; first < end; first += CHUNK_ROWS) {
+            long[] codes =
+                    LongStream.range(first, Math.min(end, first + CHUNK_ROWS)).toArray();
+            chunks.add(ChunkCodec.encode(
+                    new ColumnBatch(codes.length, List.of(ColumnVector.Longs.of(codes), input.decode(codes))),
+                    Compression.FAST));
+        }
+        return chunks;
+    }
+}

@@ -1,0 +1,10 @@
+package dev.carpool.storage.columnar;
+
+/** The tables that expressions look up, at one snapshot. */
+public interface LookupTables {
+    /** Returns a relation, valid after FROM and before an alias, with the table's columns. */
+    String getRelationSql(String table);
+
+    /** Returns the last version, at most this snapshot's, that changed the column or the table's set of keys. */
+    long getLastChangeVersion(String table, String column);
+}

@@ -1,0 +1,10 @@
+package dev.carpool.storage.columnar;
+
+/** The columnar engine cannot compute an aggregate exactly. The caller computes it with SQL instead. */
+public final class UnsupportedAggregationException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    UnsupportedAggregationException(String reason) {
+        super(reason, null, false, false);
+    }
+}

@@ -1,0 +1,189 @@
+package dev.carpool.storage.columnar;
+
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.transport.codec.ColumnVector;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Numbers the distinct values of a column from 0, NULL included. Two values have the same code if {@link
+ * SqlType#toIdentitySql} matches them. It only grows, so a code never changes. It is thread-safe.
+ */
+public final class ValueDictionary {
+    private static final int TEXT_OVERHEAD_BYTES = 96;
+
+    private final SqlType type;
+    private final LongIndex numberIndex = new LongIndex();
+    private final Map<String, Integer> codesByText = new HashMap<>();
+    private int[] codesByNumberIndex = {};
+    private volatile long[] numbers = {};
+    private @Nullable String[] texts = {};
+    private volatile int nullCode = -1;
+    private volatile boolean hasOnlyNumbers = true;
+    private volatile int size;
+    private long textBytes;
+
+    public ValueDictionary(SqlType type) {
+        this.type = type;
+    }
+
+    public int size() {
+        return size;
+    }
+
+    /** Estimates the heap that the dictionary occupies. */
+    public synchronized long getByteCount() {
+        return numberIndex.getByteCount() + (long) (Long.BYTES + Integer.BYTES) * numbers.length + textBytes;
+    }
+
+    /** Returns the code of each value, and adds the values that are new. */
+    synchronized long[] encode(ColumnVector vector) {
+        long[] codes = new long[vector.size()];
+        switch (vector) {
+            case ColumnVector.Longs longs -> {
+                int nullRow = longs.findNextNull(0);
+                for (int row = 0; row < codes.length; row++) {
+                    if (row == nullRow) {
+                        codes[row] = addNull();
+                        nullRow = longs.findNextNull(row + 1);
+                    } else {
+                        codes[row] = addNumber(longs.get(row));
+                    }
+                }
+            }
+            case ColumnVector.Texts strings -> {
+                for (int row = 0; row < codes.length; row++) {
+                    String text = strings.get(row);
+                    codes[row] = text == null ? addNull() : addText(text);
+                }
+            }
+        }
+        return codes;
+    }
+
+    /** Returns the values of codes. Decimals are text if one of them exceeds 64 bits. */
+    synchronized ColumnVector decode(long[] codes) {
+        boolean isText = type.isExactNumber()
+                ? !codesByText.isEmpty() && Arrays.stream(codes).anyMatch(code -> getText((int) code) != null)
+                : isTextType(type);
+        long[] source = numbers;
+        int missingCode = nullCode;
+        if (isText) {
+            List<@Nullable String> values = new ArrayList<>(codes.length);
+            for (long code : codes) {
+                String text = getText((int) code);
+                values.add(text != null || code == missingCode ? text : Long.toString(source[(int) code]));
+            }
+            return new ColumnVector.Texts(values);
+        }
+        long[] values = new long[codes.length];
+        BitSet nulls = new BitSet();
+        for (int row = 0; row < codes.length; row++) {
+            if (codes[row] == missingCode) {
+                nulls.set(row);
+            } else {
+                values[row] = source[(int) codes[row]];
+            }
+        }
+        return new ColumnVector.Longs(values, nulls);
+    }
+
+    /** Returns the value of each existing code, with {@link PackedColumn#NULL} for NULL. The array is shared. */
+    long[] getNumbers() {
+        if (!hasOnlyNumbers) {
+            throw new UnsupportedAggregationException("A value is not a 64-bit integer: type=" + type.getDuckDbType());
+        }
+        return numbers;
+    }
+
+    /** Returns the code of NULL, or -1 if no value was NULL. */
+    int getNullCode() {
+        return nullCode;
+    }
+
+    /** Returns whether vectors of a type hold text. */
+    static boolean isTextType(SqlType type) {
+        return !isOrderedInteger(type) && type.kind() != SqlType.Kind.REAL && type.kind() != SqlType.Kind.DOUBLE;
+    }
+
+    /** Returns whether the values of a type compare like the integers that represent them. */
+    static boolean isOrderedInteger(SqlType type) {
+        return switch (type.kind()) {
+            case BOOLEAN, DATE, TIMESTAMP, TIMESTAMPTZ -> true;
+            default -> type.isExactNumber();
+        };
+    }
+
+    private int addNull() {
+        if (nullCode < 0) {
+            nullCode = append(PackedColumn.NULL);
+        }
+        return nullCode;
+    }
+
+    private int addNumber(long value) {
+        long number = type.hasDistinctEqualValues() ? removeNanPayload(value) : value;
+        int previousSize = numberIndex.size();
+        int index = numberIndex.add(number);
+        if (index == previousSize) {
+            if (index == codesByNumberIndex.length) {
+                codesByNumberIndex = Arrays.copyOf(codesByNumberIndex, 2 * index + 4);
+            }
+            if (number == PackedColumn.NULL) {
+                hasOnlyNumbers = false;
+            }
+            codesByNumberIndex[index] = append(number);
+        }
+        return codesByNumberIndex[index];
+    }
+
+    private int addText(String text) {
+        Integer existingCode = codesByText.get(text);
+        if (existingCode != null) {
+            return existingCode;
+        }
+        if (type.isExactNumber() && new BigInteger(text).bitLength() < Long.SIZE) {
+            return addNumber(Long.parseLong(text));
+        }
+        hasOnlyNumbers = false;
+        int code = append(0);
+        if (code >= texts.length) {
+            texts = Arrays.copyOf(texts, numbers.length);
+        }
+        texts[code] = text;
+        codesByText.put(text, code);
+        textBytes += TEXT_OVERHEAD_BYTES + text.length();
+        return code;
+    }
+
+    private int append(long number) {
+        int code = size;
+        long[] target = code < numbers.length ? numbers : Arrays.copyOf(numbers, 2 * code + 4);
+        target[code] = number;
+        numbers = target;
+        size = code + 1;
+        return code;
+    }
+
+    private @Nullable String getText(int code) {
+        return code < texts.length ? texts[code] : null;
+    }
+
+    /** The text of a NaN shows its sign, but not its payload. */
+    private long removeNanPayload(long bits) {
+        if (type.kind() == SqlType.Kind.REAL) {
+            return Float.isNaN(Float.intBitsToFloat((int) bits))
+                    ? ((int) bits & Integer.MIN_VALUE) | Float.floatToIntBits(Float.NaN)
+                    : bits;
+        }
+        return Double.isNaN(Double.longBitsToDouble(bits))
+                ? (bits & Long.MIN_VALUE) | Double.doubleToLongBits(Double.NaN)
+                : bits;
+    }
+}

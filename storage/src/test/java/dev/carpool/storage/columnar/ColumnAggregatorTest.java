@@ -1,0 +1,313 @@
+package dev.carpool.storage.columnar;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.DateRanges;
+import dev.carpool.core.aggregate.Measure;
+import dev.carpool.core.aggregate.Measure.Kind;
+import dev.carpool.core.aggregate.Rollup;
+import dev.carpool.core.aggregate.Source;
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.ColumnSchema;
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Call;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.core.expression.Expression.Literal;
+import dev.carpool.core.expression.Expression.Lookup;
+import dev.carpool.core.expression.Expressions;
+import dev.carpool.storage.ChunkIo;
+import dev.carpool.storage.ChunkScan;
+import dev.carpool.storage.Database;
+import dev.carpool.transport.codec.ChunkCodec;
+import dev.carpool.transport.codec.ColumnBatch;
+import dev.carpool.transport.codec.Compression;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Compares the engine with {@link Rollup#toSql} on the same rows. */
+class ColumnAggregatorTest {
+    private static final Column DAY = new Column("day", SqlType.DATE);
+    private static final Column PRODUCT = new Column("product", SqlType.INTEGER);
+    private static final Column CHANNEL = new Column("channel", SqlType.TEXT);
+    private static final Column RECEIPT = new Column("receipt", SqlType.BIGINT);
+    private static final Column AMOUNT = new Column("amount", SqlType.numeric(30, 2));
+    private static final Column UNITS = new Column("units", SqlType.SMALLINT);
+    private static final Column RATE = new Column("rate", SqlType.DOUBLE);
+    private static final Column WEIGHT = new Column("weight", SqlType.BIGINT);
+    private static final List<Column> COLUMNS = List.of(DAY, PRODUCT, CHANNEL, RECEIPT, AMOUNT, UNITS, RATE, WEIGHT);
+    private static final String SMALL_AMOUNT_SQL = "CASE WHEN h % 11 > 0 THEN (h % 20001 - 5000) * 0.01 END";
+
+    private static final Lookup CATEGORY = new Lookup("products", "category", List.of(PRODUCT), SqlType.INTEGER);
+    private static final Lookup NAME = new Lookup("products", "name", List.of(PRODUCT), SqlType.TEXT);
+    private static final Lookup PARENT = new Lookup("products", "name", List.of(CATEGORY), SqlType.TEXT);
+    private static final Catalog CATALOG = new Catalog(List.of(new TableSchema(
+            "products",
+            List.of(
+                    new ColumnSchema("product", SqlType.INTEGER, false),
+                    new ColumnSchema("category", SqlType.INTEGER, true),
+                    new ColumnSchema("name", SqlType.TEXT, true)),
+            List.of("product"),
+            null)));
+
+    private static final List<Expression> KEYS = List.of(
+            DAY,
+            PRODUCT,
+            CHANNEL,
+            RECEIPT,
+            UNITS,
+            RATE,
+            Cells.SITE,
+            CATEGORY,
+            NAME,
+            PARENT,
+            new Literal("7", SqlType.INTEGER),
+            createCall("date_trunc", "date_trunc('week', {0})", SqlType.TIMESTAMP, DAY),
+            createCall("coalesce", "coalesce({0}, {1})", SqlType.TEXT, PARENT, NAME));
+    private static final List<Expression> CONDITIONS = List.of(
+            compare(CATEGORY, "<", "3"),
+            compare(PRODUCT, "=", "5"),
+            compare(CHANNEL, "<>", "c1"),
+            compare(UNITS, "<", "0"),
+            compare(DAY, ">", "1970-01-04"),
+            compare(Cells.SITE, "<>", "2"),
+            Expressions.isNotNull(PARENT),
+            Expressions.isNotNull(AMOUNT),
+            createCall("or", "({0} OR {1})", SqlType.BOOLEAN, compare(CATEGORY, "=", "1"), compare(UNITS, ">", "2")));
+    private static final List<Expression> NUMBERS = List.of(
+            AMOUNT,
+            UNITS,
+            CATEGORY,
+            createCall("*", "({0} * {1})", SqlType.numeric(38, 2), AMOUNT, CATEGORY),
+            createCall("-", "({0} - {1})", SqlType.numeric(31, 2), UNITS, AMOUNT),
+            createCall("cast", "CAST({0} AS DECIMAL(9,3))", SqlType.numeric(9, 3), UNITS),
+            createCall("abs", "abs({0})", SqlType.SMALLINT, UNITS));
+
+    private final Database database = Database.openInMemory();
+    private final ColumnAggregator aggregator = new ColumnAggregator(database, CATALOG, 1 << 20, 1 << 30);
+    private final BlockLayout layout = new BlockLayout(COLUMNS, Set.of("product"), "day");
+
+    private record Products(int version) implements LookupTables {
+        @Override
+        public String getRelationSql(String table) {
+            return "(SELECT i::INTEGER AS product, nullif(i * %d %% 7, 6)::INTEGER AS category, 'n' || i %% 9 AS name FROM range(300) t(i))"
+                    .formatted(version);
+        }
+
+        @Override
+        public long getLastChangeVersion(String table, String column) {
+            return column.equals("category") ? version : 0;
+        }
+    }
+
+    @BeforeEach
+    void createTable() {
+        database.execute("""
+                CREATE TABLE sales ("$site" INTEGER, day DATE, product INTEGER, channel TEXT, receipt BIGINT,
+                    amount DECIMAL(30,2), units SMALLINT, rate DOUBLE, weight BIGINT)""");
+    }
+
+    @AfterEach
+    void closeDatabase() {
+        database.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void randomRollupsMatchSqlWhileDictionariesGrow(int seed) {
+        Random random = new Random(seed);
+        List<Rollup> rollups =
+                Stream.generate(() -> createRollup(random)).limit(60).toList();
+        List<IntRanges> dates = rollups.stream()
+                .map(_ -> random.nextBoolean() ? IntRanges.ALL : IntRanges.from(random.ints(random.nextInt(9), 0, 14)))
+                .toList();
+        List<Aggregation> aggregations = new ArrayList<>();
+        for (int index = 0; index < rollups.size(); index++) {
+            aggregations.add(aggregator
+                    .plan(rollups.get(index), layout, new Products(1 + index % 2))
+                    .start());
+        }
+        int siteId = 0;
+        for (int rowCount : new int[] {1, 40, 3000, 700}) {
+            ColumnBlock block = layout.readBlock(
+                    addRows(++siteId, rowCount, seed, SMALL_AMOUNT_SQL).toBytes());
+            for (int index = 0; index < rollups.size(); index++) {
+                aggregations.get(index).add(block, dates.get(index));
+            }
+        }
+        for (int index = 0; index < rollups.size(); index++) {
+            Rollup rollup = rollups.get(index);
+            assertThat(readCells(rollup, aggregations.get(index).finish()))
+                    .as("%s on %s", rollup, dates.get(index))
+                    .isEqualTo(computeWithSql(rollup, dates.get(index), new Products(1 + index % 2)));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "(h % 2) * 2.55",
+                "CASE WHEN h % 5 > 0 THEN (h % 2) * 2.55 END",
+                "(h % 2) * 42949672.95",
+                "92233720368547758.07 - h % 3 * 0.01",
+                "CASE WHEN h % 5 > 0 THEN -92233720368547758.07 + h % 3 * 0.01 END",
+                "(h % 3 - 1) * 92233720368547758.07",
+                "-92233720368547758.08",
+                "h % 3 * 92233720368547758.07",
+                "NULL"
+            })
+    void blockReturnsItsRowsAtEveryWidth(String amountSql) {
+        ColumnBlock block = layout.readBlock(addRows(1, 100, 1, amountSql).toBytes());
+        IntRanges dates = IntRanges.of(0, 1, 5, 11);
+        assertThat(readBatches(COLUMNS, List.of(block.toBatch(dates))))
+                .isNotEmpty()
+                .isEqualTo(readRows("SELECT * EXCLUDE (\"$site\") FROM " + selectSales(dates)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"92233720368547758.07", "-92233720368547758.08", "192233720368547758.07"})
+    void sumBeyond64BitsIsUnsupported(String amountSql) {
+        ColumnBlock block = addRows(1, 10, 1, amountSql);
+        Aggregation aggregation = aggregator
+                .plan(Rollup.fromRows(define(List.of(), Measure.of(Kind.SUM, AMOUNT)), null), layout, null)
+                .start();
+        assertThatThrownBy(() -> aggregation.add(block, IntRanges.ALL))
+                .isInstanceOf(UnsupportedAggregationException.class);
+    }
+
+    @Test
+    void decimalKeyHasOneCodeInNarrowAndWideBatches() {
+        Rollup rollup = Rollup.fromRows(define(List.of(AMOUNT)), null);
+        Aggregation aggregation = aggregator.plan(rollup, layout, null).start();
+        aggregation.add(addRows(1, 50, 1, "h % 2 * 92233720368547758.07"), IntRanges.ALL);
+        aggregation.add(addRows(2, 50, 1, "h % 3 * 92233720368547758.07"), IntRanges.ALL);
+        assertThat(readCells(rollup, aggregation.finish()))
+                .hasSize(3)
+                .isEqualTo(computeWithSql(rollup, IntRanges.ALL, new Products(1)));
+    }
+
+    @Test
+    void expressionsThatCanFailOrReadSeveralColumnsAreUnsupported() {
+        for (Expression key : List.of(
+                new Call("/", "(1 // {0})", List.of(UNITS), SqlType.INTEGER, true),
+                createCall("=", "({0} = {1})", SqlType.BOOLEAN, UNITS, PRODUCT))) {
+            assertThatThrownBy(() -> aggregator.plan(Rollup.fromRows(define(List.of(key)), null), layout, null))
+                    .isInstanceOf(UnsupportedAggregationException.class);
+        }
+    }
+
+    @Test
+    void groupsBeyondTheMemoryLimitAreUnsupported() {
+        Aggregation aggregation = new ColumnAggregator(database, CATALOG, 1 << 20, 10_000)
+                .plan(Rollup.fromRows(define(List.of(DAY, PRODUCT)), null), layout, null)
+                .start();
+        ColumnBlock block = addRows(1, 3000, 1, SMALL_AMOUNT_SQL);
+        assertThatThrownBy(() -> aggregation.add(block, IntRanges.ALL))
+                .isInstanceOf(UnsupportedAggregationException.class)
+                .hasMessageContaining("maxBytes=10000");
+    }
+
+    private static Rollup createRollup(Random random) {
+        boolean isSigned = random.nextInt(3) == 0;
+        List<Measure> measures = new ArrayList<>();
+        for (int count = random.nextInt(8); count > 0; count--) {
+            Kind kind = isSigned || random.nextBoolean()
+                    ? (random.nextInt(4) == 0 ? Kind.COUNT : Kind.SUM)
+                    : List.of(Kind.MIN, Kind.MAX, Kind.COUNT_DISTINCT).get(random.nextInt(3));
+            List<Expression> arguments = switch (kind) {
+                case COUNT -> List.of();
+                case SUM -> drawExpressions(random, NUMBERS, 1);
+                case MIN, MAX -> drawExpressions(random, random.nextBoolean() ? NUMBERS : List.of(DAY, RECEIPT), 1);
+                case COUNT_DISTINCT ->
+                    drawExpressions(random, List.of(RECEIPT, CHANNEL, NAME, AMOUNT), 1 + random.nextInt(2));
+            };
+            measures.add(new Measure(kind, arguments, drawExpressions(random, CONDITIONS, random.nextInt(5) / 2)));
+        }
+        return Rollup.fromRows(
+                new AggregateDefinition(
+                        new Source.Table("sales"),
+                        drawExpressions(random, CONDITIONS, random.nextInt(3)),
+                        drawExpressions(random, KEYS, random.nextInt(5)),
+                        measures),
+                isSigned ? WEIGHT : null);
+    }
+
+    private static List<Expression> drawExpressions(Random random, List<Expression> choices, int count) {
+        return random.ints(count, 0, choices.size()).mapToObj(choices::get).toList();
+    }
+
+    private static AggregateDefinition define(List<Expression> keys, Measure... measures) {
+        return new AggregateDefinition(new Source.Table("sales"), List.of(), keys, List.of(measures));
+    }
+
+    private static Expression compare(Expression value, String operator, String text) {
+        return createCall(
+                operator, "({0} " + operator + " {1})", SqlType.BOOLEAN, value, new Literal(text, value.type()));
+    }
+
+    private static Expression createCall(String name, String template, SqlType type, Expression... arguments) {
+        return new Call(name, template, List.of(arguments), type, false);
+    }
+
+    /** Inserts a site's rows, and returns them as a block. In amountSql, h is a hash of the row. */
+    private ColumnBlock addRows(int siteId, int rowCount, int seed, String amountSql) {
+        database.execute("""
+                INSERT INTO sales SELECT %1$d, DATE '1970-01-01' + (h // 3 %% 12)::INTEGER, nullif(h // 7 %% 320, 9),
+                    nullif('c' || h // 13 %% 4, 'c0'), nullif(h // 17 %% 90, 3) * 100000000 - 5, %4$s,
+                    nullif(h // 19 %% 12 - 4, 7), ['0', '-0', 'NaN', '1.5', NULL][h // 23 %% 5 + 1]::DOUBLE,
+                    [1, 1, -1, 2][h // 29 %% 4 + 1]
+                FROM (SELECT (hash(i, %1$d, %3$d) %% 1000000007)::BIGINT AS h FROM range(%2$d) t(i))""".formatted(siteId, rowCount, seed, amountSql));
+        List<ColumnBatch> batches = new ArrayList<>();
+        database.run(connection -> ChunkIo.exportBatches(
+                connection,
+                "SELECT * EXCLUDE (\"$site\") FROM sales WHERE \"$site\" = " + siteId,
+                COLUMNS.stream().map(Column::type).toList(),
+                batches::add));
+        return layout.createBlock(siteId, batches.getFirst());
+    }
+
+    private List<String> computeWithSql(Rollup rollup, IntRanges dates, LookupTables tables) {
+        String isEffective = Cells.getColumns(rollup.target()).stream()
+                .skip(rollup.keys().size())
+                .limit(rollup.weight() == null ? 1 : Long.MAX_VALUE)
+                .map(column -> column.name() + " <> 0")
+                .reduce("false", (left, right) -> left + " OR " + right);
+        return readRows("FROM (%s) WHERE %s"
+                .formatted(rollup.toSql(selectSales(dates), CATALOG, tables::getRelationSql), isEffective));
+    }
+
+    private static String selectSales(IntRanges dates) {
+        return "(FROM sales WHERE %s)".formatted(DateRanges.toPredicateSql("day", dates));
+    }
+
+    private List<String> readCells(Rollup rollup, List<ColumnBatch> batches) {
+        return readBatches(Cells.getColumns(rollup.target()), batches);
+    }
+
+    private List<String> readBatches(List<Column> columns, List<ColumnBatch> batches) {
+        List<byte[]> chunks = batches.stream()
+                .map(batch -> ChunkCodec.encode(batch, Compression.FAST))
+                .toList();
+        try (ChunkScan scan = ChunkScan.open(columns, chunks)) {
+            return readRows("FROM " + scan.getRelationSql());
+        }
+    }
+
+    private List<String> readRows(String selectSql) {
+        return database.query(
+                "SELECT CAST(r AS VARCHAR) FROM (%s) r ORDER BY 1".formatted(selectSql), row -> row.getString(1));
+    }
+}
