@@ -7,9 +7,9 @@ import java.time.temporal.IsoFields;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -88,18 +88,18 @@ public final class Chain {
         return HOLIDAYS.contains(MonthDay.from(date));
     }
 
-    /** The rows of all reference tables, table by table. */
-    Stream<Row> getReferenceRows() {
-        return Stream.of(
-                        sites.stream().map(Site::toRow),
-                        catalog.getSupplierRows(),
-                        catalog.getProducts().stream().map(Product::toRow),
-                        promotions.getRows(),
+    /** The rows of each reference table, by its name. */
+    Map<String, Stream<Row>> getReferenceRows() {
+        return Map.of(
+                "sites", sites.stream().map(Site::toRow),
+                "suppliers", catalog.getSupplierRows(),
+                "products", catalog.getProducts().stream().map(Product::toRow),
+                "promotions", promotions.getRows(),
+                "calendar",
                         spec.getFirstDate()
                                 .withDayOfYear(1)
                                 .datesUntil(spec.getLiveDate().plusYears(1))
-                                .map(Chain::toCalendarRow))
-                .flatMap(Function.identity());
+                                .map(Chain::toCalendarRow));
     }
 
     /** The fiscal year is the ISO week year, in quarters of 4, 4 and 5 weeks. */

@@ -2,27 +2,36 @@ package dev.carpool.bench.data;
 
 import dev.carpool.bench.Arguments;
 import dev.carpool.bench.Parallel;
-import dev.carpool.core.CarpoolException;
-import dev.carpool.core.ErrorCode;
+import dev.carpool.bench.parquet.ParquetFile;
+import dev.carpool.bench.parquet.RowGroupWriter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.SQLException;
 import java.time.LocalDate;
-import java.util.Comparator;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Writes a chain's data directory. A site's files depend only on the spec and its id. */
 public final class DataGenerator {
     public static final int STOCK_HISTORY_DAYS = 28;
     public static final int SHIPMENT_HISTORY_DAYS = 91;
     public static final String SCHEMA_FILE_NAME = "schema.sql";
+
+    /** Fills most of the last row group of a part, whose row count is only estimated. */
+    private static final int ROWS_PER_PART = RowGroupWriter.ROWS_PER_GROUP * 19 / 5;
 
     private final Chain chain;
     private final ChainSpec spec;
@@ -40,34 +49,32 @@ public final class DataGenerator {
         siteIds.forEach(siteId -> Arguments.checkRange("--site", siteId, 0, spec.getLastSiteId()));
         spec.write(Files.createDirectories(directory));
         Files.writeString(directory.resolve(SCHEMA_FILE_NAME), BodegaSchema.SQL);
-        // The largest stores start first, so that the workers finish together.
-        List<Integer> selectedIds = IntStream.rangeClosed(0, spec.getLastSiteId())
-                .filter(siteId -> siteIds.isEmpty() || siteIds.contains(siteId))
-                .boxed()
-                .sorted(Comparator.comparingDouble(
-                        siteId -> siteId == 0 ? 0 : -chain.getSite(siteId).size()))
-                .toList();
-        int coreCount = Runtime.getRuntime().availableProcessors();
-        int threadsPerSite = Math.clamp(coreCount / selectedIds.size(), 1, 8);
-        List<Callable<Long>> tasks = selectedIds.stream()
-                .<Callable<Long>>map(siteId -> () -> {
-                    long rowCount = generateSite(siteId, threadsPerSite);
-                    progress.accept("site_%d: %,d rows".formatted(siteId, rowCount));
-                    return rowCount;
-                })
-                .toList();
-        return Parallel.runAll(coreCount, tasks).stream()
-                .mapToLong(Long::longValue)
-                .sum();
+        AtomicLong totalRowCount = new AtomicLong();
+        List<Callable<Boolean>> tasks = new ArrayList<>();
+        for (int siteId = 0; siteId <= spec.getLastSiteId(); siteId++) {
+            if (siteIds.isEmpty() || siteIds.contains(siteId)) {
+                List<ParquetFile> files = getTableFiles(siteId);
+                String siteName = getSiteName(siteId);
+                AtomicLong siteRowCount = new AtomicLong();
+                AtomicInteger pendingCount = new AtomicInteger(files.size());
+                files.forEach(file -> tasks.addAll(file.createTasks(rowCount -> {
+                    totalRowCount.addAndGet(rowCount);
+                    siteRowCount.addAndGet(rowCount);
+                    if (pendingCount.decrementAndGet() == 0) {
+                        progress.accept("%s: %,d rows".formatted(siteName, siteRowCount.get()));
+                    }
+                })));
+            }
+        }
+        Parallel.runAll(Runtime.getRuntime().availableProcessors(), tasks);
+        return totalRowCount.get();
     }
 
     /** Completes a directory that is new or holds only some sites. */
     public void generateMissingSites() throws IOException, InterruptedException {
         spec.write(Files.createDirectories(directory));
         Set<Integer> siteIds = IntStream.rangeClosed(0, spec.getLastSiteId())
-                .filter(siteId -> getTables(siteId).stream()
-                        .anyMatch(
-                                table -> !Files.exists(getSiteDirectory(siteId).resolve(table + ".parquet"))))
+                .filter(siteId -> getTableFiles(siteId).stream().anyMatch(file -> !file.exists()))
                 .boxed()
                 .collect(Collectors.toSet());
         if (!siteIds.isEmpty()) {
@@ -75,90 +82,101 @@ public final class DataGenerator {
         }
     }
 
-    private Path getSiteDirectory(int siteId) {
-        return directory.resolve("site_" + siteId);
+    private static String getSiteName(int siteId) {
+        return "site_" + siteId;
     }
 
-    private List<String> getTables(int siteId) {
-        return siteId == 0
-                ? List.of("sites", "suppliers", "products", "promotions", "calendar")
-                : siteId <= spec.storeCount()
-                        ? List.of("sales", "stock", "stock_daily", "deliveries")
-                        : List.of("stock", "stock_daily", "shipments");
-    }
-
-    private long generateSite(int siteId, int threadCount) throws IOException {
-        Path siteDirectory = getSiteDirectory(siteId);
-        try (ParquetWriter writer = new ParquetWriter(siteDirectory, getTables(siteId), threadCount)) {
-            if (siteId == 0) {
-                for (Row row : chain.getReferenceRows().toList()) {
-                    writer.append(row);
-                }
-            } else {
-                Site site = chain.getSite(siteId);
-                if (site.isStore()) {
-                    appendSales(site, writer);
-                }
-                appendStock(site, writer);
-                appendShipments(site, writer);
+    private List<ParquetFile> getTableFiles(int siteId) {
+        Map<String, List<Consumer<RowGroupWriter>>> partsByTable = new LinkedHashMap<>();
+        if (siteId == 0) {
+            chain.getReferenceRows().forEach((table, rows) -> partsByTable.put(table, List.of(createPart(rows))));
+        } else {
+            Site site = chain.getSite(siteId);
+            StockLevels levels = new StockLevels(chain, site);
+            if (site.isStore()) {
+                partsByTable.put("sales", getSalesParts(site));
             }
-            return writer.finish();
-        } catch (SQLException e) {
-            throw new CarpoolException(ErrorCode.IO_ERROR, "Cannot write " + siteDirectory + ": " + e.getMessage(), e);
+            partsByTable.put(
+                    "stock",
+                    List.of(createPart(getCarriedProducts(site).map(product -> levels.toStockRow(product, 0)))));
+            partsByTable.put(
+                    "stock_daily",
+                    splitDates(
+                            STOCK_HISTORY_DAYS,
+                            spec.productCount(),
+                            dates -> createPart(dates.stream()
+                                    .flatMap(date -> getCarriedProducts(site)
+                                            .map(product -> levels.toDailyRow(product, date))))));
+            List<Site> stores = site.isStore()
+                    ? List.of(site)
+                    : chain.getStores().stream()
+                            .filter(store -> Objects.equals(store.warehouseId(), site.id()))
+                            .toList();
+            partsByTable.put(
+                    site.isStore() ? "deliveries" : "shipments",
+                    splitDates(
+                            SHIPMENT_HISTORY_DAYS,
+                            stores.stream()
+                                    .mapToDouble(store -> Shipment.getMeanLinesPerDay(chain, store))
+                                    .sum(),
+                            dates -> writer -> appendShipments(site, stores, dates, writer)));
         }
-    }
-
-    private void appendSales(Site store, ParquetWriter writer) throws SQLException {
-        StoreSales sales = new StoreSales(chain, store);
-        for (int dayIndex = 0; dayIndex < spec.dayCount(); dayIndex++) {
-            for (int receiptIndex = 0; receiptIndex < sales.getReceiptCount(dayIndex); receiptIndex++) {
-                Receipt receipt = sales.getReceipt(dayIndex, receiptIndex);
-                for (Receipt.Line line : receipt.lines()) {
-                    writer.append(receipt.toRow(line));
-                }
-            }
-        }
-    }
-
-    private void appendStock(Site site, ParquetWriter writer) throws SQLException {
-        StockLevels levels = new StockLevels(chain, site);
-        List<Product> products = chain.getCatalog().getProducts().stream()
-                .filter(product -> chain.isCarried(site, product))
+        return partsByTable.entrySet().stream()
+                .map(entry -> new ParquetFile(
+                        directory.resolve(getSiteName(siteId), entry.getKey() + ".parquet"),
+                        BodegaSchema.getTable(entry.getKey()),
+                        entry.getValue()))
                 .toList();
-        for (Product product : products) {
-            writer.append(levels.toStockRow(product, 0));
+    }
+
+    private static Consumer<RowGroupWriter> createPart(Stream<Row> rows) {
+        return writer -> rows.forEachOrdered(row -> writer.appendRow(row.values()));
+    }
+
+    private List<Consumer<RowGroupWriter>> getSalesParts(Site store) {
+        StoreSales sales = new StoreSales(chain, store);
+        long receiptsPerPart = ROWS_PER_PART / Objects.requireNonNull(store.format()).meanLineCount;
+        List<Consumer<RowGroupWriter>> parts = new ArrayList<>();
+        for (long firstId = 1; firstId < sales.getEndReceiptId(); firstId += receiptsPerPart) {
+            long startId = firstId;
+            long endId = Math.min(firstId + receiptsPerPart, sales.getEndReceiptId());
+            parts.add(writer -> {
+                for (long id = startId; id < endId; id++) {
+                    sales.getReceipt(id).appendRows(writer);
+                }
+            });
         }
-        for (LocalDate date : getLastDates(STOCK_HISTORY_DAYS)) {
-            for (Product product : products) {
-                writer.append(levels.toDailyRow(product, date));
-            }
-        }
+        return parts;
+    }
+
+    private Stream<Product> getCarriedProducts(Site site) {
+        return chain.getCatalog().getProducts().stream().filter(product -> chain.isCarried(site, product));
     }
 
     /** Appends a warehouse's shipments or a store's deliveries. The last shipments are still in transit. */
-    private void appendShipments(Site site, ParquetWriter writer) throws SQLException {
-        List<Site> stores = site.isStore()
-                ? List.of(site)
-                : chain.getStores().stream()
-                        .filter(store -> Objects.equals(store.warehouseId(), site.id()))
-                        .toList();
-        for (LocalDate date : getLastDates(SHIPMENT_HISTORY_DAYS)) {
+    private void appendShipments(Site site, List<Site> stores, List<LocalDate> dates, RowGroupWriter writer) {
+        for (LocalDate date : dates) {
             for (Site store : stores) {
                 Shipment shipment = Shipment.find(chain, store, date).orElse(null);
                 if (shipment != null
                         && (!site.isStore() || shipment.deliveryDate().isBefore(spec.getLiveDate()))) {
                     for (Shipment.Line line : shipment.lines()) {
-                        writer.append(site.isStore() ? shipment.toDeliveryRow(line) : shipment.toShipmentRow(line));
+                        Row row = site.isStore() ? shipment.toDeliveryRow(line) : shipment.toShipmentRow(line);
+                        writer.appendRow(row.values());
                     }
                 }
             }
         }
     }
 
-    private List<LocalDate> getLastDates(int maxDayCount) {
+    /** Splits the last maxDayCount days of the history into parts. */
+    private List<Consumer<RowGroupWriter>> splitDates(
+            int maxDayCount, double rowsPerDay, Function<List<LocalDate>, Consumer<RowGroupWriter>> createPart) {
         return spec.getLiveDate()
                 .minusDays(Math.min(maxDayCount, spec.dayCount()))
                 .datesUntil(spec.getLiveDate())
+                .gather(Gatherers.windowFixed((int) Math.clamp(ROWS_PER_PART / rowsPerDay, 1, maxDayCount)))
+                .map(createPart)
                 .toList();
     }
 }

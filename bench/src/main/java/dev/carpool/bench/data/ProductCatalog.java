@@ -37,6 +37,7 @@ public final class ProductCatalog {
     private final List<Product.Subcategory> subcategories = new ArrayList<>();
     private final List<Product> products = new ArrayList<>();
     private final double[] weights;
+    private final Product.Subcategory[] subcategoriesByProduct;
     private final List<WeightedSampler> regionSamplers;
 
     ProductCatalog(int productCount, Randomness chainRandomness) {
@@ -59,6 +60,7 @@ public final class ProductCatalog {
                                 weights[index] * Randomness.nextLogNormal(regional.createRandom(region, index), 0.6))
                         .toArray()))
                 .toList();
+        subcategoriesByProduct = products.stream().map(Product::subcategory).toArray(Product.Subcategory[]::new);
     }
 
     public List<Product> getProducts() {
@@ -75,7 +77,15 @@ public final class ProductCatalog {
 
     /** Draws a product by its popularity in the region. */
     public Product sampleProduct(int regionIndex, SplittableRandom random) {
-        return products.get(regionSamplers.get(regionIndex).sampleIndex(random));
+        return products.get(sampleProductId(regionIndex, random) - 1);
+    }
+
+    int sampleProductId(int regionIndex, SplittableRandom random) {
+        return regionSamplers.get(regionIndex).sampleIndex(random) + 1;
+    }
+
+    Product.Subcategory getSubcategory(int productId) {
+        return subcategoriesByProduct[productId - 1];
     }
 
     /** The product's expected share of the chain's receipt lines. */

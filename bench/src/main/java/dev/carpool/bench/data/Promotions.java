@@ -3,6 +3,7 @@ package dev.carpool.bench.data;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,9 @@ public final class Promotions {
     /** Indexed by period * subcategoryCount + subcategory index. */
     private final List<@Nullable Promotion> slots = new ArrayList<>();
 
+    /** For each slot, the day on which its promotion ends. */
+    private final long[] lastEpochDays;
+
     private final List<Promotion> promotions = new ArrayList<>();
 
     Promotions(ChainSpec spec, ProductCatalog catalog, Randomness chainRandomness) {
@@ -43,6 +47,10 @@ public final class Promotions {
                         random.nextDouble() < 0.3 ? addPromotion(startsOn, catalog.getSupplierCount(), random) : null);
             }
         }
+        lastEpochDays = slots.stream()
+                .mapToLong(promotion ->
+                        promotion == null ? Long.MIN_VALUE : promotion.endsOn().toEpochDay())
+                .toArray();
     }
 
     /** Returns the promotions in the order of their ids, which follows time. */
@@ -51,15 +59,14 @@ public final class Promotions {
     }
 
     @Nullable
-    Promotion findPromotion(Product product, long epochDay) {
-        int subcategoryIndex = product.subcategory().index();
+    Promotion findPromotion(int productId, int subcategoryIndex, long epochDay) {
         int period = (int) (epochDay - firstEpochDay + getOffsetDays(subcategoryIndex)) / PERIOD_DAYS;
-        Promotion promotion = slots.get(period * subcategoryCount + subcategoryIndex);
-        return promotion != null
-                        && randomness.getUniform(promotion.id(), product.id()) < 0.6
-                        && epochDay <= promotion.endsOn().toEpochDay()
-                ? promotion
-                : null;
+        int slot = period * subcategoryCount + subcategoryIndex;
+        if (epochDay > lastEpochDays[slot]) {
+            return null;
+        }
+        Promotion promotion = Objects.requireNonNull(slots.get(slot));
+        return randomness.getUniform(promotion.id(), productId) < 0.6 ? promotion : null;
     }
 
     /** One promotion in 50 has no row, so its sales are orphans. */

@@ -3,6 +3,7 @@ package dev.carpool.bench.data;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -22,6 +23,7 @@ public final class StoreSales {
     private static final double[] COSINE_BY_DAY = IntStream.range(0, 365)
             .mapToDouble(day -> StrictMath.cos(2 * Math.PI * day / 365))
             .toArray();
+    private static final double PROMOTION_UPLIFT = 2.2;
     private static final long CARD_NUMBER_MODULUS = 1_000_000_007;
 
     private final Chain chain;
@@ -56,6 +58,17 @@ public final class StoreSales {
         return (int) (firstReceiptIds[dayIndex + 1] - firstReceiptIds[dayIndex]);
     }
 
+    /** Returns the first receipt id after the history. Ids start at 1. */
+    long getEndReceiptId() {
+        return firstReceiptIds[firstReceiptIds.length - 1];
+    }
+
+    Receipt getReceipt(long id) {
+        int index = Arrays.binarySearch(firstReceiptIds, id);
+        int dayIndex = index >= 0 ? index : -index - 2;
+        return getReceipt(dayIndex, (int) (id - firstReceiptIds[dayIndex]));
+    }
+
     public Receipt getReceipt(int dayIndex, int receiptIndex) {
         long id = firstReceiptIds[dayIndex] + receiptIndex;
         SplittableRandom random = randomness.createRandom(store.id(), id);
@@ -82,8 +95,9 @@ public final class StoreSales {
                 : (int) Math.clamp(
                         0.6 + format.meanLineCount * channelFactor * Randomness.nextLogNormal(random, 0.85), 1, 200);
         List<Receipt.Line> lines = new ArrayList<>(lineCount);
+        long epochDay = soldAt.toLocalDate().toEpochDay();
         for (int number = 1; number <= lineCount; number++) {
-            lines.add(createLine(number, soldAt, customerId != null, isReturn ? -1 : 1, random));
+            lines.add(createLine(number, soldAt, epochDay, customerId != null, isReturn ? -1 : 1, random));
         }
         return new Receipt(store.id(), id, soldAt, customerId, channel, lines);
     }
@@ -112,13 +126,13 @@ public final class StoreSales {
     }
 
     private Receipt.Line createLine(
-            int number, LocalDateTime soldAt, boolean hasCard, int sign, SplittableRandom random) {
-        long epochDay = soldAt.toLocalDate().toEpochDay();
+            int number, LocalDateTime soldAt, long epochDay, boolean hasCard, int sign, SplittableRandom random) {
         Product product = drawProduct(epochDay, soldAt.getDayOfYear(), random);
         long quantity = product.isWeighed()
                 ? 20 + (long) (650 * Randomness.nextLogNormal(random, 0.6))
                 : 1000L * (1 + UNIT_COUNTS.sampleIndex(random));
-        Promotions.Promotion promotion = chain.getPromotions().findPromotion(product, epochDay);
+        Promotions.Promotion promotion = chain.getPromotions()
+                .findPromotion(product.id(), product.subcategory().index(), epochDay);
         if (promotion != null
                 && promotion.mechanic().equals("multibuy")
                 && quantity == 1000
@@ -161,16 +175,23 @@ public final class StoreSales {
 
     /** Rejection sampling applies the assortment, local demand, the season and promotions to the region's popularity. */
     private Product drawProduct(long epochDay, int dayOfYear, SplittableRandom random) {
+        ProductCatalog catalog = chain.getCatalog();
         while (true) {
-            Product product = chain.getCatalog().sampleProduct(store.regionIndex(), random);
-            Product.Subcategory subcategory = product.subcategory();
-            double demand = (0.6 + 0.8 * localDemand.getUniform(store.id(), product.id()))
+            // Two of three candidates are rejected, without the cache miss of reading their Product.
+            int productId = catalog.sampleProductId(store.regionIndex(), random);
+            Product.Subcategory subcategory = catalog.getSubcategory(productId);
+            double demand = (0.6 + 0.8 * localDemand.getUniform(store.id(), productId))
                     * (1
                             + subcategory.seasonality()
-                                    * COSINE_BY_DAY[Math.floorMod(dayOfYear - subcategory.peakDayOfYear(), 365)])
-                    * (chain.getPromotions().findPromotion(product, epochDay) == null ? 1 : 2.2);
-            if (random.nextDouble() * 3 < demand && chain.isCarried(store, product)) {
-                return product;
+                                    * COSINE_BY_DAY[Math.floorMod(dayOfYear - subcategory.peakDayOfYear(), 365)]);
+            double threshold = random.nextDouble() * 3;
+            if (threshold < demand
+                    || (threshold < demand * PROMOTION_UPLIFT
+                            && chain.getPromotions().findPromotion(productId, subcategory.index(), epochDay) != null)) {
+                Product product = catalog.getProducts().get(productId - 1);
+                if (chain.isCarried(store, product)) {
+                    return product;
+                }
             }
         }
     }

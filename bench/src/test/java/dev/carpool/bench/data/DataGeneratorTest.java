@@ -65,6 +65,13 @@ class DataGeneratorTest {
         }
     }
 
+    /** Other rows need a new format version in chain.json, since the live writer regenerates old receipts. */
+    @Test
+    void salesAreThoseOfFormatVersion1() throws SQLException {
+        assertThat(oracle.queryRows("SELECT md5(string_agg(t::varchar, '' ORDER BY t)) FROM sales t"))
+                .containsExactly(List.of("393a79c3f27654aaccab4d7373375b3e"));
+    }
+
     @Test
     void partsEqualTheWhole() throws Exception {
         DataGenerator generator = new DataGenerator(SPEC, directory.resolve("parts"));

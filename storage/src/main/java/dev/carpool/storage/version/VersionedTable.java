@@ -67,6 +67,12 @@ public final class VersionedTable {
             return Optional.empty();
         }
         String keySql = joinSql(getKeyColumns(), column -> getKeySql("t", column));
+        String disorderSql =
+                "SELECT 1 FROM %s t QUALIFY row(%s) <= lag(row(%2$s)) OVER () LIMIT 1".formatted(liveSql, keySql);
+        if (Database.query(connection, disorderSql, _ -> true).isEmpty()) {
+            // Strictly ascending keys are unique. Checking that streams, and costs a twentieth of the hash table.
+            return Optional.empty();
+        }
         String textSql = joinSql(getKeyColumns(), column -> "CAST(" + getKeySql("t", column) + " AS VARCHAR)");
         for (String filter : getKeyRangeFilters(connection)) {
             List<List<String>> keys = Database.query(

@@ -162,6 +162,18 @@ class FileImporterTest {
         assertThat(importRows()).containsExactly(EXPECTED_ROW);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {2048, 122_880, 249_999})
+    void findsAdjacentDuplicateKeysAtVectorAndRowGroupBoundaries(int index) {
+        database.execute("""
+                COPY (SELECT 7 AS site_id, i - (i = %d)::int AS item_id, DATE '2024-03-02' AS day, 1 AS price, 'a' AS name
+                    FROM range(250000) t(i)) TO %s""".formatted(
+                index,
+                SqlText.quoteLiteral(importDirectory.resolve("items.parquet").toString())));
+        assertFails(
+                ErrorCode.UNIQUE_VIOLATION, "rows %d and %d: duplicate".formatted(index, index + 1), this::importRows);
+    }
+
     private void writeParquet(String valuesSql) {
         database.execute("COPY (FROM (VALUES %s) t(Site_Id, item_id, day, price, name)) TO %s (USE_TMP_FILE false)"
                 .formatted(
