@@ -16,6 +16,7 @@ import dev.carpool.storage.version.VersionedStore;
 import dev.carpool.transport.http.HttpServer;
 import dev.carpool.transport.http.Routes;
 import io.micrometer.core.instrument.Metrics;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
@@ -30,6 +31,9 @@ import org.slf4j.LoggerFactory;
 /** A site process: its source, its versioned store, its links to the hubs, and its HTTP API. */
 public final class SiteNode implements Node {
     private static final Logger LOGGER = LoggerFactory.getLogger(SiteNode.class);
+    /** A restarted site waits this long for a hub before it accepts writes, which would extend an old disk's history. */
+    private static final Duration HANDSHAKE_WAIT = Duration.ofSeconds(5);
+
     private static final long MAX_PURGE_INTERVAL_SECONDS = 600;
 
     /** Closed from first to last, the reverse of the order in which they were opened. */
@@ -105,6 +109,11 @@ public final class SiteNode implements Node {
         Metrics.gauge("carpool.site.history.rows", historyRowCount);
         var _ = purger.scheduleWithFixedDelay(
                 () -> purgeHistory(store), intervalSeconds, intervalSeconds, TimeUnit.SECONDS);
+        if (store.getLatestCommitVersion() > VersionedStore.IMPORT_VERSION
+                && store.findUnavailableReason().isEmpty()
+                && !config.topology().hubs().isEmpty()) {
+            links.awaitFirstHandshake(HANDSHAKE_WAIT);
+        }
         httpPort = register(HttpServer.start(config, routes)).getPort();
     }
 

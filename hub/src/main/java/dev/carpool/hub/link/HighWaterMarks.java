@@ -50,13 +50,17 @@ final class HighWaterMarks {
         }
     }
 
+    static SiteState getLater(SiteState left, SiteState right) {
+        return ORDER.compare(left, right) > 0 ? left : right;
+    }
+
     SiteState getState(int siteId) {
         return states.getOrDefault(siteId, UNSEEN);
     }
 
     void observeState(int siteId, SiteState state) {
         if (ORDER.compare(state, getState(siteId)) > 0) {
-            states.merge(siteId, state, (left, right) -> ORDER.compare(left, right) > 0 ? left : right);
+            states.merge(siteId, state, HighWaterMarks::getLater);
             isDirty.set(true);
         }
     }

@@ -47,6 +47,9 @@ final class SiteConnections implements ConnectionListener {
 
     private final Catalog catalog;
     private final HighWaterMarks highWaterMarks;
+    private final HighWaterMarkExchange markExchange;
+    private final long markIntervalNanos;
+    private final Map<Integer, Long> markedAtNanos = new ConcurrentHashMap<>();
     private final Map<String, Integer> siteIdsByName = new ConcurrentHashMap<>();
     private final Map<Integer, SiteChannel> channels = new ConcurrentHashMap<>();
     private final Set<RpcConnection> connections = ConcurrentHashMap.newKeySet();
@@ -61,9 +64,15 @@ final class SiteConnections implements ConnectionListener {
 
     private record StatisticsRequest(long incarnation, long requestedAtNanos) {}
 
-    SiteConnections(NodeConfig config, LiveTopology topology, HighWaterMarks highWaterMarks) {
+    SiteConnections(
+            NodeConfig config,
+            LiveTopology topology,
+            HighWaterMarks highWaterMarks,
+            HighWaterMarkExchange markExchange) {
         this.catalog = config.catalog();
         this.highWaterMarks = highWaterMarks;
+        this.markExchange = markExchange;
+        markIntervalNanos = TimeUnit.SECONDS.toNanos(config.settings().getLong("hub.high_water_interval_s", 20));
         this.topology = topology;
         topology.subscribe(this::applyTopology);
     }
@@ -119,12 +128,33 @@ final class SiteConnections implements ConnectionListener {
     CompletableFuture<Confirmation> requestConfirmation(int siteId, SiteRequest request, long toVersion) {
         return submitRequest(siteId, request, response -> {
             ChangeReport report = ChangeReport.decode(response.payload(), catalog, toVersion);
-            highWaterMarks.observeState(siteId, new SiteState(response.incarnation(), report.latestCommitVersion()));
+            observeState(siteId, new SiteState(response.incarnation(), report.latestCommitVersion()));
             refreshStatistics(siteId, response.incarnation());
             // The site measured the age after the request was sent, so the difference errs on the side of age.
             long completeAtNanos = response.sentAtNanos() - TimeUnit.MILLISECONDS.toNanos(report.omittedAgeMs());
             return new Confirmation(response.incarnation(), completeAtNanos, report);
         });
+    }
+
+    /** Asks a site for its latest commit unless it has reported that recently, which it does while queries read it. */
+    void refreshHighWaterMark(int siteId) {
+        Long nanos = markedAtNanos.get(siteId);
+        if (nanos != null && System.nanoTime() - nanos > markIntervalNanos && isConnected(siteId)) {
+            markedAtNanos.put(siteId, System.nanoTime());
+            var _ = submitRequest(
+                            siteId,
+                            new SiteRequest.Advance(1, 1, Map.of(), List.of()),
+                            response -> new SiteState(
+                                    response.incarnation(),
+                                    ChangeReport.decode(response.payload(), catalog, 1)
+                                            .latestCommitVersion()))
+                    .thenAccept(state -> observeState(siteId, state));
+        }
+    }
+
+    private void observeState(int siteId, SiteState state) {
+        highWaterMarks.observeState(siteId, state);
+        markedAtNanos.put(siteId, System.nanoTime());
     }
 
     Empty handleReplies(Bytes packet, RpcCall call) {
@@ -187,7 +217,8 @@ final class SiteConnections implements ConnectionListener {
 
     /** Retries while the connection is open, since a site refuses the handshake until it can serve reads. */
     private void performHandshake(int siteId, RpcConnection connection, Duration backoff) {
-        Handshake handshake = new Handshake(LinkProtocol.VERSION, highWaterMarks.getState(siteId));
+        Handshake handshake = new Handshake(
+                LinkProtocol.VERSION, highWaterMarks.getState(siteId), markExchange.collectPeerMarks(siteId));
         SiteState state;
         try {
             state = connection
@@ -207,7 +238,7 @@ final class SiteConnections implements ConnectionListener {
             }
             return;
         }
-        highWaterMarks.observeState(siteId, state);
+        observeState(siteId, state);
         findChannel(connection).ifPresent(channel -> channel.attachConnection(connection, state.incarnation()));
         if (connection.isOpen()) {
             refreshStatistics(siteId, state.incarnation());

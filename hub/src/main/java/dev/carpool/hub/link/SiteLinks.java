@@ -37,7 +37,9 @@ public final class SiteLinks implements AutoCloseable {
             RpcHandlers handlers,
             Function<String, ? extends RpcCaller> hubByName) {
         highWaterMarks = new HighWaterMarks(config.dataDirectory().resolve("high-water-marks.json"));
-        sites = new SiteConnections(config, topology, highWaterMarks);
+        HighWaterMarkExchange markExchange =
+                new HighWaterMarkExchange(config.name(), topology, highWaterMarks, hubByName);
+        sites = new SiteConnections(config, topology, highWaterMarks, markExchange);
         references = new ReplicatedReferenceStore(config, topology, database, databaseExecutor, sites, hubByName);
         gateway = new RemoteSiteGateway(config.catalog(), sites, references);
         ProjectionServer projections = new ProjectionServer(database, config.catalog(), databaseExecutor);
@@ -48,10 +50,13 @@ public final class SiteLinks implements AutoCloseable {
                         LinkProtocol.READ_PROJECTION,
                         (request, _) -> projections.readProjection(references.findCopy(), request));
         handlers.restrictTo(topology::isHub)
+                .register(HighWaterMarkExchange.GET_MARKS, (request, _) -> markExchange.getMarks(request))
                 .register(ReplicatedReferenceStore.READ_CHANGES, (request, _) -> references.serveChanges(request));
         handlers.addListener(sites);
         var _ = timer.scheduleWithFixedDelay(sites::checkTimeouts, 0, TIMEOUT_CHECK_INTERVAL_MS, TimeUnit.MILLISECONDS);
         var _ = timer.scheduleWithFixedDelay(this::flushHighWaterMarks, 1, 1, TimeUnit.SECONDS);
+        var _ = timer.scheduleWithFixedDelay(
+                () -> markExchange.copyPeerMarks(sites::refreshHighWaterMark), 1, 1, TimeUnit.SECONDS);
     }
 
     public SiteGateway getGateway() {

@@ -246,6 +246,28 @@ class TransferTest {
                 .matches(error -> CarpoolException.from(error).getCode() == ErrorCode.CONNECTION_FAILURE);
     }
 
+    @Test
+    void aSiteOnAnOldDiskIsFencedByAHubThatDidNotSeeItsCommit(@TempDir Path backup) throws IOException {
+        commitRandomSales(1);
+        cluster.stopSite(1);
+        copyTree(cluster.getSiteDirectory(1), backup.resolve("old"));
+        cluster.startSite(1);
+        waitUntil(() -> cluster.getGateway(0).getConnectedSites().contains(1)
+                && cluster.getGateway(1).getConnectedSites().contains(1));
+        long version = commitRandomSales(2);
+        cluster.getGateway(0).advance(1, version, version, Map.of(), List.of()).join();
+        cluster.stopSite(1);
+        cluster.getProxy(1, 0).setHubPort(0);
+        Files.move(cluster.getSiteDirectory(1), backup.resolve("new"));
+        Files.move(backup.resolve("old"), cluster.getSiteDirectory(1));
+
+        cluster.startSite(1);
+
+        waitUntil(() -> cluster.getSite(1).store().findUnavailableReason().isPresent());
+        assertThatThrownBy(fetch(1, SMALL, version)::join)
+                .matches(error -> CarpoolException.from(error).getCode() == ErrorCode.CONNECTION_FAILURE);
+    }
+
     private CompletableFuture<Transfer> fetch(int hubIndex, AggregateDefinition definition, long version) {
         return cluster.getGateway(hubIndex).fetch(1, definition, IntRanges.ALL, 0, version, List.of());
     }

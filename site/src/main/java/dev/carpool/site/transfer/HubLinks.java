@@ -31,10 +31,12 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,6 +53,7 @@ public final class HubLinks implements AutoCloseable {
     private final PayloadProducer producer;
     private final HubDialer dialer;
     private final LiveTopology topology;
+    private final CompletableFuture<Boolean> firstHandshake = new CompletableFuture<>();
     private final Map<RpcConnection, HubSession> sessions = new ConcurrentHashMap<>();
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("site-links").daemon().factory());
@@ -102,6 +105,14 @@ public final class HubLinks implements AutoCloseable {
                         "/v1/bytes/queries",
                         Access.AUTHENTICATED,
                         _ -> HttpResponse.json(200, ledger.getQueries()));
+    }
+
+    /** Blocks until a hub has compared its high-water marks with the store, or for at most timeout. */
+    public void awaitFirstHandshake(Duration timeout) {
+        firstHandshake
+                .copy()
+                .completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS)
+                .join();
     }
 
     public ByteLedger getLedger() {
@@ -173,8 +184,9 @@ public final class HubLinks implements AutoCloseable {
                     "The hub has protocol_version=%d, expected %d"
                             .formatted(handshake.protocolVersion(), LinkProtocol.VERSION));
         }
-        SiteState seen = handshake.highWaterMark();
-        store.verifyHighWaterMark(seen.incarnation(), seen.latestCommitVersion());
+        Stream.concat(Stream.of(handshake.highWaterMark()), handshake.peerMarks().stream())
+                .forEach(seen -> store.verifyHighWaterMark(seen.incarnation(), seen.latestCommitVersion()));
+        firstHandshake.complete(true);
         store.findUnavailableReason().ifPresent(reason -> {
             throw new CarpoolException(ErrorCode.CANNOT_CONNECT_NOW, reason);
         });

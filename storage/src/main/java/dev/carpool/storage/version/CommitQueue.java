@@ -17,15 +17,14 @@ final class CommitQueue {
     private final HybridClock clock;
     private final LongSupplier completeAtNanos;
     private final int idempotencyKeyCount;
+    private final CommitGaps gaps;
     private final CommitTimeline timeline = new CommitTimeline();
     private final LinkedHashMap<UUID, Long> versionsByKey = new LinkedHashMap<>();
 
     private List<Commit> pending = new ArrayList<>();
     private volatile long pendingBytes;
     private @Nullable String sourcePosition;
-    private long recoveredVersion;
     private long lastCommitVersion;
-    private long firstNewVersion = Long.MAX_VALUE;
 
     /** Pending commits, and the external source's position after the last of them. */
     record Batch(List<Commit> commits, @Nullable String sourcePosition) {}
@@ -34,14 +33,15 @@ final class CommitQueue {
     CommitQueue(StoreOptions options, LongSupplier completeAtNanos) {
         this.clock = new HybridClock(options.clock(), options.maxClockSkew());
         this.completeAtNanos = completeAtNanos;
+        this.gaps = new CommitGaps(options.logDirectory().resolveSibling("commit-gaps.json"));
         this.idempotencyKeyCount = options.idempotencyKeyCount();
     }
 
     /** Starts from recovered tables. The times of their commits are unknown. */
     synchronized void reset(StoreState state, long closedBound, Map<UUID, Long> idempotencyKeys) {
-        recoveredVersion = state.progress().commitVersion();
+        long recoveredVersion = state.progress().commitVersion();
         lastCommitVersion = recoveredVersion;
-        firstNewVersion = Long.MAX_VALUE;
+        gaps.reset(recoveredVersion);
         sourcePosition = state.progress().sourcePosition();
         pending = new ArrayList<>();
         pendingBytes = 0;
@@ -60,6 +60,7 @@ final class CommitQueue {
         clock.checkPlausible("min_version", transaction.minVersion());
         long version = clock.issueVersion(Math.max(clock.getWallVersion(), transaction.minVersion() + 1));
         Commit commit = new Commit(version, lastCommitVersion, keyDigest, transaction.changes());
+        gaps.prepareCommit(version);
         log.append(commit);
         recordVersion(version);
         enqueue(commit);
@@ -90,6 +91,7 @@ final class CommitQueue {
             LOGGER.error("Ignoring min_version={}, which exceeds site.max_clock_skew_s", commit.minVersion());
         }
         long version = clock.issueVersion(lowestVersion);
+        gaps.prepareCommit(version);
         recordVersion(version);
         return version;
     }
@@ -112,7 +114,7 @@ final class CommitQueue {
 
     /** Returns whether a commit version that another node has seen cannot be part of this history. */
     synchronized boolean isLostVersion(long version) {
-        return version > lastCommitVersion || (version > recoveredVersion && version < firstNewVersion);
+        return gaps.contains(version);
     }
 
     long getWallVersion() {
@@ -139,7 +141,7 @@ final class CommitQueue {
 
     private void recordVersion(long version) {
         lastCommitVersion = version;
-        firstNewVersion = Math.min(firstNewVersion, version);
+        gaps.addCommit(version);
         timeline.record(version, completeAtNanos.getAsLong());
     }
 

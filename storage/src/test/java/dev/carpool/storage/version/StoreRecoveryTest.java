@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -94,6 +95,34 @@ class StoreRecoveryTest {
         site.store.verifyHighWaterMark(site.store.getIncarnation(), lostVersion);
         site.restart();
         assertUnavailable("commit_version=" + lostVersion);
+    }
+
+    @Test
+    void detectsLostCommitAfterNewCommitsAndFurtherRestarts() throws IOException {
+        List<Long> keptVersions = new ArrayList<>(List.of(commitSale(1)));
+        long lostVersion = loseNextCommit();
+        Files.delete(site.markerFile);
+        site.advanceClock(Duration.ofMinutes(1));
+        site.open();
+        for (int receiptId = 3; receiptId < 6; receiptId++) {
+            keptVersions.add(commitSale(receiptId));
+            site.restart();
+        }
+        keptVersions.forEach(version -> site.store.verifyHighWaterMark(site.store.getIncarnation(), version));
+        assertThat(site.store.findUnavailableReason()).isEmpty();
+
+        site.store.verifyHighWaterMark(site.store.getIncarnation(), lostVersion);
+        assertUnavailable("commit_version=" + lostVersion);
+    }
+
+    @Test
+    void detectsLostCommitOfAProcessThatWasRolledBackWithoutARestart() {
+        long version = commitSale(1);
+        site.advanceClock(Duration.ofMinutes(1));
+        commitSale(2);
+
+        site.store.verifyHighWaterMark(site.store.getIncarnation(), version + 5);
+        assertUnavailable("commit_version=" + (version + 5));
     }
 
     @Test

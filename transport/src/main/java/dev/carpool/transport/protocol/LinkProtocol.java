@@ -8,7 +8,7 @@ import java.util.List;
 
 /** The calls on the connection that a site dials to a hub. docs/transfers.md describes the protocol. */
 public final class LinkProtocol {
-    public static final int VERSION = 1;
+    public static final int VERSION = 2;
 
     /** A hub refuses further requests to a site that has this many unanswered ones. */
     public static final int MAX_PENDING_REQUESTS = 20_000;
@@ -45,8 +45,8 @@ public final class LinkProtocol {
 
     private LinkProtocol() {}
 
-    /** The hub's protocol version, and the latest state of the site that it has seen; zeros if none. */
-    public record Handshake(int protocolVersion, SiteState highWaterMark) {}
+    /** The hub's protocol version, and the latest state of the site that it has seen; zeros if none. peerMarks are those of other hubs. */
+    public record Handshake(int protocolVersion, SiteState highWaterMark, List<SiteState> peerMarks) {}
 
     /** A history of a site, and its last commit. */
     public record SiteState(long incarnation, long latestCommitVersion) {}
