@@ -25,6 +25,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,8 +35,6 @@ public final class HubAggregateStore implements AggregateStore, AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(HubAggregateStore.class);
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(5);
-
-    private static final Duration STANDBY_INTERVAL = Duration.ofMillis(250);
 
     /** Copies leave this share of the budget to a hub's own reads, so that it does not copy what it has evicted. */
     private static final double RESERVED_BUDGET_SHARE = 0.2;
@@ -72,7 +71,7 @@ public final class HubAggregateStore implements AggregateStore, AutoCloseable {
             new StandbyService(store, registry).register(handlers.restrictTo(topology::isHub));
             topology.subscribe(current -> updateCopiers(findSharedSites(config.name(), current), peerHubs));
         }
-        schedule(maintenance::run, MAINTENANCE_INTERVAL, () -> true);
+        schedule(maintenance::run, () -> MAINTENANCE_INTERVAL, () -> true);
     }
 
     /** Starts no background work. */
@@ -143,14 +142,14 @@ public final class HubAggregateStore implements AggregateStore, AutoCloseable {
         BooleanSupplier isActive = () -> firstListings.containsKey(copier);
         Runnable listOffers = () -> copier.listOffers(hasBudgetForCopies());
         firstListings.put(copier, CompletableFuture.runAsync(listOffers, background));
-        schedule(listOffers, STANDBY_INTERVAL, isActive);
+        schedule(listOffers, copier::getListingDelay, isActive);
         schedule(
                 () -> {
                     if (hasBudgetForCopies()) {
                         copier.copyAll();
                     }
                 },
-                STANDBY_INTERVAL,
+                copier::getListingDelay,
                 isActive);
         return copier;
     }
@@ -166,9 +165,10 @@ public final class HubAggregateStore implements AggregateStore, AutoCloseable {
         });
     }
 
-    private void schedule(Runnable task, Duration interval, BooleanSupplier isActive) {
+    private void schedule(Runnable task, Supplier<Duration> getInterval, BooleanSupplier isActive) {
         background.execute(() -> {
             while (isActive.getAsBoolean()) {
+                Duration interval = getInterval.get();
                 try {
                     Thread.sleep(interval);
                     task.run();

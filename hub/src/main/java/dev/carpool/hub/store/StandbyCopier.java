@@ -39,6 +39,9 @@ import org.slf4j.LoggerFactory;
 final class StandbyCopier {
     private static final Logger LOG = LoggerFactory.getLogger(StandbyCopier.class);
     private static final Duration LIST_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration IDLE_DELAY = Duration.ofMillis(250);
+    private static final Duration ACTIVE_DELAY = Duration.ofMillis(20);
+    private static final Duration ACTIVE_PERIOD = Duration.ofSeconds(2);
     private static final Duration PAGE_TIMEOUT = Duration.ofMinutes(2);
     private static final int PAGE_ROWS = 2_000_000;
 
@@ -48,6 +51,8 @@ final class StandbyCopier {
     private final IntRanges sharedSites;
     private final Map<AggregateDefinition, PendingOffers> pending = new ConcurrentHashMap<>();
     private volatile Cursor cursor = Cursor.START;
+    private volatile long offeredAtNanos = System.nanoTime();
+    private volatile long listingNanos;
 
     private record PartitionKey(int siteId, IntRanges dates) {}
 
@@ -82,12 +87,26 @@ final class StandbyCopier {
                 }
             }
             cursor = list.cursor();
+            listingNanos = System.nanoTime() - requestedAtNanos;
+            if (!list.aggregates().isEmpty()) {
+                offeredAtNanos = requestedAtNanos;
+            }
         } catch (CarpoolException e) {
             if (e.getCode() != ErrorCode.CONNECTION_FAILURE) {
                 throw e;
             }
             LOG.debug("Cannot list the offers of a peer hub: sites={}", sharedSites, e);
         }
+    }
+
+    /**
+     * Returns the delay before the next listing. While transfers arrive it is short, since a failover repeats what the
+     * standby lacks, but listings take at most a fifth of the time.
+     */
+    Duration getListingDelay() {
+        return System.nanoTime() - offeredAtNanos > ACTIVE_PERIOD.toNanos()
+                ? IDLE_DELAY
+                : Duration.ofNanos(Math.clamp(4 * listingNanos, ACTIVE_DELAY.toNanos(), IDLE_DELAY.toNanos()));
     }
 
     /** Copies everything that is offered. */

@@ -58,8 +58,8 @@ final class HubSession {
         this.producer = producer;
         this.spool = spool;
         this.ledger = ledger;
-        this.deltaSender = new ReplySender(connection, Priority.CONTROL);
-        this.scanSender = new ReplySender(connection, Priority.DELTA);
+        this.deltaSender = new ReplySender(connection, Priority.CONTROL, false);
+        this.scanSender = new ReplySender(connection, Priority.DELTA, true);
     }
 
     boolean isIdleFor(Duration duration) {
@@ -98,7 +98,9 @@ final class HubSession {
         LongConsumer byteCounter = openByteCounter(request);
         SiteReply reply;
         try {
-            reply = createReply(requestId, produceResult(requestId, request), sender, byteCounter);
+            PayloadProducer.Result result = produceResult(requestId, request);
+            sender.awaitResponsiveHub();
+            reply = createReply(requestId, result, sender, byteCounter);
         } catch (RuntimeException | Error e) {
             CarpoolException error = CarpoolException.from(e);
             if (error.getCode() == ErrorCode.INTERNAL_ERROR && connection.isOpen()) {

@@ -23,17 +23,30 @@ final class ReplySender {
     private static final int MAX_PACKET_BYTES = 64 * 1024;
     private static final Duration TIMEOUT = Duration.ofMinutes(10);
 
+    /** An acknowledgement costs about 30 bytes. */
+    private static final int ACKNOWLEDGED_BYTES = 2048;
+
+    private static final Duration ACKNOWLEDGEMENT_DELAY = Duration.ofMillis(500);
+    private static final Duration RESUME_DELAY = Duration.ofSeconds(1);
+
     private final RpcConnection connection;
     private final Priority priority;
+    private final boolean isAcknowledged;
     private final AtomicLong unsentBytes = new AtomicLong();
     private WireWriter packet = new WireWriter();
     private List<Share> shares = new ArrayList<>();
     private long previousRequestId;
+    private long bytesSinceAcknowledgement;
+    private long acknowledgementRequestedAtNanos;
+    /** Completes when the hub has acknowledged the last packet that asked for it, and after the resume delay. */
+    private CompletableFuture<?> acknowledgement = CompletableFuture.completedFuture(null);
 
     /** A reply, which ends at endOffset in its packet. */
     private record Share(int endOffset, LongConsumer byteCounter) {}
 
-    ReplySender(RpcConnection connection, Priority priority) {
+    /** Only a sender with isAcknowledged can detect a paused hub. */
+    ReplySender(RpcConnection connection, Priority priority, boolean isAcknowledged) {
+        this.isAcknowledged = isAcknowledged;
         this.connection = connection;
         this.priority = priority;
     }
@@ -41,6 +54,21 @@ final class ReplySender {
     /** Returns the encoded bytes that have not reached the socket. */
     long getUnsentBytes() {
         return unsentBytes.get();
+    }
+
+    /**
+     * Blocks while an acknowledgement is overdue. The kernel of a paused hub still accepts packets, so without this
+     * every outstanding reply would cross the link twice: to that hub, and to the standby that takes over.
+     */
+    void awaitResponsiveHub() {
+        CompletableFuture<?> awaited;
+        synchronized (this) {
+            if (System.nanoTime() - acknowledgementRequestedAtNanos < ACKNOWLEDGEMENT_DELAY.toNanos()) {
+                return;
+            }
+            awaited = acknowledgement;
+        }
+        awaited.exceptionally(_ -> null).join();
     }
 
     synchronized void add(SiteReply reply, LongConsumer byteCounter) {
@@ -68,12 +96,33 @@ final class ReplySender {
         CallOptions options = CallOptions.of(TIMEOUT)
                 .withPriority(priority)
                 .withMeter(socketBytes -> divideBytes(socketBytes, sentShares));
-        var _ = connection.send(LinkProtocol.REPLIES, new Bytes(bytes), options).whenComplete((_, error) -> {
+        var _ = sendPacket(new Bytes(bytes), options).whenComplete((_, error) -> {
             unsentBytes.addAndGet(-bytes.length);
             if (error != null) {
                 connection.close();
             }
         });
+    }
+
+    private CompletableFuture<?> sendPacket(Bytes bytes, CallOptions options) {
+        bytesSinceAcknowledgement += bytes.bytes().length;
+        if (!isAcknowledged || bytesSinceAcknowledgement < ACKNOWLEDGED_BYTES || !acknowledgement.isDone()) {
+            return connection.send(LinkProtocol.REPLIES, bytes, options);
+        }
+        bytesSinceAcknowledgement = 0;
+        long requestedAtNanos = System.nanoTime();
+        acknowledgementRequestedAtNanos = requestedAtNanos;
+        CompletableFuture<?> reply = connection.call(LinkProtocol.REPLIES, bytes, options);
+        acknowledgement = reply.thenCompose(_ -> createResumeDelay(System.nanoTime() - requestedAtNanos));
+        return reply;
+    }
+
+    /** After a long silence the hub has probably been replaced, and it needs a moment to cancel its requests. */
+    private static CompletableFuture<Boolean> createResumeDelay(long silenceNanos) {
+        return silenceNanos < 2 * RESUME_DELAY.toNanos()
+                ? CompletableFuture.completedFuture(true)
+                : new CompletableFuture<Boolean>()
+                        .completeOnTimeout(true, RESUME_DELAY.toNanos(), TimeUnit.NANOSECONDS);
     }
 
     private static void divideBytes(long socketBytes, List<Share> shares) {
