@@ -21,6 +21,7 @@ import dev.carpool.sql.rewrite.OrderedRelation;
 import dev.carpool.sql.rewrite.Predicates;
 import dev.carpool.sql.write.RelationWriter;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /** Compiles SQL into fragments and a residual query. Thread-safe. */
@@ -52,31 +53,39 @@ public final class SqlCompiler {
 
     /** Throws a {@link CarpoolException} with an SQLSTATE if {@code sql} is invalid or unsupported. */
     public CompiledQuery compile(String sql, QueryContext context) {
-        CacheKey key = new CacheKey(sql, context.timeZone(), context.parameters(), OptionalLong.empty());
-        CacheKey timedKey =
-                new CacheKey(sql, context.timeZone(), context.parameters(), OptionalLong.of(context.nowMicros()));
-        CompiledQuery cached = cache.getIfPresent(key);
-        if (cached == null) {
-            cached = cache.getIfPresent(timedKey);
-        }
-        if (cached != null) {
-            return cached;
+        Optional<CompiledQuery> cached = findCached(sql, context);
+        if (cached.isPresent()) {
+            return cached.get();
         }
         try {
             BoundQuery bound = new Binder(catalog).bind(sql, context);
             CompiledQuery compiled = new BindingSession(context.timeZone(), context.nowMicros())
                     .run(() -> decompose(bound, context.timeZone()));
-            cache.put(bound.dependsOnTime() ? timedKey : key, compiled);
+            cache.put(createKey(sql, context, bound.dependsOnTime()), compiled);
             return compiled;
         } catch (StackOverflowError error) {
             throw new CarpoolException(ErrorCode.STATEMENT_TOO_COMPLEX, "the query is nested too deeply", error);
         }
     }
 
+    /** Returns what {@link #compile} would, if that needs no work. */
+    public Optional<CompiledQuery> findCached(String sql, QueryContext context) {
+        return Optional.ofNullable(cache.getIfPresent(createKey(sql, context, false)))
+                .or(() -> Optional.ofNullable(cache.getIfPresent(createKey(sql, context, true))));
+    }
+
     /** Returns the result columns and parameter types. The context may omit parameters, or their values. */
     public QueryDescription describe(String sql, QueryContext context) {
         BoundQuery bound = new Binder(catalog).describe(sql, context);
         return new QueryDescription(bound.columns(), bound.parameterTypes());
+    }
+
+    private static CacheKey createKey(String sql, QueryContext context, boolean dependsOnTime) {
+        return new CacheKey(
+                sql,
+                context.timeZone(),
+                context.parameters(),
+                dependsOnTime ? OptionalLong.of(context.nowMicros()) : OptionalLong.empty());
     }
 
     private CompiledQuery decompose(BoundQuery bound, String timeZone) {

@@ -27,8 +27,12 @@ final class CompilerPool implements AutoCloseable {
         compiler = new SqlCompiler(catalog);
     }
 
+    /** A cached query does not wait in the queue. */
     CompletableFuture<CompiledQuery> compile(Submission submission) {
-        return CompletableFuture.supplyAsync(() -> compiler.compile(submission.sql(), submission.context()), executor);
+        return compiler.findCached(submission.sql(), submission.context())
+                .map(CompletableFuture::completedFuture)
+                .orElseGet(() -> CompletableFuture.supplyAsync(
+                        () -> compiler.compile(submission.sql(), submission.context()), executor));
     }
 
     CompletableFuture<QueryDescription> describe(String sql, QueryContext context) {

@@ -19,6 +19,7 @@ final class QueryRunner implements AutoCloseable {
 
     private final QueryLog log;
     private final CompilerPool compiler;
+    private final Precompiler precompiler;
     private final QueryScheduler.Factory schedulerFactory;
     private final InstantSource clock;
     private final ExpirySchedule expiry;
@@ -33,6 +34,7 @@ final class QueryRunner implements AutoCloseable {
             Duration retention) {
         this.log = log;
         this.compiler = compiler;
+        this.precompiler = new Precompiler(log, compiler);
         this.schedulerFactory = schedulerFactory;
         this.clock = clock;
         this.expiry = new ExpirySchedule(retention);
@@ -71,6 +73,7 @@ final class QueryRunner implements AutoCloseable {
         Membership membership = log.getTable().findMembership().orElse(null);
         if (term.isEmpty() || membership == null) {
             endTerm();
+            precompiler.compileNewQueries();
             return;
         }
         LeaderTerm current = leaderTerm;

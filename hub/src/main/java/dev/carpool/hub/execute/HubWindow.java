@@ -8,6 +8,7 @@ import dev.carpool.planner.WindowPlan;
 import dev.carpool.planner.protocol.FetchFragment;
 import dev.carpool.planner.protocol.OpenWindow;
 import dev.carpool.planner.protocol.RunQuery;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -138,7 +140,8 @@ final class HubWindow {
         return transferredBytes;
     }
 
-    void close() {
+    /** Fails the queries at once, and keeps the covers' transfers running for coverDelay. */
+    void close(Duration coverDelay) {
         List<Integer> fragmentIndexes;
         List<CompletableFuture<?>> runningQueries;
         synchronized (this) {
@@ -146,7 +149,13 @@ final class HubWindow {
             fragmentIndexes = List.copyOf(parts.keySet());
             runningQueries = List.copyOf(queries.values());
         }
-        release(request.covers().keySet(), fragmentIndexes);
+        if (coverDelay.isZero()) {
+            release(request.covers().keySet(), fragmentIndexes);
+        } else {
+            release(List.of(), fragmentIndexes);
+            CompletableFuture.delayedExecutor(coverDelay.toNanos(), TimeUnit.NANOSECONDS, Thread::startVirtualThread)
+                    .execute(() -> release(request.covers().keySet(), List.of()));
+        }
         runningQueries.forEach(query -> query.completeExceptionally(createClosedError()));
     }
 

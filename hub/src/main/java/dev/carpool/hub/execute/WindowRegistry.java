@@ -14,6 +14,8 @@ import java.util.function.LongPredicate;
 /** The open windows of the current leader. A newer term, or a silent leader, closes them all. Thread-safe. */
 final class WindowRegistry {
     private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(20);
+    /** The transfers of an older term run on for this long, so that the new leader's plan can attach to them. */
+    private static final Duration TAKEOVER_DELAY = Duration.ofSeconds(5);
 
     private final Map<Long, HubWindow> windows = new HashMap<>();
     private long term;
@@ -29,7 +31,8 @@ final class WindowRegistry {
         heardAtNanos = System.nanoTime();
         if (requestTerm > term) {
             term = requestTerm;
-            closeWindows(_ -> true);
+            closeInBackground(List.copyOf(windows.values()), TAKEOVER_DELAY);
+            windows.clear();
         }
     }
 
@@ -42,7 +45,7 @@ final class WindowRegistry {
     /** Takes ownership of the window, and closes it if it is refused. */
     synchronized void addWindow(long requestTerm, long windowId, HubWindow window) {
         if (requestTerm != term || windows.putIfAbsent(windowId, window) != null) {
-            closeInBackground(List.of(window));
+            closeInBackground(List.of(window), Duration.ZERO);
             throw new CarpoolException(
                     ErrorCode.CANNOT_CONNECT_NOW,
                     "Window is from another term or already open: window_id=%d, request_term=%d, term=%d"
@@ -69,7 +72,7 @@ final class WindowRegistry {
         List<HubWindow> closed = new ArrayList<>();
         windows.entrySet().removeIf(entry -> isClosed.test(entry.getKey()) && closed.add(entry.getValue()));
         if (!closed.isEmpty()) {
-            closeInBackground(closed);
+            closeInBackground(closed, Duration.ZERO);
         }
     }
 
@@ -82,7 +85,7 @@ final class WindowRegistry {
     }
 
     /** Closing calls into the store and completes futures, which must not delay a heartbeat. */
-    private static void closeInBackground(List<HubWindow> closed) {
-        Thread.startVirtualThread(() -> closed.forEach(HubWindow::close));
+    private static void closeInBackground(List<HubWindow> closed, Duration coverDelay) {
+        Thread.startVirtualThread(() -> closed.forEach(window -> window.close(coverDelay)));
     }
 }
