@@ -9,7 +9,7 @@ from pathlib import Path
 from clock_faults import run_clock_faults
 from cluster import Environment
 from hub_faults import run_hub_faults
-from link_faults import run_head_office_faults, run_offline_faults, run_slow_link_faults
+from link_faults import run_head_office_faults, run_long_outage_faults, run_offline_faults, run_slow_link_faults
 from replay import Case
 from restart_faults import run_coordinator_faults, run_disk_faults
 from slow_node_faults import run_slow_node_faults
@@ -20,6 +20,7 @@ SCENARIOS = {
     "disk": run_disk_faults,
     "offline": run_offline_faults,
     "head-office": run_head_office_faults,
+    "long-outage": run_long_outage_faults,
     "slow-link": run_slow_link_faults,
     "slow-node": run_slow_node_faults,
     "clock": run_clock_faults,

@@ -8,7 +8,7 @@ import subprocess
 import time
 import urllib.error
 import urllib.request
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
@@ -150,7 +150,9 @@ def is_running(pid: int) -> bool:
 
 
 @contextmanager
-def start_cluster(environment: Environment, name: str, min_lines_per_day: int = 0) -> Iterator[Cluster]:
+def start_cluster(
+    environment: Environment, name: str, min_lines_per_day: int = 0, settings: Sequence[str] = ()
+) -> Iterator[Cluster]:
     """Starts 3 coordinators, 3 hubs, the head office, the stores 1 to 4 and the warehouse 5. It keeps the logs."""
     lines_per_day = max(min_lines_per_day, environment.lines_per_day)
     data_directory = environment.directory / f"data-{lines_per_day}"
@@ -163,6 +165,7 @@ def start_cluster(environment: Environment, name: str, min_lines_per_day: int = 
     cluster.run_command(
         *("up", "--schema", data_directory / "schema.sql", "--data", data_directory, "--hubs", 3),
         *("--wan", LINK_PROFILE, "--set", "hub.threads=2", "--set", "retention.worker_count=4"),
+        *(f"--set={setting}" for setting in settings),
     )
     try:
         yield cluster

@@ -1,10 +1,11 @@
-"""The hub with the most queries is killed, paused or wiped in a cold burst, and again in a warm one."""
+"""The hub with the most queries is killed, paused, cut off or wiped in a cold burst, and again in a warm one."""
 
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 
 from cluster import Cluster, Environment, start_cluster, wait_until
+from network import partition
 from replay import BURST_PREFIX, Case, Replay, get_max_wait_s
 
 DURATION_S = 20
@@ -21,6 +22,11 @@ def kill_hub(cluster: Cluster, hub: str) -> None:
 
 def pause_hub(cluster: Cluster, hub: str) -> None:
     with cluster.pause(hub):
+        time.sleep(OUTAGE_S)
+
+
+def cut_off_hub(cluster: Cluster, hub: str) -> None:
+    with partition(cluster, [hub], [name for name in cluster.get_names() if name != hub]):
         time.sleep(OUTAGE_S)
 
 
@@ -75,7 +81,8 @@ def replay_bursts(environment: Environment, name: str, fault: Callable[[Cluster,
 def run_hub_faults(environment: Environment) -> Iterator[Case]:
     controls = list(replay_bursts(environment, "hub-control", None))
     yield from (control.case for control in controls)
-    for name, fault in (("hub-killed", kill_hub), ("hub-paused", pause_hub), ("hub-wiped", wipe_hub)):
+    faults = {"hub-killed": kill_hub, "hub-paused": pause_hub, "hub-cut-off": cut_off_hub, "hub-wiped": wipe_hub}
+    for name, fault in faults.items():
         for replay, control in zip(replay_bursts(environment, name, fault), controls, strict=True):
             extra_wait_s = get_max_wait_s(replay.get_queries()) - get_max_wait_s(control.get_queries())
             replay.case.require_at_most("extra_wait_s", extra_wait_s, 5)

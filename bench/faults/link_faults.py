@@ -24,6 +24,19 @@ customer_id, quantity, receipt_id, line_number) AS previous FROM sales WHERE sit
 
 PROBES = {"all_sites": ALL_SITES_SQL, "other_sites": OTHER_SITES_SQL, "reference": REFERENCE_SQL}
 
+# The cut of 120 s stands for 4 hours. It lasts as large a share of the first two retentions, and exceeds the others.
+LONG_OUTAGE_SETTINGS = [
+    "site.history_retention_s=360",
+    "reference.retention_s=720",
+    "retention.history_s=30",
+    "retention.subscription_timeout_s=30",
+    "transfer.spool_expiry_s=5",
+]
+# A store of 25,000 lines a day commits in 4 peak hours what one commits in 120 s at this scale.
+LONG_OUTAGE_WRITE_SCALE = 60
+LARGE_COVER_SQL = """SELECT count(*), max(total) FROM (SELECT sale_date, product_id, sum(net_amount) AS total FROM sales
+GROUP BY 1, 2) AS totals"""
+
 
 def create_probes(duration_s: int) -> list[Probe]:
     return [Probe(name, sql, 0, duration_s) for name, sql in PROBES.items()]
@@ -46,12 +59,16 @@ def require_answers(case: Case, name: str, queries: list[Query], lagging_site_id
     case.require(queries and count == len(queries), f"every query counts as {name}")
 
 
-def cut_off_site(cluster: Cluster, name: str, site_id: int, kills_hub: bool) -> Case:
+def cut_off_site(cluster: Cluster, name: str, site_id: int, kills_hub: bool, is_long: bool = False) -> Case:
     """Cuts a link for two minutes. The burst arrives 75 s into the outage, when every old snapshot is stale."""
     site = f"site-{site_id}"
     hub = cluster.get_primary_hub(site_id)
     probes = [*create_probes(DURATION_S), Probe("uncovered", UNCOVERED_SQL.replace("97", str(len(name))), 60, 60)]
-    with Replay(cluster, name, DURATION_S, [90], probes, ["--timeout", QUERY_TIMEOUT_S]) as replay:
+    if is_long:
+        times_s = (0, 100, DURATION_S - 4)
+        probes += [Probe("large_cover", LARGE_COVER_SQL, time_s, time_s) for time_s in times_s]
+    write_scale = LONG_OUTAGE_WRITE_SCALE if is_long else 1
+    with Replay(cluster, name, DURATION_S, [90], probes, ["--timeout", QUERY_TIMEOUT_S], write_scale) as replay:
         replay.sleep_until(OUTAGE_START_S)
         with cluster.shape_link(site_id, CUT_LINK):
             cut_at = time.time()
@@ -93,7 +110,26 @@ def cut_off_site(cluster: Cluster, name: str, site_id: int, kills_hub: bool) -> 
         (uncovered,) = replay.get_queries("uncovered")
         case.require(uncovered.error and uncovered.get_wait_s() >= QUERY_TIMEOUT_S, "an uncovered query waits and fails")
         case.figures["covered_catch_up_bytes"] = get_query_bytes(replay, site, stale_probe, cut_at)
+    if is_long:
+        require_delta_only(replay, site_id, cut_at, returned_at)
     return case
+
+
+def require_delta_only(replay: Replay, site_id: int, cut_at: float, returned_at: float) -> None:
+    """Compares a site's catch-up with the first copy: of the reference tables, or of a large retained aggregate."""
+    case, cluster, site = replay.case, replay.cluster, f"site-{site_id}"
+    commits = [commit for commit in replay.commits if cut_at < commit["received_at_ms"] / 1000 < returned_at]
+    case.figures["commits_of_all_sites_during_outage"] = len(commits)
+    case.require(all(query.answer for query in replay.get_queries("large_cover")), "the large cover is always answered")
+    if site_id == 0:
+        transfers = cluster.get_json(site, "/v1/bytes/transfers")
+        first_bytes = min(transfers, key=lambda transfer: transfer["snapshot_version"])["bytes_sent"]
+        catch_up_bytes = sum(each["bytes_sent"] for each in transfers if each["snapshot_version"] / 1e6 > cut_at)
+    else:
+        catch_up_bytes = get_query_bytes(replay, site, "large_cover", cut_at)
+        first_bytes = get_query_bytes(replay, site, "large_cover", 0) - catch_up_bytes
+    case.figures |= {"first_copy_bytes": first_bytes, "catch_up_bytes": catch_up_bytes}
+    case.require_at_most("catch_up_percent", 100 * catch_up_bytes / max(1, first_bytes), 25)
 
 
 def get_query_bytes(replay: Replay, site: str, template: str, start: float) -> int:
@@ -113,6 +149,13 @@ def run_head_office_faults(environment: Environment) -> Iterator[Case]:
     with start_cluster(environment, "head-office") as cluster:
         yield warm_up(cluster)
         yield cut_off_site(cluster, "head-office-offline", 0, kills_hub=False)
+
+
+def run_long_outage_faults(environment: Environment) -> Iterator[Case]:
+    with start_cluster(environment, "long-outage", settings=LONG_OUTAGE_SETTINGS) as cluster:
+        yield warm_up(cluster)
+        yield cut_off_site(cluster, "site-offline-for-hours", SITE_ID, kills_hub=False, is_long=True)
+        yield cut_off_site(cluster, "head-office-offline-for-hours", 0, kills_hub=False, is_long=True)
 
 
 def run_slow_link_faults(environment: Environment) -> Iterator[Case]:

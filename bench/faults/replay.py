@@ -73,6 +73,7 @@ class Replay:
         burst_times_s: Sequence[int],
         probes: Sequence[Probe] = (),
         options: Sequence[object] = (),
+        write_scale: float = 1,
     ) -> None:
         self.cluster = cluster
         self.case = Case(name)
@@ -85,7 +86,7 @@ class Replay:
         self.history_offset = self.history_file.stat().st_size if self.history_file.exists() else 0
         environment = cluster.environment
         chain = json.loads((cluster.data_directory / "chain.json").read_text())["chain"]
-        write_multiplier = WRITTEN_LINES_PER_DAY / chain["lines_per_day"]
+        write_multiplier = write_scale * WRITTEN_LINES_PER_DAY / chain["lines_per_day"]
         arguments = [
             *(environment.launcher, "replay", "--cluster", cluster.directory / "cluster.json"),
             *("--data", cluster.data_directory, "--trace", self.write_trace(duration_s, burst_times_s, probes)),
@@ -203,6 +204,12 @@ class Replay:
                 if index < len(commits):
                     ages_ms.append(query.answer["received_at_ms"] - earliest_ms[index])
         return max(ages_ms) / 1000
+
+    def get_max_answer_gap_s(self, start: float, duration_s: float) -> float:
+        """Returns the longest time without a completed answer that begins within duration_s after start."""
+        times = [query.answer["completed_at_ms"] / 1000 for query in self.queries.values() if query.answer]
+        times = sorted([start, *(each for each in times if each > start)])
+        return max((end - begin for begin, end in itertools.pairwise(times) if begin < start + duration_s), default=0)
 
     def require_no_failure(self) -> None:
         self.case.require(not self.get_failed_queries(), "no query fails")

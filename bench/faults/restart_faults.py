@@ -1,48 +1,15 @@
 """Coordinators and sites that fail, or return with an empty or old disk, and a crash of every node."""
 
-import itertools
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 from cluster import Cluster, Environment, start_cluster, wait_until
+from leader_faults import LEADER_FAULTS, fail_leader
 from replay import Case, Replay
 
 DURATION_S = 15
 REPAIR_S = 20
-
-
-def require_resumption(replay: Replay, leader: str) -> None:
-    """Measures the time from the leader's failure, which is now, until a new query is acknowledged and answered."""
-    started_at = time.monotonic()
-    cluster = replay.cluster
-    request = {"sql": "SELECT 1", "idempotency_key": f"resume-{time.time_ns()}"}
-    for coordinator in itertools.cycle(name for name in cluster.get_names("coordinator") if name != leader):
-        status, body = cluster.send_request(coordinator, "/v1/queries", request)
-        if status == 202 or time.monotonic() - started_at > 60:
-            break
-        time.sleep(0.02)
-    replay.case.require_at_most("first_acknowledgement_s", time.monotonic() - started_at, 3)
-    outcome = cluster.get_json(coordinator, f"/v1/queries/{body['query_id']}?wait_ms=25000")
-    replay.case.require(outcome["state"] == "succeeded", "the first query after the failure succeeds")
-    replay.case.require_at_most("first_answer_s", time.monotonic() - started_at, 3)
-
-
-def fail_leader(cluster: Cluster, is_paused: bool) -> Case:
-    leader = cluster.get_leader()
-    with Replay(cluster, "leader-paused" if is_paused else "leader-killed", DURATION_S, [3]) as replay:
-        replay.wait_for_burst()
-        if is_paused:
-            with cluster.pause(leader):
-                require_resumption(replay, leader)
-                time.sleep(5)
-        else:
-            cluster.kill(leader)
-            require_resumption(replay, leader)
-            cluster.start(leader)
-    replay.require_no_failure()
-    replay.require_same_outcomes(leader)
-    return replay.case
 
 
 def restore_coordinator(cluster: Cluster, is_empty: bool) -> Case:
@@ -102,6 +69,19 @@ def wipe_hubs_in_turn(cluster: Cluster) -> Case:
     return replay.case
 
 
+def require_fenced_start(replay: Replay, site: str) -> None:
+    """Starts a site that lacks commits, checks that it refuses to serve, and restarts it on the image "complete"."""
+    cluster = replay.cluster
+    cluster.start(site)
+    status, reason = cluster.send_request(site, "/health")
+    replay.case.figures["health"] = reason
+    replay.case.require(status == 503 and "/v1/recovery" in str(reason), "/health is 503 and says how to recover")
+    cluster.kill(site)
+    cluster.restore_disk(site, "complete")
+    cluster.start(site)
+    cluster.wait_until_healthy(site)
+
+
 def restore_site(cluster: Cluster, is_empty: bool) -> Case:
     """A store returns without acknowledged commits during a burst. The operator then restores its complete disk."""
     name = "site-empty-disk" if is_empty else "site-old-disk"
@@ -117,22 +97,36 @@ def restore_site(cluster: Cluster, is_empty: bool) -> Case:
             cluster.wipe_disk(site)
         else:
             cluster.restore_disk(site, name)
-        cluster.start(site)
-        status, reason = cluster.send_request(site, "/health")
-        replay.case.figures["health"] = reason
-        replay.case.require(status == 503 and "/v1/recovery" in str(reason), "/health is 503 and says how to recover")
-        cluster.kill(site)
-        cluster.restore_disk(site, "complete")
-        cluster.start(site)
-        cluster.wait_until_healthy(site)
+        require_fenced_start(replay, site)
+    replay.require_no_failure()
+    return replay.case
+
+
+def roll_back_site(cluster: Cluster) -> Case:
+    """A store returns with an old disk and an old marker, while the only hub that has read from it is down and wiped."""
+    site = "site-1"
+    hub = cluster.get_primary_hub(1)
+    marker = cluster.directory / "nodes" / site / "bootstrap.marker"
+    with cluster.pause(site):
+        cluster.save_disk(site, "rolled-back")
+        old_marker = marker.read_bytes()
+    with Replay(cluster, "site-rolled-back", 45, [15, 30]) as replay:
+        replay.wait_for_burst()
+        cluster.kill(site, hub)
+        cluster.wipe_disk(hub)
+        cluster.save_disk(site, "complete")
+        cluster.restore_disk(site, "rolled-back")
+        marker.write_bytes(old_marker)
+        require_fenced_start(replay, site)
+        cluster.start(hub)
     replay.require_no_failure()
     return replay.case
 
 
 def run_coordinator_faults(environment: Environment) -> Iterator[Case]:
     with start_cluster(environment, "coordinator") as cluster:
-        yield fail_leader(cluster, is_paused=True)
-        yield fail_leader(cluster, is_paused=False)
+        for name, fault in LEADER_FAULTS.items():
+            yield fail_leader(cluster, name, fault)
         yield restore_coordinator(cluster, is_empty=True)
         yield restore_coordinator(cluster, is_empty=False)
 
@@ -143,3 +137,4 @@ def run_disk_faults(environment: Environment) -> Iterator[Case]:
         yield wipe_hubs_in_turn(cluster)
         yield restore_site(cluster, is_empty=True)
         yield restore_site(cluster, is_empty=False)
+        yield roll_back_site(cluster)

@@ -1,16 +1,21 @@
-"""One node's disk is slow, or one hub is, during a warm burst."""
+"""One node's disk is slow, or one hub or its link is, during a warm burst."""
 
 import signal
 import statistics
 import subprocess
 import time
 from collections.abc import Iterator
+from pathlib import Path
 
-from cluster import Cluster, Environment, start_cluster
+from cluster import Cluster, Environment, start_cluster, wait_until
+from network import congest_backbone
 from replay import Case, Replay
 
 DURATION_S = 10
 FSYNC_DELAY_MICROS = 500_000
+CONGESTED_RATE = "1mbit"
+# A hub that has been excluded as slow is used again within this time.
+READMISSION_S = 60
 
 
 def delay_fsync(cluster: Cluster, name: str, replay: Replay) -> None:
@@ -41,6 +46,18 @@ def record_waits(replay: Replay) -> float:
     return median_wait_s
 
 
+def get_peak_hub_memory_mib(cluster: Cluster) -> int:
+    statuses = (Path(f"/proc/{cluster.get_node(hub)['pid']}/status").read_text() for hub in cluster.get_names("hub"))
+    return max(int(status.split("VmHWM:")[1].split()[0]) for status in statuses) // 1024
+
+
+def wait_for_all_hubs(cluster: Cluster) -> None:
+    def is_every_hub_live() -> bool:
+        return all(hub["live"] for hub in cluster.get_json("coordinator-1", "/v1/status")["hubs"])
+
+    wait_until(is_every_hub_live, "the return of every hub", READMISSION_S)
+
+
 def run_slow_node_faults(environment: Environment) -> Iterator[Case]:
     with start_cluster(environment, "slow-node") as cluster:
         with Replay(cluster, "slow-node-warm-up", DURATION_S, [2]):
@@ -50,10 +67,20 @@ def run_slow_node_faults(environment: Environment) -> Iterator[Case]:
                 delay_fsync(cluster, name, replay)
             record_waits(replay)
             yield replay.case
-        with Replay(cluster, "slow-hub", DURATION_S, [2]) as replay:
-            throttle_node(cluster, "hub-1", replay)
+        memory_before_mib = get_peak_hub_memory_mib(cluster)
+        with Replay(cluster, "slow-hub", DURATION_S, [2]) as throttled:
+            throttle_node(cluster, "hub-1", throttled)
+        wait_for_all_hubs(cluster)
+        with Replay(cluster, "congested-hub", DURATION_S, [2]) as congested:
+            with congest_backbone(cluster, "hub-1", CONGESTED_RATE):
+                congested.process.wait()
+        congested.case.figures["peak_hub_memory_mib"] = f"{memory_before_mib} to {get_peak_hub_memory_mib(cluster)}"
+        wait_for_all_hubs(cluster)
         # The control runs last, because the cluster gets faster with each run.
         with Replay(cluster, "slow-hub-control", DURATION_S, [2]) as control:
             pass
-        replay.case.require_at_most("extra_wait_percent", 100 * (record_waits(replay) / record_waits(control) - 1), 10)
-        yield from (control.case, replay.case)
+        normal_wait_s = record_waits(control)
+        yield control.case
+        for replay in (throttled, congested):
+            replay.case.require_at_most("extra_wait_percent", 100 * (record_waits(replay) / normal_wait_s - 1), 10)
+            yield replay.case
