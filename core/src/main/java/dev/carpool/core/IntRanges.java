@@ -78,7 +78,16 @@ public record IntRanges(@JsonValue List<Integer> bounds) {
     }
 
     public boolean containsAll(IntRanges other) {
-        return other.subtract(this).isEmpty();
+        int index = 0;
+        for (int otherIndex = 0; otherIndex < other.getRangeCount(); otherIndex++) {
+            while (index < getRangeCount() && getEnd(index) < other.getEnd(otherIndex)) {
+                index++;
+            }
+            if (index == getRangeCount() || getStart(index) > other.getStart(otherIndex)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     public IntRanges union(IntRanges other) {

@@ -12,7 +12,12 @@ public record Catalog(List<TableSchema> tables) {
     }
 
     public Optional<TableSchema> findTable(String name) {
-        return tables.stream().filter(table -> table.name().equals(name)).findFirst();
+        for (TableSchema table : tables) {
+            if (table.name().equals(name)) {
+                return Optional.of(table);
+            }
+        }
+        return Optional.empty();
     }
 
     public TableSchema getTable(String name) {

@@ -10,8 +10,6 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -26,8 +24,6 @@ import java.util.stream.Stream;
 public final class Expressions {
     /** A total order that gives sets of expressions one canonical sequence. */
     public static final Comparator<Expression> CANONICAL_ORDER = Comparator.comparing(Expressions::toSql);
-
-    private static final Pattern PLACEHOLDER = Pattern.compile("\\{(\\d+)}");
 
     private Expressions() {}
 
@@ -72,11 +68,26 @@ public final class Expressions {
             case Lookup lookup -> lookupSql.apply(lookup);
             case Literal(String text, SqlType type) ->
                 "CAST(" + (text == null ? "NULL" : SqlText.quoteLiteral(text)) + " AS " + type.getDuckDbType() + ")";
-            case Call call ->
-                PLACEHOLDER
-                        .matcher(call.template())
-                        .replaceAll(match -> Matcher.quoteReplacement(
-                                toSql(call.arguments().get(Integer.parseInt(match.group(1))), columnSql, lookupSql)));
+            case Call call -> fillTemplate(call, argument -> toSql(argument, columnSql, lookupSql));
         };
+    }
+
+    private static String fillTemplate(Call call, Function<Expression, String> argumentSql) {
+        String template = call.template();
+        StringBuilder sql = new StringBuilder();
+        int copiedLength = 0;
+        for (int open = template.indexOf('{'); open >= 0; open = template.indexOf('{', open + 1)) {
+            int close = open + 1;
+            while (close < template.length() && Character.isDigit(template.charAt(close))) {
+                close++;
+            }
+            if (close > open + 1 && template.startsWith("}", close)) {
+                sql.append(template, copiedLength, open)
+                        .append(argumentSql.apply(
+                                call.arguments().get(Integer.parseInt(template, open + 1, close, 10))));
+                copiedLength = close + 1;
+            }
+        }
+        return sql.append(template, copiedLength, template.length()).toString();
     }
 }

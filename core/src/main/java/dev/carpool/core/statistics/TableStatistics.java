@@ -10,13 +10,41 @@ import java.util.Map;
  * @param dates the span of the date column; ALL if the table has none
  * @param determinedColumns the columns that appear to be determined by {@code determinant}
  * @param determinant the primary key without the site column and without its last column; may be empty
+ * @param pairCounts of one day's rows if the table has a date column
  */
 public record TableStatistics(
         long rowCount,
         IntRanges dates,
         Map<String, ColumnStatistics> columns,
         List<String> determinant,
-        List<String> determinedColumns) {
+        List<String> determinedColumns,
+        PairCounts pairCounts) {
+    public TableStatistics(
+            long rowCount,
+            IntRanges dates,
+            Map<String, ColumnStatistics> columns,
+            List<String> determinant,
+            List<String> determinedColumns) {
+        this(rowCount, dates, columns, determinant, determinedColumns, PairCounts.NONE);
+    }
+
+    /**
+     * The number of distinct values of each pair of columns in some adjacent rows. It shows hierarchies, and columns that
+     * are nearly determined by another within a day.
+     *
+     * @param counts the lower triangle of the matrix over {@code columns}, by rows, with the diagonal
+     */
+    public record PairCounts(long rowCount, List<String> columns, List<Long> counts) {
+        public static final PairCounts NONE = new PairCounts(0, List.of(), List.of());
+
+        /** Returns the count of two of the columns, which may be the same. It is at least 1. */
+        public long getCount(String first, String second) {
+            int row = Math.max(columns.indexOf(first), columns.indexOf(second));
+            int column = Math.min(columns.indexOf(first), columns.indexOf(second));
+            return Math.max(1, counts.get(row * (row + 1) / 2 + column));
+        }
+    }
+
     /**
      * The distribution of one column, with NULL counted as a value.
      *

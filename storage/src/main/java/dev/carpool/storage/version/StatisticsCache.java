@@ -8,10 +8,12 @@ import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.statistics.TableStatistics;
 import dev.carpool.core.statistics.TableStatistics.ColumnStatistics;
+import dev.carpool.core.statistics.TableStatistics.PairCounts;
 import dev.carpool.storage.Database;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -29,6 +31,8 @@ final class StatisticsCache {
     private static final long MAX_SCANNED_ROW_COUNT = 20_000_000;
 
     private static final long DEPENDENCY_ROW_COUNT = 20_000;
+    private static final long PAIR_ROW_COUNT = 50_000;
+    private static final int MAX_PAIR_COLUMN_COUNT = 24;
     private static final long MIN_REFRESH_NANOS = TimeUnit.MINUTES.toNanos(1);
     private static final long MAX_REFRESH_NANOS = TimeUnit.HOURS.toNanos(6);
 
@@ -105,9 +109,62 @@ final class StatisticsCache {
         for (ColumnSchema column : schema.columns()) {
             columns.put(column.name(), estimateColumn(connection, column, rowCount));
         }
+        PairCounts pairCounts = countPairs(connection, table, daySql);
         Database.execute(connection, "DROP TABLE temp.sampled_rows");
         return new TableStatistics(
-                rowCount, dates, columns, determinant, findDeterminedColumns(connection, table, determinant));
+                rowCount,
+                dates,
+                columns,
+                determinant,
+                findDeterminedColumns(connection, table, determinant),
+                pairCounts);
+    }
+
+    /** Counts on the median date of the sample. Hashes stand for the values, whatever their types. */
+    private static PairCounts countPairs(Connection connection, VersionedTable table, Optional<String> daySql)
+            throws SQLException {
+        List<ColumnSchema> columns = table.getSchema().columns().stream()
+                .filter(column -> !column.name().equals(table.getSchema().siteColumn()))
+                .limit(MAX_PAIR_COLUMN_COUNT)
+                .toList();
+        if (columns.isEmpty()) {
+            return PairCounts.NONE;
+        }
+        String sql = "SELECT %s FROM %s%s LIMIT %d"
+                .formatted(
+                        VersionedTable.joinSql(
+                                columns,
+                                column -> "CAST(hash(%s) >> 1 AS BIGINT)".formatted(quoteIdentifier(column.name()))),
+                        table.getLiveSql(),
+                        daySql.map(" WHERE %1$s = (SELECT quantile_disc(%1$s, 0.5) FROM temp.sampled_rows)"::formatted)
+                                .orElse(""),
+                        PAIR_ROW_COUNT);
+        List<long[]> rows = Database.query(connection, sql, row -> {
+            long[] hashes = new long[columns.size()];
+            for (int index = 0; index < hashes.length; index++) {
+                hashes[index] = row.getLong(index + 1);
+            }
+            return hashes;
+        });
+        List<Long> counts = new ArrayList<>();
+        for (int first = 0; first < columns.size(); first++) {
+            for (int second = 0; second <= first; second++) {
+                counts.add(countDistinctPairs(rows, first, second));
+            }
+        }
+        return new PairCounts(
+                rows.size(), columns.stream().map(ColumnSchema::name).toList(), counts);
+    }
+
+    /** Linear counting: estimates the count from the share of a bitmap that the hashes leave clear. */
+    private static long countDistinctPairs(List<long[]> rows, int first, int second) {
+        int indexBits = 20;
+        BitSet seen = new BitSet(1 << indexBits);
+        for (long[] hashes : rows) {
+            seen.set((int) (((hashes[first] * 31 + hashes[second]) * 0x9E3779B97F4A7C15L) >>> (64 - indexBits)));
+        }
+        double bitCount = 1 << indexBits;
+        return Math.round(-bitCount * Math.log1p(-seen.cardinality() / bitCount));
     }
 
     private static String getSampleSql(VersionedTable table, long rowCount) {
@@ -126,14 +183,15 @@ final class StatisticsCache {
     }
 
     /**
-     * Estimates the distinct count with Haas and Stokes's Duj1, as PostgreSQL does. For the entropy, the probability of
+     * Estimates the distinct count with Haas and Stokes's Duj1, as PostgreSQL does, or with Chao's lower bound where skew
+     * makes that higher. For the entropy, the probability of
      * the values seen once is spread evenly over them and the unseen values.
      */
     private static ColumnStatistics estimateColumn(Connection connection, ColumnSchema column, long rowCount)
             throws SQLException {
         String sql = """
                 SELECT sum(n), count(*), count(*) FILTER (n = 1), sum(n * log2(n)),
-                    coalesce(sum(n) FILTER (v IS NULL), 0)
+                    coalesce(sum(n) FILTER (v IS NULL), 0), count(*) FILTER (n = 2)
                 FROM (SELECT %s AS v, count(*) AS n FROM temp.sampled_rows GROUP BY 1)""".formatted(quoteIdentifier(column.name()));
         return Database.query(connection, sql, row -> {
                     double sampleCount = Math.max(1, row.getDouble(1));
@@ -142,6 +200,12 @@ final class StatisticsCache {
                     double sampledFraction = Math.min(1, sampleCount / (double) rowCount);
                     double distinctCount =
                             sampleCount * seenCount / (sampleCount - singletonCount + singletonCount * sampledFraction);
+                    if (singletonCount > 0 && sampledFraction < 1) {
+                        double unseenCount = singletonCount
+                                * singletonCount
+                                / (2 * row.getDouble(6) + singletonCount * sampledFraction / (1 - sampledFraction));
+                        distinctCount = Math.max(distinctCount, seenCount + unseenCount);
+                    }
                     double entropyBits = log2(sampleCount) - row.getDouble(4) / sampleCount;
                     if (singletonCount > 0) {
                         entropyBits += singletonCount

@@ -238,6 +238,9 @@ class VersionedStoreTest {
             assertThat(statistics.columns().get("receipt_id").distinctCount()).isBetween(90_000L, 110_000L);
             assertThat(statistics.columns().get("amount").entropyBits()).isBetween(2.99, 3.01);
             assertThat(statistics.columns().get("amount").nullFraction()).isBetween(0.12, 0.13);
+            assertThat(statistics.pairCounts().rowCount()).isEqualTo(4000);
+            assertThat(statistics.pairCounts().getCount("receipt_id", "day")).isBetween(990L, 1010L);
+            assertThat(statistics.pairCounts().getCount("line", "amount")).isEqualTo(32);
             assertThat(loaded.store.getStatistics()).isSameAs(loaded.store.getStatistics());
         }
     }

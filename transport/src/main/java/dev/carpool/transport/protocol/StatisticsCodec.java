@@ -6,6 +6,7 @@ import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.statistics.TableStatistics;
 import dev.carpool.core.statistics.TableStatistics.ColumnStatistics;
+import dev.carpool.core.statistics.TableStatistics.PairCounts;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +37,9 @@ public final class StatisticsCodec {
             }
             output.writeList(statistics.determinant(), (out, name) -> out.writeElement(names, name));
             output.writeList(statistics.determinedColumns(), (out, name) -> out.writeElement(names, name));
+            output.writeUnsigned(statistics.pairCounts().rowCount());
+            output.writeList(statistics.pairCounts().columns(), (out, name) -> out.writeElement(names, name));
+            output.writeList(statistics.pairCounts().counts(), WireWriter::writeUnsigned);
         });
         return output.toByteArray();
     }
@@ -59,8 +63,13 @@ public final class StatisticsCodec {
             }
             List<String> determinant = input.readList(in -> in.readElement(names));
             List<String> determinedColumns = input.readList(in -> in.readElement(names));
+            PairCounts pairCounts = new PairCounts(
+                    input.readUnsigned(),
+                    input.readList(in -> in.readElement(names)),
+                    input.readList(WireReader::readUnsigned));
             statisticsByTable.put(
-                    table.name(), new TableStatistics(rowCount, dates, columns, determinant, determinedColumns));
+                    table.name(),
+                    new TableStatistics(rowCount, dates, columns, determinant, determinedColumns, pairCounts));
         }
         return statisticsByTable;
     }
