@@ -2,10 +2,13 @@ package dev.carpool.storage;
 
 import dev.carpool.core.SqlText;
 import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.transport.codec.ChunkCodec;
+import dev.carpool.transport.codec.ColumnBatch;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -16,14 +19,17 @@ public final class ChunkScan implements AutoCloseable {
 
     private final long id = NEXT_ID.incrementAndGet();
     private final List<Column> columns;
-    private final List<Part> parts;
+    private final List<LazyBatch> batches;
 
     /** Chunks whose rows all get the same values in the label columns. */
     public record Part(List<Long> labels, List<byte[]> chunks) {}
 
-    private ChunkScan(List<Column> columns, List<Part> parts) {
+    /** A batch that is produced when a statement reaches it. Its rows all get the same values in the label columns. */
+    public record LazyBatch(List<Long> labels, int estimatedRowCount, Supplier<ColumnBatch> supplier) {}
+
+    private ChunkScan(List<Column> columns, List<LazyBatch> batches) {
         this.columns = List.copyOf(columns);
-        this.parts = List.copyOf(parts);
+        this.batches = List.copyOf(batches);
     }
 
     /** The relation has the rows in no particular order. */
@@ -33,7 +39,18 @@ public final class ChunkScan implements AutoCloseable {
 
     /** {@code columns} lists the label columns, which have integer types, and then the columns of the chunks. */
     public static ChunkScan openParts(List<Column> columns, List<Part> parts) {
-        ChunkScan scan = new ChunkScan(columns, parts);
+        return openBatches(
+                columns,
+                parts.stream()
+                        .flatMap(part -> part.chunks().stream()
+                                .map(chunk -> new LazyBatch(
+                                        part.labels(), ChunkCodec.getRowCount(chunk), () -> ChunkCodec.decode(chunk))))
+                        .toList());
+    }
+
+    /** {@code columns} lists the label columns, which have integer types, and then the columns of the batches. */
+    public static ChunkScan openBatches(List<Column> columns, List<LazyBatch> batches) {
+        ChunkScan scan = new ChunkScan(columns, batches);
         OPEN_SCANS.put(scan.id, scan);
         return scan;
     }
@@ -61,8 +78,8 @@ public final class ChunkScan implements AutoCloseable {
         return columns;
     }
 
-    List<Part> getParts() {
-        return parts;
+    List<LazyBatch> getBatches() {
+        return batches;
     }
 
     @Override

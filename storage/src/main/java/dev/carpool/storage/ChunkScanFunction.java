@@ -2,7 +2,6 @@ package dev.carpool.storage;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
-import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.ColumnVector;
 import java.math.BigDecimal;
@@ -23,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The table function behind {@link ChunkScan}. DuckDB's threads decode chunks in parallel. */
 final class ChunkScanFunction
-        implements DuckDBTableFunction<ChunkScan, Queue<ChunkScan.Part>, ChunkScanFunction.Cursor> {
+        implements DuckDBTableFunction<ChunkScan, Queue<ChunkScan.LazyBatch>, ChunkScanFunction.Cursor> {
     static final String NAME = "carpool_chunks";
     private static final int ROWS_PER_THREAD = 100_000;
 
@@ -47,14 +46,10 @@ final class ChunkScanFunction
     }
 
     @Override
-    public Queue<ChunkScan.Part> init(DuckDBTableFunctionInitInfo info) {
+    public Queue<ChunkScan.LazyBatch> init(DuckDBTableFunctionInitInfo info) {
         ChunkScan scan = info.getBindData();
-        Queue<ChunkScan.Part> pendingChunks = new ConcurrentLinkedQueue<>();
-        for (ChunkScan.Part part : scan.getParts()) {
-            part.chunks().forEach(chunk -> pendingChunks.add(new ChunkScan.Part(part.labels(), List.of(chunk))));
-        }
         info.setMaxThreads(1 + countRows(scan) / ROWS_PER_THREAD);
-        return pendingChunks;
+        return new ConcurrentLinkedQueue<>(scan.getBatches());
     }
 
     @Override
@@ -65,12 +60,12 @@ final class ChunkScanFunction
     @Override
     public long apply(DuckDBTableFunctionCallInfo info, DuckDBDataChunkWriter output) {
         ChunkScan scan = info.getBindData();
-        Queue<ChunkScan.Part> pendingChunks = info.getInitData();
+        Queue<ChunkScan.LazyBatch> pendingBatches = info.getInitData();
         Cursor cursor = info.getLocalInitData();
         int written = 0;
         while (written < output.capacity()) {
             if (cursor.row == cursor.batch.rowCount()) {
-                ChunkScan.Part next = pendingChunks.poll();
+                ChunkScan.LazyBatch next = pendingBatches.poll();
                 if (next == null) {
                     break;
                 }
@@ -86,9 +81,9 @@ final class ChunkScanFunction
         return written;
     }
 
-    private static void moveCursor(Cursor cursor, ChunkScan.Part next, int expectedColumnCount) {
+    private static void moveCursor(Cursor cursor, ChunkScan.LazyBatch next, int expectedColumnCount) {
         cursor.labels = next.labels();
-        cursor.batch = ChunkCodec.decode(next.chunks().getFirst());
+        cursor.batch = next.supplier().get();
         cursor.row = 0;
         int columnCount = cursor.labels.size() + cursor.batch.columns().size();
         if (columnCount != expectedColumnCount) {
@@ -163,8 +158,8 @@ final class ChunkScanFunction
     }
 
     private static long countRows(ChunkScan scan) {
-        return scan.getParts().stream()
-                .mapToLong(part -> ChunkCodec.getRowCount(part.chunks()))
+        return scan.getBatches().stream()
+                .mapToLong(ChunkScan.LazyBatch::estimatedRowCount)
                 .sum();
     }
 }

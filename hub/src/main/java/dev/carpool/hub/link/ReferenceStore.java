@@ -1,5 +1,6 @@
 package dev.carpool.hub.link;
 
+import dev.carpool.storage.columnar.LookupTables;
 import java.util.concurrent.CompletableFuture;
 
 /** A hub's versioned copy of the reference tables, in the hub's database. Site 0 sends each change over its link once. */
@@ -11,13 +12,7 @@ public interface ReferenceStore {
     CompletableFuture<ReferenceSnapshot> open(long version);
 
     /** The reference tables at one version. */
-    interface ReferenceSnapshot {
-        /** Returns a relation, valid after FROM and before an alias, with the table's columns. */
-        String getRelationSql(String table);
-
-        /** Returns the last version, at most this snapshot's, that changed the column or the table's set of keys. */
-        long getLastChangeVersion(String table, String column);
-
+    interface ReferenceSnapshot extends LookupTables {
         /** Returns site 0's confirmation of this version. */
         Freshness getFreshness();
     }

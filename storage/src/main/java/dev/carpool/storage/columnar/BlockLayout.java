@@ -55,6 +55,11 @@ public final class BlockLayout {
         return columns;
     }
 
+    /** Returns the dictionary of each column. */
+    public List<ValueDictionary> getDictionaries() {
+        return dictionaries;
+    }
+
     /** Packs the rows of one site. Throws DATA_CORRUPTED if the batch has other columns than this layout. */
     public ColumnBlock createBlock(int siteId, ColumnBatch batch) {
         if (batch.columns().size() != columns.size() - 1) {

@@ -131,19 +131,36 @@ public final class ColumnBlock {
         return byteCount;
     }
 
+    /** Returns the dates of the rows; all dates if the layout has no date column. */
+    public IntRanges getDates() {
+        // The greatest bound of a range is an open end, so the day before it stands for infinity too.
+        return layout.dateIndex < 0
+                ? IntRanges.ALL
+                : IntRanges.from(Arrays.stream(runs.dates).map(date -> Math.min(date, Integer.MAX_VALUE - 1)));
+    }
+
     /** Returns the rows with one of the dates, without the site column. */
     public ColumnBatch toBatch(IntRanges dates) {
+        return toBatch(selectRows(dates));
+    }
+
+    /** Returns a selection of any size with the rows that have one of the dates. */
+    RowSelection selectRows(IntRanges dates) {
         RowSelection selection = new RowSelection(countRows(dates));
         if (selection.rows.length == rowCount) {
             selection.selectRange(0, rowCount);
-        } else {
-            for (int range = 0; range < dates.getRangeCount(); range++) {
-                int end = runs.starts[runs.findEndRun(dates, range)];
-                for (int row = runs.starts[runs.findStartRun(dates, range)]; row < end; row++) {
-                    selection.rows[selection.count++] = row;
-                }
+            return selection;
+        }
+        for (int range = 0; range < dates.getRangeCount(); range++) {
+            int end = runs.starts[runs.findEndRun(dates, range)];
+            for (int row = runs.starts[runs.findStartRun(dates, range)]; row < end; row++) {
+                selection.rows[selection.count++] = row;
             }
         }
+        return selection;
+    }
+
+    ColumnBatch toBatch(RowSelection selection) {
         List<ColumnVector> vectors = new ArrayList<>();
         for (int index = 1; index < numbers.length; index++) {
             long[] values = new long[selection.count];

@@ -9,12 +9,9 @@ import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.storage.ChunkIo;
 import dev.carpool.storage.ChunkScan;
 import dev.carpool.storage.Database;
-import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.ColumnVector;
-import dev.carpool.transport.codec.Compression;
 import io.micrometer.core.instrument.Metrics;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.LongStream;
@@ -23,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 /** Maps the code of each input value to the code of an expression's result. DuckDB evaluates the expression. */
 final class ExpressionMap extends CodeMap {
     private static final Column CODE = new Column("$code", SqlType.INTEGER);
-    private static final int CHUNK_ROWS = 131_072;
     private static final String DATA_EXCEPTION_CLASS = "22";
 
     final ValueDictionary output;
@@ -54,7 +50,9 @@ final class ExpressionMap extends CodeMap {
         int[] entries = new int[end - start];
         LookupJoins joins =
                 new LookupJoins(catalog, table -> Objects.requireNonNull(tables).getRelationSql(table));
-        try (ChunkScan scan = ChunkScan.open(List.of(CODE, argument), encodeInput(start, end))) {
+        try (ChunkScan scan = ChunkScan.openBatches(
+                List.of(CODE, argument),
+                List.of(new ChunkScan.LazyBatch(List.of(), end - start, () -> readInput(start, end))))) {
             String sql = "SELECT %s, %s%s"
                     .formatted(joins.toSql(CODE), joins.toSql(expression), joins.getFromSql(scan.getRelationSql()));
             database.run(connection ->
@@ -76,15 +74,8 @@ final class ExpressionMap extends CodeMap {
         return entries;
     }
 
-    private List<byte[]> encodeInput(int start, int end) {
-        List<byte[]> chunks = new ArrayList<>();
-        for (int first = start; first < end; first += CHUNK_ROWS) {
-            long[] codes =
-                    LongStream.range(first, Math.min(end, first + CHUNK_ROWS)).toArray();
-            chunks.add(ChunkCodec.encode(
-                    new ColumnBatch(codes.length, List.of(ColumnVector.Longs.of(codes), input.decode(codes))),
-                    Compression.FAST));
-        }
-        return chunks;
+    private ColumnBatch readInput(int start, int end) {
+        long[] codes = LongStream.range(start, end).toArray();
+        return new ColumnBatch(codes.length, List.of(ColumnVector.Longs.of(codes), input.decode(codes)));
     }
 }

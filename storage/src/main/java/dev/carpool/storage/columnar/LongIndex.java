@@ -36,6 +36,16 @@ final class LongIndex {
         return size - 1;
     }
 
+    /** Returns the key's index, or -1. */
+    int find(long key) {
+        int mask = slots.length - 1;
+        int slot = getSlot(key, mask);
+        while (slots[slot] != 0 && keys[slots[slot] - 1] != key) {
+            slot = (slot + 1) & mask;
+        }
+        return slots[slot] - 1;
+    }
+
     long getKey(int index) {
         return keys[index];
     }

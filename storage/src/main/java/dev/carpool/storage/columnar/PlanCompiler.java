@@ -116,7 +116,8 @@ final class PlanCompiler {
     private RowFunction compileCondition(Expression condition) {
         if (findOnlyColumn(condition) == null
                 && condition instanceof Call call
-                && LOGICAL_OPERATORS.get(call.name()) instanceof Operator operator) {
+                && LOGICAL_OPERATORS.containsKey(call.name())) {
+            Operator operator = Objects.requireNonNull(LOGICAL_OPERATORS.get(call.name()));
             return Objects.requireNonNull(compileConditions(operator, call.arguments()));
         }
         Column column = getOnlyColumn(condition);
