@@ -2,11 +2,10 @@ package dev.carpool.coordinator.query;
 
 import dev.carpool.core.config.Settings;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 
@@ -17,22 +16,15 @@ import java.util.function.Supplier;
 final class AdmissionController {
     private static final long MAX_RETRY_AFTER_SECONDS = 30;
 
-    /** A backlog that grows by this factor within the burst period is not the remainder of a burst. */
-    private static final double OVERLOAD_GROWTH_FACTOR = 1.1;
-
     private static final int MIN_CAPACITY = 2 * BacklogEstimator.SATURATED_QUERY_COUNT;
 
     private final int maxSlotCount;
-    private final long burstQueryCount;
     private final Duration maxBacklog;
     private final Duration targetBacklog;
-    private final long burstNanos;
     private final Supplier<Map<String, Integer>> activeSlotsByUser;
     private final Map<String, Integer> reservedSlotsByUser = new HashMap<>();
     private final BacklogEstimator estimator = new BacklogEstimator();
-
-    /** The observations of the last two burst periods, if the backlog exceeded its limit in all of them. */
-    private final Deque<Sample> excessSamples = new ArrayDeque<>();
+    private final OverloadDetector detector;
 
     private Load load;
     private Duration backlog = Duration.ZERO;
@@ -44,18 +36,15 @@ final class AdmissionController {
      *
      * @param finishedCount the queries that have finished since the log began
      * @param blockedCount the active queries that wait for an unreachable site, and so use no capacity
+     * @param activeQueryIds in ascending order
      */
-    record Load(long timeNanos, long finishedCount, int blockedCount) {}
-
-    private record Sample(long timeNanos, int queryCount) {}
+    record Load(long timeNanos, long finishedCount, int blockedCount, List<Long> activeQueryIds) {}
 
     AdmissionController(Settings settings, Supplier<Map<String, Integer>> activeSlotsByUser, Load initialLoad) {
         this.maxSlotCount = Math.toIntExact(settings.getLong("admission.max_active_queries", 25_000));
-        this.burstQueryCount = settings.getLong("admission.burst_queries", 3000);
         this.maxBacklog = Duration.ofMillis(settings.getLong("admission.max_backlog_ms", 20_000));
         this.targetBacklog = Duration.ofMillis(settings.getLong("admission.target_backlog_ms", 8000));
-        this.burstNanos = Duration.ofMillis(settings.getLong("admission.burst_ms", 15_000))
-                .toNanos();
+        this.detector = new OverloadDetector(settings);
         this.activeSlotsByUser = activeSlotsByUser;
         this.load = initialLoad;
     }
@@ -70,9 +59,9 @@ final class AdmissionController {
         load = observed;
         backlog = estimator.estimateBacklog(queryCount);
         if (backlog.compareTo(maxBacklog) <= 0) {
-            excessSamples.clear();
-            isOverloaded &= nowNanos - refusedAtNanos < burstNanos;
-        } else if (isGrowing(new Sample(nowNanos, queryCount)) || queryCount > burstQueryCount) {
+            detector.reset();
+            isOverloaded &= nowNanos - refusedAtNanos < detector.getBurstNanos();
+        } else if (detector.observeExcess(observed) || isOverloaded) {
             isOverloaded = true;
             refusedAtNanos = nowNanos;
         }
@@ -119,20 +108,6 @@ final class AdmissionController {
         if (reservedSlotsByUser.merge(userName, -slotCount, Integer::sum) == 0) {
             reservedSlotsByUser.remove(userName);
         }
-    }
-
-    /** Records an excessive backlog. Growth in its first burst period does not count, since a burst arrives then. */
-    private boolean isGrowing(Sample latest) {
-        excessSamples.addLast(latest);
-        if (latest.timeNanos - excessSamples.getFirst().timeNanos < 2 * burstNanos) {
-            return false;
-        }
-        excessSamples.removeFirst();
-        return excessSamples.stream()
-                .filter(sample -> latest.timeNanos - sample.timeNanos <= burstNanos)
-                .findFirst()
-                .filter(earlier -> latest.queryCount > OVERLOAD_GROWTH_FACTOR * earlier.queryCount)
-                .isPresent();
     }
 
     private Map<String, Integer> getSlotsByUser() {

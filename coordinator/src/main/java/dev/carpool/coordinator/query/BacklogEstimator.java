@@ -11,7 +11,7 @@ final class BacklogEstimator {
     static final int SATURATED_QUERY_COUNT = 64;
 
     /** The rate that is assumed at the start of a burst. It has the weight of one second of measurements. */
-    private static final double INITIAL_QUERIES_PER_SECOND = 500;
+    private static final double INITIAL_QUERIES_PER_SECOND = 50;
 
     /** The weight that a saturated second leaves to the earlier ones. */
     private static final double DECAY_PER_SECOND = 0.85;

@@ -273,7 +273,11 @@ public final class QueryService implements AutoCloseable {
     }
 
     private static AdmissionController.Load createLoad(QueryLog log, int blockedCount) {
-        return new AdmissionController.Load(System.nanoTime(), log.getTable().getFinishedCount(), blockedCount);
+        List<Long> activeQueryIds = log.getTable().getActiveQueriesAfter(0).stream()
+                .map(QueryRecord.Active::queryId)
+                .toList();
+        return new AdmissionController.Load(
+                System.nanoTime(), log.getTable().getFinishedCount(), blockedCount, activeQueryIds);
     }
 
     private static <T> T join(CompletableFuture<T> future) {

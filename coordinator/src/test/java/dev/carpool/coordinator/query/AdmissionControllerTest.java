@@ -6,20 +6,33 @@ import dev.carpool.coordinator.query.AdmissionController.Load;
 import dev.carpool.core.config.Settings;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Runs the controller against a first-in, first-out queue on virtual time. */
+/** Runs the controller against a simulated queue on virtual time. */
 class AdmissionControllerTest {
     private final Map<String, Integer> activeSlots = new HashMap<>();
-    private final Deque<String> queue = new ArrayDeque<>();
+    private final Deque<Query> queue = new ArrayDeque<>();
     private final AdmissionController admission =
-            new AdmissionController(Settings.EMPTY, () -> activeSlots, new Load(0, 0, 0));
+            new AdmissionController(Settings.EMPTY, () -> activeSlots, new Load(0, 0, 0, List.of()));
     private long elapsedSeconds;
     private long finishedCount;
     private int blockedCount;
+    private long nextQueryId = 1;
+
+    /** Returns, for a query's id, the second at which the transfers that it needs have arrived. */
+    private LongUnaryOperator getReadySecond = _ -> 0;
+
+    private record Query(long id, String userName) {}
 
     @Test
     void coldBurstAndTheLoadAfterItAreAdmittedWhileNothingFinishes() {
@@ -33,6 +46,43 @@ class AdmissionControllerTest {
         }
     }
 
+    /** A share of the queries needs only small transfers. The others become ready between the two times. */
+    @ParameterizedTest
+    @CsvSource({
+        "2000, 7, 0, 30, 60, 100",
+        "2000, 70, 0, 60, 60, 200",
+        "2000, 70, 50, 60, 60, 200",
+        "2000, 70, 80, 30, 60, 200",
+        "2000, 7, 50, 200, 250, 100",
+        "10000, 7, 0, 30, 60, 60",
+        "10000, 70, 0, 60, 60, 200",
+        "10000, 70, 30, 30, 60, 200",
+        "0, 167, 0, 60, 60, 300",
+        "2400, 167, 50, 30, 60, 300"
+    })
+    void coldStartIsAdmittedWhole(
+            int burstSize, int queriesPerSecond, int quickPercent, int firstSecond, int lastSecond, int capacity) {
+        getReadySecond = id -> id * 37 % 100 < quickPercent ? 3 : firstSecond + id % (lastSecond - firstSecond + 1);
+        for (int second = 0; second < 300; second++) {
+            int queryCount = queriesPerSecond + (second < 10 ? burstSize / 10 : 0);
+            assertThat(submitQueries("dashboards", queryCount))
+                    .as("second=%d", second)
+                    .isEqualTo(queryCount);
+            runSecond(capacity);
+            assertThat(admission.getRunningLimit()).isEqualTo(Integer.MAX_VALUE);
+        }
+        assertThat(queue).isEmpty();
+    }
+
+    @Test
+    void slightOverloadIsRefusedBeforeQueriesTimeOut() {
+        for (int second = 0; second < 3000; second++) {
+            submitQueries("heavy", 21);
+            runSecond(20);
+            assertThat(queue).hasSizeLessThan(20 * 60);
+        }
+    }
+
     @Test
     void largeBurstIsAdmittedByAFastCluster() {
         for (int second = 0; second < 4; second++) {
@@ -43,10 +93,10 @@ class AdmissionControllerTest {
 
     @Test
     void tenfoldLoadKeepsTheQueueShortAndTheOtherUserAdmitted() {
-        for (int second = 0; second < 180; second++) {
+        for (int second = 0; second < 400; second++) {
             submitQueries("heavy", 600);
             assertThat(submitQueries("light", 2)).isEqualTo(2);
-            assertThat(queue).hasSizeBetween(60, second < 90 ? 4000 : 600);
+            assertThat(queue).hasSizeBetween(60, second < 300 ? 15_600 : 600);
             runSecond(60);
         }
         for (int second = 0; second < 30; second++) {
@@ -59,7 +109,7 @@ class AdmissionControllerTest {
     void fewExpensiveQueriesAreAnOverloadToo() {
         for (int second = 0; second < 300; second++) {
             submitQueries("heavy", 20);
-            assertThat(queue).hasSizeLessThan(1000);
+            assertThat(queue).hasSizeLessThan(2000);
             runSecond(2);
         }
     }
@@ -92,11 +142,21 @@ class AdmissionControllerTest {
     }
 
     private void runSecond(int capacity) {
-        for (int count = 0; count < capacity && !queue.isEmpty(); count++) {
-            activeSlots.merge(queue.removeFirst(), -1, Integer::sum);
-            finishedCount++;
-        }
-        admission.observeLoad(new Load(Duration.ofSeconds(++elapsedSeconds).toNanos(), finishedCount, blockedCount));
+        // Under a running limit the scheduler starts the users' queries in turn.
+        boolean isLimited = admission.getRunningLimit() < Integer.MAX_VALUE;
+        Set<Query> finished = queue.stream()
+                .filter(query -> getReadySecond.applyAsLong(query.id) <= elapsedSeconds)
+                .sorted(Comparator.comparingInt(query -> isLimited ? activeSlots.getOrDefault(query.userName, 0) : 0))
+                .limit(capacity)
+                .collect(Collectors.toSet());
+        queue.removeIf(finished::contains);
+        finished.forEach(query -> activeSlots.merge(query.userName, -1, Integer::sum));
+        finishedCount += finished.size();
+        admission.observeLoad(new Load(
+                Duration.ofSeconds(++elapsedSeconds).toNanos(),
+                finishedCount,
+                blockedCount,
+                queue.stream().map(Query::id).toList()));
     }
 
     /** Returns the number of queries that were admitted. */
@@ -109,7 +169,7 @@ class AdmissionControllerTest {
                 return count;
             }
             activeSlots.merge(userName, 1, Integer::sum);
-            queue.addLast(userName);
+            queue.addLast(new Query(nextQueryId++, userName));
             admission.release(userName, 1);
         }
         return attemptCount;
