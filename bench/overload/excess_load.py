@@ -1,80 +1,133 @@
 #!/usr/bin/env python3
-"""Measures a cluster's peak goodput, then offers a multiple of it as one user while another sends a light load."""
+"""Sends a cold burst beside the mixed workload, warms the cluster, and then overloads it as one user."""
 
 import argparse
 import asyncio
+import datetime
 import itertools
+import json
+import random
 import resource
+import subprocess
 import time
+from collections.abc import Awaitable, Iterator
 
 from load_generator import UserClient, summarize_outcomes
 from local_cluster import LocalCluster, add_cluster_arguments, print_figures
 
 REPORT_INTERVAL_S = 15
+CONCURRENCY = 256
+LIGHT_QUERIES_PER_S = 2
 
 
-async def run_phases(
-    cluster: LocalCluster, heavy: UserClient, light: UserClient, arguments: argparse.Namespace
-) -> None:
-    start = time.monotonic()
-    await asyncio.gather(*(heavy.run_query() for _ in range(2000)))
-    print_figures("cold_burst", **summarize_outcomes(heavy.outcomes, start, time.monotonic()))
+class Scenario:
+    def __init__(self, cluster: LocalCluster, arguments: argparse.Namespace) -> None:
+        self.cluster = cluster
+        self.arguments = arguments
+        tokens = cluster.add_analysts("heavy", "light", "raw")
+        urls = [node["http_url"] for node in cluster.get_nodes("coordinator")]
+        statements = itertools.cycle(cluster.generate_distinct_queries(10_000, seed=1))
+        self.heavy = UserClient(urls, tokens[0], statements)
+        self.light = UserClient(urls, tokens[1], statements)
+        self.raw = UserClient(urls, tokens[2], self.generate_raw_queries())
+        if arguments.coordinator_cpus:
+            for node in cluster.get_nodes("coordinator"):
+                command = ["taskset", "--all-tasks", "--cpu-list", "--pid", arguments.coordinator_cpus, str(node["pid"])]
+                subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
 
-    start = time.monotonic()
-    await heavy.run_closed_loop(256, 75)
-    peak = summarize_outcomes(heavy.outcomes, start + 55, start + 75)
-    print_figures("peak", **peak)
+    def generate_raw_queries(self) -> Iterator[str]:
+        """Asks for the whole table, and for its rows a few days at a time, which no size limit refuses."""
+        chain = json.loads((self.cluster.data_directory / "chain.json").read_text())["chain"]
+        generator = random.Random(1)
+        day_count = min(chain["day_count"], 100_000 // (chain["store_count"] * chain["lines_per_day"]) + 1)
+        while True:
+            yield f"SELECT * FROM sales WHERE receipt_id > -{generator.randrange(10**6)}"
+            last = datetime.date.fromisoformat(chain["end_date"]) - datetime.timedelta(
+                generator.randrange(chain["day_count"] - day_count + 1)
+            )
+            yield f"SELECT * FROM sales WHERE sale_date BETWEEN DATE '{last}' - {day_count - 1} AND DATE '{last}'"
 
-    rate = arguments.multiple * peak["goodput_per_s"]
-    start = time.monotonic()
-    load = asyncio.gather(heavy.run_open_loop(rate, arguments.seconds), light.run_open_loop(2, arguments.seconds))
-    while not load.done():
-        interval_start = time.monotonic()
-        await asyncio.wait([load], timeout=REPORT_INTERVAL_S)
-        status = await asyncio.to_thread(cluster.send_request, "coordinator-1", "GET", "/v1/status")
-        print_figures(
-            "excess_load",
-            second=round(time.monotonic() - start),
-            backlog_ms=status.parse_json().get("backlog_ms"),
-            heavy=summarize_outcomes(heavy.outcomes, interval_start, time.monotonic()),
-            light=summarize_outcomes(light.outcomes, interval_start, time.monotonic()),
+    async def run_cases(self) -> None:
+        burst = asyncio.gather(*(self.heavy.run_query() for _ in range(self.arguments.burst_size)))
+        await self.report_intervals("cold_burst", burst)
+        if not self.arguments.cases:
+            return
+        await self.report_intervals("warm_up", self.heavy.run_closed_loop(CONCURRENCY, self.arguments.warm_up_seconds))
+        peak_per_s = await self.measure_peak()
+        if "excess" in self.arguments.cases:
+            await self.run_overload("excess", self.heavy, self.arguments.multiple * peak_per_s)
+        if "raw" in self.arguments.cases:
+            await self.run_overload("raw", self.raw, self.arguments.raw_rate)
+        await self.measure_peak()
+
+    async def measure_peak(self) -> float:
+        start = time.monotonic()
+        await self.report_intervals("peak", self.heavy.run_closed_loop(CONCURRENCY, 30))
+        return float(summarize_outcomes(self.heavy.outcomes, start + 5, start + 30)["goodput_per_s"])
+
+    async def run_overload(self, name: str, client: UserClient, rate_per_s: float) -> None:
+        print_figures(name, offered_per_s=round(rate_per_s))
+        load = asyncio.gather(
+            client.run_open_loop(rate_per_s, self.arguments.seconds),
+            self.light.run_open_loop(LIGHT_QUERIES_PER_S, self.arguments.seconds),
         )
-    end = time.monotonic()
-    print_figures(
-        "excess_load_total",
-        offered_per_s=round(rate),
-        heavy=summarize_outcomes(heavy.outcomes, start, end),
-        light=summarize_outcomes(light.outcomes, start, end),
-        peak_memory_mib=cluster.get_peak_memory_mib(),
-    )
-    await asyncio.gather(heavy.await_outcomes(), light.await_outcomes())
-    drained = time.monotonic()
-    print_figures("drain", seconds=round(drained - end), **summarize_outcomes(heavy.outcomes, end, drained))
+        await self.report_intervals(name, load)
+        await self.report_intervals(name + "_drain", asyncio.gather(client.await_outcomes(), self.light.await_outcomes()))
 
-    start = time.monotonic()
-    await heavy.run_closed_loop(256, 20)
-    print_figures("peak_afterwards", **summarize_outcomes(heavy.outcomes, start + 5, start + 20))
+    async def report_intervals(self, name: str, load: Awaitable[object]) -> None:
+        """Prints each interval and the total. Goodput per hub CPU second does not depend on the machine's other load."""
+        task = asyncio.ensure_future(load)
+        first = previous = self.sample_time()
+        while not task.done():
+            await asyncio.wait([task], timeout=REPORT_INTERVAL_S)
+            status = await asyncio.to_thread(self.cluster.send_request, "coordinator-1", "GET", "/v1/status")
+            latest = self.sample_time()
+            backlog_ms = status.parse_json().get("backlog_ms")
+            self.print_interval(name, previous, latest, second=round(latest[0] - first[0]), backlog_ms=backlog_ms)
+            previous = latest
+        await task
+        self.print_interval(name + "_total", first, previous, peak_memory_mib=self.cluster.get_peak_memory_mib())
+
+    def sample_time(self) -> tuple[float, float]:
+        """Returns the monotonic time and the hubs' CPU time."""
+        return time.monotonic(), sum(self.cluster.get_cpu_seconds(hub["name"]) for hub in self.cluster.get_nodes("hub"))
+
+    def print_interval(self, name: str, start: tuple[float, float], end: tuple[float, float], **figures: object) -> None:
+        clients = {"heavy": self.heavy, "light": self.light, "raw": self.raw}
+        summaries = {
+            user: summarize_outcomes(client.outcomes, start[0], end[0])
+            for user, client in clients.items()
+            if client.outcomes and client.outcomes[-1].end >= start[0]
+        }
+        answer_count = sum(summary.get("succeeded", 0) for summary in summaries.values())
+        per_cpu_s = round(answer_count / max(end[1] - start[1], 0.01), 1)
+        print_figures(name, **figures, goodput_per_hub_cpu_s=per_cpu_s, **summaries)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     add_cluster_arguments(parser)
-    parser.add_argument("--multiple", type=float, default=10)
-    parser.add_argument("--seconds", type=int, default=120)
+    parser.add_argument("--cases", nargs="*", choices=["excess", "raw"], default=["excess", "raw"])
+    parser.add_argument("--burst-size", type=int, default=2000)
+    parser.add_argument("--warm-up-seconds", type=int, default=180)
+    parser.add_argument("--multiple", type=float, default=10, help="the offered load, in units of the warm goodput")
+    parser.add_argument("--raw-rate", type=float, default=20, help="raw-row queries a second")
+    parser.add_argument("--seconds", type=int, default=180, help="the length of each overload")
+    parser.add_argument("--mixed-rate", type=int, default=25_000, help="queries an hour of the mixed workload")
+    parser.add_argument("--coordinator-cpus", help="separate CPUs for the coordinators, for taskset")
     arguments = parser.parse_args()
     _, max_open_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_open_files, max_open_files))
     cluster = LocalCluster(arguments)
     with cluster.run_nodes({}):
-        tokens = cluster.add_analysts("heavy", "light")
-        urls = [node["http_url"] for node in cluster.get_nodes("coordinator")]
-        statements = itertools.cycle(cluster.generate_distinct_queries(10_000, seed=1))
-        heavy, light = (UserClient(urls, token, statements) for token in tokens)
-        # The replay commits at every site, and checks the answers to its own few queries.
-        replay = cluster.start_replay(f"--duration={arguments.seconds + 150}", "--rate=1800")
+        scenario = Scenario(cluster, arguments)
+        # The replay is a further user, commits at every site, and checks a sample of its own answers.
+        case_count = len(arguments.cases)
+        duration_s = 120 + (arguments.warm_up_seconds + case_count * arguments.seconds if case_count else 0)
+        replay = cluster.start_replay(f"--duration={duration_s}", f"--rate={arguments.mixed_rate}", "--sample=0.05")
         try:
-            asyncio.run(run_phases(cluster, heavy, light, arguments))
-            replay.wait()
+            asyncio.run(scenario.run_cases())
+            print_figures("end", replay_exit_code=replay.wait())
         finally:
             replay.kill()
 

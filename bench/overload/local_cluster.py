@@ -135,6 +135,10 @@ class LocalCluster:
                     return int(line.split()[1]) >> 10
         return 0
 
+    def get_cpu_seconds(self, name: str) -> float:
+        fields = Path(f"/proc/{self.get_node(name)['pid']}/stat").read_text().rsplit(")", 1)[1].split()
+        return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
     def get_peak_memory_mib(self) -> dict[str, int]:
         return {node["name"]: self.get_memory_mib(node["name"], "VmHWM") for node in self.get_nodes()}
 

@@ -23,7 +23,8 @@ final class CheckHistoryCommand implements Callable<Integer> {
             names = "--data",
             required = true,
             paramLabel = "DATA_DIR",
-            description = "The generated chain. Sites that it lacks are generated into it.")
+            description =
+                    "The generated chain. Sites that it lacks are generated into it, unless the chain exceeds --max-rows.")
     private Path dataDirectory = Path.of("");
 
     @Option(names = "--last-run", description = "Checks only the queries of the last replay in the file.")

@@ -36,8 +36,7 @@ final class ReplayCommand implements Callable<Integer> {
             names = "--data",
             required = true,
             paramLabel = "DATA_DIR",
-            description =
-                    "The generated chain that the cluster imported. With --sample 0, only its chain.json is read.")
+            description = "The generated chain that the cluster imported. It needs only its chain.json.")
     private Path dataDirectory = Path.of("");
 
     @Option(
@@ -85,6 +84,9 @@ final class ReplayCommand implements Callable<Integer> {
     @Option(names = "--report", paramLabel = "FILE", description = "Also writes all figures as JSON.")
     private @Nullable Path reportFile;
 
+    @Option(names = "--skip-check", description = "Only records the history, for a later check-history.")
+    private boolean skipsCheck;
+
     @Mixin
     private CheckOptions check = new CheckOptions();
 
@@ -108,6 +110,9 @@ final class ReplayCommand implements Callable<Integer> {
         System.out.println(report.toText() + "\n");
         if (reportFile != null) {
             JsonFiles.write(reportFile, report);
+        }
+        if (skipsCheck) {
+            return 0;
         }
         System.err.println("Checking " + history);
         CheckResult result = HistoryChecker.checkHistory(history, dataDirectory, checkerOptions);

@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -21,24 +20,16 @@ final class AnswerSample {
     /** The first submission of a text at one version, and the different rows that all its submissions got. */
     private record Entry(Submission submission, Set<List<List<@Nullable String>>> answers) {}
 
-    private final double fraction;
-    private final SplittableRandom random = new SplittableRandom(1);
     private final SortedMap<Long, Map<String, Entry>> entriesByVersion = new TreeMap<>();
     private int answerCount;
 
-    AnswerSample(double fraction) {
-        this.fraction = fraction;
-    }
-
-    void offerAnswer(Submission submission, Answer answer) {
-        if (random.nextDouble() < fraction) {
-            answerCount++;
-            entriesByVersion
-                    .computeIfAbsent(answer.snapshotVersion(), _ -> new LinkedHashMap<>())
-                    .computeIfAbsent(submission.query().sql(), _ -> new Entry(submission, new HashSet<>()))
-                    .answers()
-                    .add(answer.rows());
-        }
+    void addAnswer(Submission submission, Answer answer) {
+        answerCount++;
+        entriesByVersion
+                .computeIfAbsent(answer.snapshotVersion(), _ -> new LinkedHashMap<>())
+                .computeIfAbsent(submission.query().sql(), _ -> new Entry(submission, new HashSet<>()))
+                .answers()
+                .add(answer.rows());
     }
 
     int getAnswerCount() {
@@ -50,7 +41,7 @@ final class AnswerSample {
     }
 
     /** Moves the oracle through the versions, and runs each version's queries once. */
-    List<Violation> compareAnswers(Oracle oracle, CommitLog commits) throws SQLException, InterruptedException {
+    List<Violation> compareAnswers(Oracle oracle, CommitHistory commits) throws SQLException, InterruptedException {
         List<Violation> violations = new ArrayList<>();
         long appliedVersion = Long.MIN_VALUE;
         for (var versionEntries : entriesByVersion.entrySet()) {

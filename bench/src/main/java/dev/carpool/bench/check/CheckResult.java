@@ -8,9 +8,15 @@ import java.util.stream.Collectors;
  * The outcome of checking a history.
  *
  * @param comparedCount the answers that were compared with the oracle; the other checks cover all answers
+ * @param sampleDescription lines that state the sample, if the oracle held only a part of the chain
  */
 public record CheckResult(
-        int answerCount, int comparedCount, int versionCount, int commitCount, List<Violation> violations) {
+        int answerCount,
+        int comparedCount,
+        int versionCount,
+        int commitCount,
+        List<Violation> violations,
+        List<String> sampleDescription) {
     private static final int MAX_PRINTED_PER_KIND = 10;
 
     public String toText() {
@@ -25,6 +31,7 @@ public record CheckResult(
                                     .append(violation.description())
                                     .append('\n'));
                 });
+        sampleDescription.forEach(line -> text.append(line).append('\n'));
         return text
                 + "Compared %,d of %,d answers with the oracle, at %,d versions over %,d commits: %s."
                         .formatted(

@@ -16,14 +16,14 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** The transactions of a history in version order. */
-final class CommitLog {
+final class CommitHistory {
     private final Map<String, Write> writes;
     private final List<Commit> commits;
     private final NavigableMap<Long, List<Change>> changesByVersion = new TreeMap<>();
     /** For each version, the earliest acknowledgement of a commit at or above it. */
     private final NavigableMap<Long, Long> earliestAcknowledgements = new TreeMap<>();
 
-    CommitLog(Map<String, Write> writes, List<Commit> commits) {
+    CommitHistory(Map<String, Write> writes, List<Commit> commits) {
         this.writes = writes;
         this.commits = commits.stream()
                 .sorted(Comparator.comparingLong(Commit::version))

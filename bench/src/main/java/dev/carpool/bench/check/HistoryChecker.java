@@ -1,9 +1,7 @@
 package dev.carpool.bench.check;
 
 import dev.carpool.bench.Arguments;
-import dev.carpool.bench.data.BodegaSchema;
 import dev.carpool.bench.data.ChainSpec;
-import dev.carpool.bench.data.DataGenerator;
 import dev.carpool.bench.history.HistoryEvent;
 import dev.carpool.bench.history.HistoryEvent.Acknowledgement;
 import dev.carpool.bench.history.HistoryEvent.Answer;
@@ -13,7 +11,6 @@ import dev.carpool.bench.history.HistoryEvent.RequestFailure;
 import dev.carpool.bench.history.HistoryEvent.RunStart;
 import dev.carpool.bench.history.HistoryEvent.Submission;
 import dev.carpool.bench.history.HistoryEvent.Write;
-import dev.carpool.bench.oracle.Oracle;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import java.io.IOException;
@@ -36,13 +33,21 @@ public final class HistoryChecker {
      * @param sampleFraction the share of answers to compare with the oracle
      * @param clockToleranceMs the largest difference between the clocks of the client and the coordinators
      * @param isLastRunOnly whether to skip the queries of earlier replays; their commits always count
+     * @param maxRowCount the most generated rows that the oracle holds, by estimate
      */
-    public record Options(double sampleFraction, long clockToleranceMs, boolean isLastRunOnly) {
+    public record Options(
+            double sampleFraction, long clockToleranceMs, boolean isLastRunOnly, long sampleSeed, long maxRowCount) {
+        public static final long DEFAULT_MAX_ROW_COUNT = 250_000_000;
         public static final int DEFAULT_CLOCK_TOLERANCE_MS = 100;
 
         public Options {
             Arguments.checkRange("--sample", sampleFraction, 0, 1);
             Arguments.checkRange("--clock-tolerance-ms", (double) clockToleranceMs, 0, 86_400_000);
+            Arguments.checkRange("--max-rows", (double) maxRowCount, 0, 1e12);
+        }
+
+        public Options(double sampleFraction, long clockToleranceMs, boolean isLastRunOnly) {
+            this(sampleFraction, clockToleranceMs, isLastRunOnly, 1, DEFAULT_MAX_ROW_COUNT);
         }
     }
 
@@ -71,15 +76,13 @@ public final class HistoryChecker {
     private final Map<String, Write> writes = new HashMap<>();
     private final List<Commit> commits = new ArrayList<>();
     private final List<Violation> violations = new ArrayList<>();
-    private AnswerSample sample;
     private @Nullable ChainSpec chain;
 
     private HistoryChecker(Options options) {
         this.options = options;
-        sample = new AnswerSample(options.sampleFraction());
     }
 
-    /** Checks historyFile. The sites that dataDirectory lacks are first generated into it from the history's chain. */
+    /** Checks historyFile. If the chain is within the row budget, the sites that dataDirectory lacks are generated. */
     public static CheckResult checkHistory(Path historyFile, Path dataDirectory, Options options)
             throws IOException, InterruptedException {
         HistoryChecker checker = new HistoryChecker(options);
@@ -88,28 +91,25 @@ public final class HistoryChecker {
         if (chain == null) {
             throw Arguments.createError(historyFile + " has no RunStart event");
         }
-        CommitLog commitLog = new CommitLog(checker.writes, checker.commits);
-        checker.checkPromises(commitLog);
-        if (checker.sample.getAnswerCount() > 0) {
-            new DataGenerator(chain, dataDirectory).generateMissingSites();
-            try (Oracle oracle = new Oracle(
-                    BodegaSchema.SQL,
-                    dataDirectory,
-                    historyFile.toAbsolutePath().resolveSibling("."))) {
-                checker.violations.addAll(checker.sample.compareAnswers(oracle, commitLog));
-            } catch (SQLException e) {
-                throw new CarpoolException(ErrorCode.DATA_EXCEPTION, "The oracle failed: " + e.getMessage(), e);
-            }
-        }
-        int answerCount = (int) checker.queries.values().stream()
+        CommitHistory commitHistory = new CommitHistory(checker.writes, checker.commits);
+        checker.checkPromises(commitHistory);
+        List<Submission> answeredQueries = checker.queries.values().stream()
                 .filter(query -> query.answer != null)
-                .count();
+                .map(query -> query.submission)
+                .toList();
+        OracleCheck oracleCheck = new OracleCheck(historyFile, chain, commitHistory, options);
+        try {
+            checker.violations.addAll(oracleCheck.findWrongAnswers(answeredQueries, dataDirectory));
+        } catch (SQLException e) {
+            throw new CarpoolException(ErrorCode.DATA_EXCEPTION, "The oracle failed: " + e.getMessage(), e);
+        }
         return new CheckResult(
-                answerCount,
-                checker.sample.getAnswerCount(),
-                checker.sample.getVersionCount(),
+                answeredQueries.size(),
+                oracleCheck.getSample().getAnswerCount(),
+                oracleCheck.getSample().getVersionCount(),
                 checker.commits.size(),
-                checker.violations);
+                checker.violations,
+                oracleCheck.getSampleDescription());
     }
 
     private void addEvent(HistoryEvent event) {
@@ -133,7 +133,6 @@ public final class HistoryChecker {
         if (options.isLastRunOnly()) {
             queries.clear();
             violations.clear();
-            sample = new AnswerSample(options.sampleFraction());
         }
     }
 
@@ -180,13 +179,12 @@ public final class HistoryChecker {
         }
         if (query.answer == null) {
             query.answer = summary;
-            sample.offerAnswer(query.submission, answer);
         }
     }
 
-    private void checkPromises(CommitLog commitLog) {
-        violations.addAll(commitLog.checkOrder());
-        commitLog.findUnresolvedWrite().ifPresent(write -> {
+    private void checkPromises(CommitHistory commitHistory) {
+        violations.addAll(commitHistory.checkOrder());
+        commitHistory.findUnresolvedWrite().ifPresent(write -> {
             if (queries.values().stream()
                     .anyMatch(query -> query.answer != null
                             && query.answer.completedAtMs() + options.clockToleranceMs() >= write.submittedAtMs())) {
@@ -197,7 +195,7 @@ public final class HistoryChecker {
         });
         for (QueryState query : queries.values()) {
             if (query.answer != null) {
-                checkFreshness(query, query.answer, commitLog);
+                checkFreshness(query, query.answer, commitHistory);
             } else if (query.isAcknowledged && query.errorCode == null) {
                 addViolation(
                         Violation.Kind.LOST_QUERY, query, "acknowledged, but without an outcome: " + query.lastFailure);
@@ -205,7 +203,7 @@ public final class HistoryChecker {
         }
     }
 
-    private void checkFreshness(QueryState query, AnswerSummary answer, CommitLog commitLog) {
+    private void checkFreshness(QueryState query, AnswerSummary answer, CommitHistory commitHistory) {
         if (answer.version() < query.submission.minVersion()) {
             addViolation(
                     Violation.Kind.MIN_VERSION,
@@ -219,7 +217,7 @@ public final class HistoryChecker {
                     "stale=%s, staleness_ms=%d".formatted(answer.isStale(), answer.stalenessMs()));
         }
         long completedAtMs = Math.max(answer.completedAtMs(), query.submission.scheduledAtMs());
-        commitLog
+        commitHistory
                 .findOldestOmissionMs(answer.version())
                 .map(acknowledgedAtMs -> completedAtMs - acknowledgedAtMs)
                 .filter(ageMs -> ageMs > answer.stalenessMs() + options.clockToleranceMs())

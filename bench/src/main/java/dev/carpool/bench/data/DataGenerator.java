@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,11 +37,17 @@ public final class DataGenerator {
     private final Chain chain;
     private final ChainSpec spec;
     private final Path directory;
+    private final TableExtents extents;
 
     public DataGenerator(ChainSpec spec, Path directory) {
         this.spec = spec;
         this.directory = directory;
         chain = new Chain(spec);
+        extents = new TableExtents(chain);
+    }
+
+    public TableExtents getExtents() {
+        return extents;
     }
 
     /** Writes the given sites, or all if siteIds is empty, and returns the row count. */
@@ -49,11 +56,21 @@ public final class DataGenerator {
         siteIds.forEach(siteId -> Arguments.checkRange("--site", siteId, 0, spec.getLastSiteId()));
         spec.write(Files.createDirectories(directory));
         Files.writeString(directory.resolve(SCHEMA_FILE_NAME), BodegaSchema.SQL);
+        return writeSites(siteIds, extents.createWholeSubset(), progress);
+    }
+
+    /** Writes a part of every store's and warehouse's tables, and returns the row count. */
+    public long generateSubset(DataSubset subset) throws InterruptedException {
+        return writeSites(chain.getSites().stream().map(Site::id).collect(Collectors.toSet()), subset, _ -> {});
+    }
+
+    private long writeSites(Set<Integer> siteIds, DataSubset subset, Consumer<String> progress)
+            throws InterruptedException {
         AtomicLong totalRowCount = new AtomicLong();
         List<Callable<Boolean>> tasks = new ArrayList<>();
         for (int siteId = 0; siteId <= spec.getLastSiteId(); siteId++) {
             if (siteIds.isEmpty() || siteIds.contains(siteId)) {
-                List<ParquetFile> files = getTableFiles(siteId);
+                List<ParquetFile> files = getTableFiles(siteId, subset);
                 String siteName = getSiteName(siteId);
                 AtomicLong siteRowCount = new AtomicLong();
                 AtomicInteger pendingCount = new AtomicInteger(files.size());
@@ -74,7 +91,8 @@ public final class DataGenerator {
     public void generateMissingSites() throws IOException, InterruptedException {
         spec.write(Files.createDirectories(directory));
         Set<Integer> siteIds = IntStream.rangeClosed(0, spec.getLastSiteId())
-                .filter(siteId -> getTableFiles(siteId).stream().anyMatch(file -> !file.exists()))
+                .filter(siteId ->
+                        getTableFiles(siteId, new DataSubset()).stream().anyMatch(file -> !file.exists()))
                 .boxed()
                 .collect(Collectors.toSet());
         if (!siteIds.isEmpty()) {
@@ -86,7 +104,7 @@ public final class DataGenerator {
         return "site_" + siteId;
     }
 
-    private List<ParquetFile> getTableFiles(int siteId) {
+    private List<ParquetFile> getTableFiles(int siteId, DataSubset subset) {
         Map<String, List<Consumer<RowGroupWriter>>> partsByTable = new LinkedHashMap<>();
         if (siteId == 0) {
             chain.getReferenceRows().forEach((table, rows) -> partsByTable.put(table, List.of(createPart(rows))));
@@ -94,38 +112,33 @@ public final class DataGenerator {
             Site site = chain.getSite(siteId);
             StockLevels levels = new StockLevels(chain, site);
             if (site.isStore()) {
-                partsByTable.put("sales", getSalesParts(site));
+                partsByTable.put("sales", getSalesParts(site, subset.getDayIndexes("sales", siteId)));
             }
             partsByTable.put(
                     "stock",
-                    List.of(createPart(getCarriedProducts(site).map(product -> levels.toStockRow(product, 0)))));
+                    splitDates(
+                            "stock",
+                            site,
+                            subset,
+                            _ -> createPart(getCarriedProducts(site).map(product -> levels.toStockRow(product, 0)))));
             partsByTable.put(
                     "stock_daily",
                     splitDates(
-                            STOCK_HISTORY_DAYS,
-                            spec.productCount(),
+                            "stock_daily",
+                            site,
+                            subset,
                             dates -> createPart(dates.stream()
                                     .flatMap(date -> getCarriedProducts(site)
                                             .map(product -> levels.toDailyRow(product, date))))));
-            List<Site> stores = site.isStore()
-                    ? List.of(site)
-                    : chain.getStores().stream()
-                            .filter(store -> Objects.equals(store.warehouseId(), site.id()))
-                            .toList();
+            String table = site.isStore() ? "deliveries" : "shipments";
             partsByTable.put(
-                    site.isStore() ? "deliveries" : "shipments",
-                    splitDates(
-                            SHIPMENT_HISTORY_DAYS,
-                            stores.stream()
-                                    .mapToDouble(store -> Shipment.getMeanLinesPerDay(chain, store))
-                                    .sum(),
-                            dates -> writer -> appendShipments(site, stores, dates, writer)));
+                    table, splitDates(table, site, subset, dates -> writer -> appendShipments(site, dates, writer)));
         }
         return partsByTable.entrySet().stream()
                 .map(entry -> new ParquetFile(
                         directory.resolve(getSiteName(siteId), entry.getKey() + ".parquet"),
                         BodegaSchema.getTable(entry.getKey()),
-                        entry.getValue()))
+                        entry.getValue().isEmpty() ? List.of(createPart(Stream.empty())) : entry.getValue()))
                 .toList();
     }
 
@@ -133,18 +146,23 @@ public final class DataGenerator {
         return writer -> rows.forEachOrdered(row -> writer.appendRow(row.values()));
     }
 
-    private List<Consumer<RowGroupWriter>> getSalesParts(Site store) {
+    private List<Consumer<RowGroupWriter>> getSalesParts(Site store, BitSet dayIndexes) {
         StoreSales sales = new StoreSales(chain, store);
         long receiptsPerPart = ROWS_PER_PART / Objects.requireNonNull(store.format()).meanLineCount;
         List<Consumer<RowGroupWriter>> parts = new ArrayList<>();
-        for (long firstId = 1; firstId < sales.getEndReceiptId(); firstId += receiptsPerPart) {
-            long startId = firstId;
-            long endId = Math.min(firstId + receiptsPerPart, sales.getEndReceiptId());
-            parts.add(writer -> {
-                for (long id = startId; id < endId; id++) {
-                    sales.getReceipt(id).appendRows(writer);
-                }
-            });
+        for (int dayIndex = dayIndexes.nextSetBit(0); dayIndex >= 0; ) {
+            int endDayIndex = dayIndexes.nextClearBit(dayIndex);
+            long endReceiptId = sales.getFirstReceiptId(endDayIndex);
+            for (long firstId = sales.getFirstReceiptId(dayIndex); firstId < endReceiptId; firstId += receiptsPerPart) {
+                long startId = firstId;
+                long endId = Math.min(firstId + receiptsPerPart, endReceiptId);
+                parts.add(writer -> {
+                    for (long id = startId; id < endId; id++) {
+                        sales.getReceipt(id).appendRows(writer);
+                    }
+                });
+            }
+            dayIndex = dayIndexes.nextSetBit(endDayIndex);
         }
         return parts;
     }
@@ -153,13 +171,21 @@ public final class DataGenerator {
         return chain.getCatalog().getProducts().stream().filter(product -> chain.isCarried(site, product));
     }
 
-    /** Appends a warehouse's shipments or a store's deliveries. The last shipments are still in transit. */
-    private void appendShipments(Site site, List<Site> stores, List<LocalDate> dates, RowGroupWriter writer) {
-        for (LocalDate date : dates) {
+    /** Appends a warehouse's shipments or a store's deliveries of the given dates. The last shipments are in transit. */
+    private void appendShipments(Site site, List<LocalDate> dates, RowGroupWriter writer) {
+        List<Site> stores = extents.getSuppliedStores(site);
+        List<LocalDate> shipDates = site.isStore()
+                ? spec.getFirstDate()
+                        .plusDays(extents.getFirstDayIndex("shipments"))
+                        .datesUntil(dates.getLast().plusDays(1))
+                        .filter(date ->
+                                !date.plusDays(Shipment.MAX_TRANSIT_DAYS).isBefore(dates.getFirst()))
+                        .toList()
+                : dates;
+        for (LocalDate date : shipDates) {
             for (Site store : stores) {
                 Shipment shipment = Shipment.find(chain, store, date).orElse(null);
-                if (shipment != null
-                        && (!site.isStore() || shipment.deliveryDate().isBefore(spec.getLiveDate()))) {
+                if (shipment != null && (!site.isStore() || dates.contains(shipment.deliveryDate()))) {
                     for (Shipment.Line line : shipment.lines()) {
                         Row row = site.isStore() ? shipment.toDeliveryRow(line) : shipment.toShipmentRow(line);
                         writer.appendRow(row.values());
@@ -169,13 +195,15 @@ public final class DataGenerator {
         }
     }
 
-    /** Splits the last maxDayCount days of the history into parts. */
+    /** Splits the subset's dates of a site's table into parts. */
     private List<Consumer<RowGroupWriter>> splitDates(
-            int maxDayCount, double rowsPerDay, Function<List<LocalDate>, Consumer<RowGroupWriter>> createPart) {
-        return spec.getLiveDate()
-                .minusDays(Math.min(maxDayCount, spec.dayCount()))
-                .datesUntil(spec.getLiveDate())
-                .gather(Gatherers.windowFixed((int) Math.clamp(ROWS_PER_PART / rowsPerDay, 1, maxDayCount)))
+            String table,
+            Site site,
+            DataSubset subset,
+            Function<List<LocalDate>, Consumer<RowGroupWriter>> createPart) {
+        double daysPerPart = ROWS_PER_PART / extents.estimateRowsPerDay(table, site);
+        return extents.getDates(table, site, subset).stream()
+                .gather(Gatherers.windowFixed((int) Math.clamp(daysPerPart, 1, spec.dayCount())))
                 .map(createPart)
                 .toList();
     }

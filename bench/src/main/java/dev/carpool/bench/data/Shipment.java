@@ -12,6 +12,8 @@ import java.util.TreeMap;
 /** One truckload from a warehouse to a store. The store's delivery can be short of what was shipped. */
 public record Shipment(
         long id, int warehouseId, int storeId, LocalDate shipDate, LocalDate deliveryDate, List<Line> lines) {
+    static final int MAX_TRANSIT_DAYS = 2;
+
     /** One product, with quantities in thousandths. */
     public record Line(int productId, long shippedQuantity, long deliveredQuantity) {}
 
@@ -26,7 +28,13 @@ public record Shipment(
                 + store.id();
         int lineCount = 1 + (int) (getMeanLinesPerDay(chain, store) * Randomness.nextLogNormal(random, 0.25));
         return Optional.of(create(
-                chain, store, id, shipDate, shipDate.plusDays(Randomness.nextZipfIndex(random, 3)), lineCount, random));
+                chain,
+                store,
+                id,
+                shipDate,
+                shipDate.plusDays(Randomness.nextZipfIndex(random, MAX_TRANSIT_DAYS + 1)),
+                lineCount,
+                random));
     }
 
     public static double getMeanLinesPerDay(Chain chain, Site store) {

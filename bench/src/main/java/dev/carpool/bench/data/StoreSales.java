@@ -58,9 +58,9 @@ public final class StoreSales {
         return (int) (firstReceiptIds[dayIndex + 1] - firstReceiptIds[dayIndex]);
     }
 
-    /** Returns the first receipt id after the history. Ids start at 1. */
-    long getEndReceiptId() {
-        return firstReceiptIds[firstReceiptIds.length - 1];
+    /** Returns a day's first receipt id; for the live date, the first after the history. Ids start at 1. */
+    long getFirstReceiptId(int dayIndex) {
+        return firstReceiptIds[dayIndex];
     }
 
     Receipt getReceipt(long id) {

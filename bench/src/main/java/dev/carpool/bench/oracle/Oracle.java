@@ -84,6 +84,18 @@ public final class Oracle implements AutoCloseable {
         execute("COMMIT");
     }
 
+    /** Inserts the row of each upsert, and keeps the earlier rows with its key. */
+    void addRowVersions(List<Change> changes) throws SQLException {
+        for (TableDefinition table : tables.values()) {
+            stageChanges(
+                    table,
+                    changes.stream()
+                            .filter(change -> change.table().equals(table.name()))
+                            .toList());
+            insertStagedRows(table);
+        }
+    }
+
     /** Runs the queries in parallel, and returns for each a description of its first wrong row, if there is one. */
     public List<Optional<String>> findDifferences(List<Check> checks) throws InterruptedException {
         return Parallel.runAll(
@@ -161,8 +173,7 @@ public final class Oracle implements AutoCloseable {
         execute("SET enable_external_access = false");
     }
 
-    private void applyTableChanges(TableDefinition table, Collection<Change> changes) throws SQLException {
-        String tableSql = SqlText.quoteIdentifier(table.name());
+    private void stageChanges(TableDefinition table, Collection<Change> changes) throws SQLException {
         execute(table.columnNames().stream()
                 .map(column -> SqlText.quoteIdentifier(column) + " VARCHAR")
                 .collect(Collectors.joining(", ", "CREATE TEMP TABLE changes (", ", change_operation VARCHAR)")));
@@ -175,15 +186,23 @@ public final class Oracle implements AutoCloseable {
                 appender.append(change.operation()).endRow();
             }
         }
+    }
+
+    private void applyTableChanges(TableDefinition table, Collection<Change> changes) throws SQLException {
+        stageChanges(table, changes);
         String keyMatch = table.primaryKey().stream()
                 .map(column -> "t.%1$s = CAST(c.%1$s AS %2$s)"
                         .formatted(
                                 SqlText.quoteIdentifier(column),
                                 table.columnTypes().get(table.columnNames().indexOf(column))))
                 .collect(Collectors.joining(" AND "));
-        execute("DELETE FROM %s t USING changes c WHERE %s".formatted(tableSql, keyMatch));
+        execute("DELETE FROM %s t USING changes c WHERE %s".formatted(SqlText.quoteIdentifier(table.name()), keyMatch));
+        insertStagedRows(table);
+    }
+
+    private void insertStagedRows(TableDefinition table) throws SQLException {
         execute("INSERT INTO %s SELECT * EXCLUDE (change_operation) FROM changes WHERE change_operation = '%s'"
-                .formatted(tableSql, Change.UPSERT));
+                .formatted(SqlText.quoteIdentifier(table.name()), Change.UPSERT));
         execute("DROP TABLE changes");
     }
 

@@ -59,7 +59,7 @@ class HistoryCheckerTest {
         addAnswer(SUM_SQL, 49, "4", "1111.00");
         events.add(new QueryError(addSubmission(SUM_SQL, 0), "57014", "timeout", NOW_MS));
 
-        assertThat(checkHistory()).isEqualTo(new CheckResult(4, 4, 4, 6, List.of()));
+        assertThat(checkHistory()).isEqualTo(new CheckResult(4, 4, 4, 6, List.of(), List.of()));
     }
 
     @Test

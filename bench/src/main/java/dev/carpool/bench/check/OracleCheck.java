@@ -1,0 +1,111 @@
+package dev.carpool.bench.check;
+
+import dev.carpool.bench.Directories;
+import dev.carpool.bench.data.BodegaSchema;
+import dev.carpool.bench.data.ChainSpec;
+import dev.carpool.bench.data.DataGenerator;
+import dev.carpool.bench.history.HistoryEvent;
+import dev.carpool.bench.history.HistoryEvent.Answer;
+import dev.carpool.bench.history.HistoryEvent.Submission;
+import dev.carpool.bench.oracle.Oracle;
+import dev.carpool.bench.oracle.ReadSetAnalyzer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+
+/** Samples a history's answers, generates the rows that they need, and compares them with the oracle. */
+final class OracleCheck {
+    private final Path historyFile;
+    private final Path scratchDirectory;
+    private final ChainSpec chain;
+    private final CommitHistory commits;
+    private final HistoryChecker.Options options;
+    private final AnswerSample sample = new AnswerSample();
+    private final List<String> sampleDescription = new ArrayList<>();
+
+    OracleCheck(Path historyFile, ChainSpec chain, CommitHistory commits, HistoryChecker.Options options) {
+        this.historyFile = historyFile;
+        this.scratchDirectory = historyFile.toAbsolutePath().resolveSibling(".");
+        this.chain = chain;
+        this.commits = commits;
+        this.options = options;
+    }
+
+    /** Uses and completes dataDirectory if the whole chain is within the row budget. Otherwise does not touch it. */
+    List<Violation> findWrongAnswers(List<Submission> answeredQueries, Path dataDirectory)
+            throws IOException, InterruptedException, SQLException {
+        if (options.sampleFraction() == 0 || answeredQueries.isEmpty()) {
+            return List.of();
+        }
+        SplittableRandom random = new SplittableRandom(options.sampleSeed());
+        List<Submission> shuffled = new ArrayList<>(answeredQueries);
+        Collections.shuffle(shuffled, random);
+        List<Submission> candidates = shuffled.subList(0, (int) Math.ceil(options.sampleFraction() * shuffled.size()));
+        DataGenerator generator = new DataGenerator(chain, dataDirectory);
+        if (generator.getExtents().estimateRowCount() <= options.maxRowCount()) {
+            generator.generateMissingSites();
+            return compareAnswers(candidates, dataDirectory);
+        }
+        Path subsetDirectory = Files.createTempDirectory(scratchDirectory, "subset");
+        try {
+            return compareAnswers(generateSubset(shuffled, candidates, subsetDirectory), subsetDirectory);
+        } finally {
+            Directories.deleteRecursively(subsetDirectory);
+        }
+    }
+
+    AnswerSample getSample() {
+        return sample;
+    }
+
+    /** Returns lines that state the sample; none if the oracle held the whole chain. */
+    List<String> getSampleDescription() {
+        return sampleDescription;
+    }
+
+    /** Returns the queries whose rows it generated. */
+    private List<Submission> generateSubset(List<Submission> shuffled, List<Submission> candidates, Path directory)
+            throws IOException, InterruptedException, SQLException {
+        DataGenerator generator = new DataGenerator(chain, directory);
+        generator.generateSites(Set.of(0), _ -> {});
+        try (ReadSetAnalyzer analyzer =
+                new ReadSetAnalyzer(chain, directory, commits.getChanges(Long.MIN_VALUE, Long.MAX_VALUE))) {
+            BudgetedSample budgeted = new BudgetedSample(generator.getExtents(), analyzer, options.maxRowCount());
+            List<Submission> selected = budgeted.selectQueries(shuffled, candidates);
+            long rowCount = generator.generateSubset(budgeted.getSubset());
+            sampleDescription.add(
+                    "The chain has about %,d rows. The oracle holds %,d, for %,d answers (--sample %s --sample-seed %d --max-rows %d):"
+                            .formatted(
+                                    generator.getExtents().estimateRowCount(),
+                                    rowCount,
+                                    selected.size(),
+                                    options.sampleFraction(),
+                                    options.sampleSeed(),
+                                    options.maxRowCount()));
+            sampleDescription.addAll(budgeted.describeSelection());
+            return selected;
+        }
+    }
+
+    private List<Violation> compareAnswers(List<Submission> queries, Path dataDirectory)
+            throws IOException, InterruptedException, SQLException {
+        Map<String, Submission> queriesByKey = new HashMap<>();
+        queries.forEach(query -> queriesByKey.put(query.key(), query));
+        HistoryEvent.FILE_FORMAT.read(historyFile, event -> {
+            if (event instanceof Answer answer && queriesByKey.remove(answer.key()) instanceof Submission query) {
+                sample.addAnswer(query, answer);
+            }
+        });
+        try (Oracle oracle = new Oracle(BodegaSchema.SQL, dataDirectory, scratchDirectory)) {
+            return sample.compareAnswers(oracle, commits);
+        }
+    }
+}
