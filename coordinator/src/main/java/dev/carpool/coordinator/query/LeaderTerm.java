@@ -49,6 +49,9 @@ final class LeaderTerm implements AutoCloseable {
         this.log = log;
         this.compiler = compiler;
         this.clock = clock;
+        if (log.getTable().getActiveCount() > 0) {
+            scheduler.expectRecoveredQueries();
+        }
     }
 
     long getMembershipVersion() {

@@ -17,6 +17,9 @@ public interface QueryScheduler extends AutoCloseable {
      */
     CompletableFuture<QueryOutcome> execute(ScheduledQuery query);
 
+    /** Announces the queries of an earlier term. They have waited already, and their transfers may be running. */
+    default void expectRecoveredQueries() {}
+
     /** Returns the number of queries that wait for an unreachable site. */
     int getBlockedQueryCount();
 

@@ -2,6 +2,7 @@ package dev.carpool.coordinator.schedule;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,7 +12,8 @@ import java.util.SequencedSet;
 
 /**
  * The queries that wait for the next window. The window closes at a pause in arrivals, and the required pause grows
- * with the window, so a lone query leaves within milliseconds and a burst stays together.
+ * with the window, so a lone query leaves within milliseconds and a burst stays together. A query that reads no site
+ * has nothing to share, and may leave earlier.
  */
 final class WindowGatherer {
     private static final Duration GAP_PER_QUERY = Duration.ofMillis(1);
@@ -20,10 +22,12 @@ final class WindowGatherer {
     private final SchedulerOptions options;
     private final Runnable onDue;
     private final SequencedMap<String, SequencedSet<PendingQuery>> queriesByUser = new LinkedHashMap<>();
+    private final SequencedSet<PendingQuery> queriesWithoutFragments = new LinkedHashSet<>();
     private int queryCount;
     private long firstArrivalNanos;
     private long lastArrivalNanos;
     private boolean isTimerSet;
+    private boolean isShortened;
 
     /** {@code onDue} runs once when the window becomes due. If it takes nothing, the caller polls {@link #isDue}. */
     WindowGatherer(EventLoop loop, SchedulerOptions options, Runnable onDue) {
@@ -42,12 +46,18 @@ final class WindowGatherer {
                 .add(query)) {
             queryCount++;
         }
+        if (query.compiled.fragments().isEmpty()
+                && queriesWithoutFragments.add(query)
+                && queriesWithoutFragments.size() == 1) {
+            loop.execute(onDue);
+        }
         if (!isTimerSet) {
             setTimer();
         }
     }
 
     void remove(PendingQuery query) {
+        queriesWithoutFragments.remove(query);
         SequencedSet<PendingQuery> queries = queriesByUser.get(query.request.userName());
         if (queries != null && queries.remove(query)) {
             queryCount--;
@@ -57,12 +67,18 @@ final class WindowGatherer {
         }
     }
 
+    /** Makes the next window due after the longest gap, even if queries keep arriving. */
+    void shortenNextWindow() {
+        isShortened = true;
+    }
+
     boolean isDue() {
         return queryCount > 0 && getRemainingNanos() <= 0;
     }
 
     /** Removes the oldest query of each user in turn. */
     List<PendingQuery> takeQueries(int maxCount) {
+        isShortened = false;
         List<PendingQuery> taken = new ArrayList<>();
         while (taken.size() < maxCount && queryCount > 0) {
             Map.Entry<String, SequencedSet<PendingQuery>> user = queriesByUser.firstEntry();
@@ -73,15 +89,23 @@ final class WindowGatherer {
         return taken;
     }
 
+    /** Removes the queries that read no site, unless the users must take turns for the capacity. */
+    List<PendingQuery> takeQueriesWithoutFragments(int capacity) {
+        List<PendingQuery> taken = queryCount <= capacity ? List.copyOf(queriesWithoutFragments) : List.of();
+        taken.forEach(this::remove);
+        return taken;
+    }
+
     private long getRemainingNanos() {
+        Duration maxDuration = isShortened
+                ? Collections.min(List.of(options.maxWindowGap(), options.maxWindowDuration()))
+                : options.maxWindowDuration();
         long gapNanos = Math.clamp(
                 GAP_PER_QUERY.toNanos() * queryCount,
                 options.minWindowGap().toNanos(),
                 options.maxWindowGap().toNanos());
         long now = loop.getNanos();
-        return Math.min(
-                lastArrivalNanos + gapNanos - now,
-                firstArrivalNanos + options.maxWindowDuration().toNanos() - now);
+        return Math.min(lastArrivalNanos + gapNanos - now, firstArrivalNanos + maxDuration.toNanos() - now);
     }
 
     private void setTimer() {

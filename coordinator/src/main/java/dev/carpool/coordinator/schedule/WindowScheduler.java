@@ -112,6 +112,11 @@ final class WindowScheduler implements QueryScheduler {
     }
 
     @Override
+    public void expectRecoveredQueries() {
+        loop.execute(gatherer::shortenNextWindow);
+    }
+
+    @Override
     public void setRunningLimit(int queryCount) {
         runningLimit = queryCount;
     }
@@ -193,9 +198,21 @@ final class WindowScheduler implements QueryScheduler {
 
     /** A due window keeps gathering while the planner is busy, no hub is live or too many attempts are running. */
     private void closeWindowIfDue() {
-        int capacity = Math.min(options.maxRunningQueries(), runningLimit) - tracker.getRunningAttemptCount();
-        if (gatherer.isDue() && capacity > 0 && !planner.isBusy() && monitor.isReady()) {
-            List<Window> windows = tracker.createWindows(gatherer.takeQueries(capacity));
+        if (monitor.isReady()) {
+            startWindows(gatherer.takeQueriesWithoutFragments(getCapacity()));
+            if (gatherer.isDue() && !planner.isBusy()) {
+                startWindows(gatherer.takeQueries(getCapacity()));
+            }
+        }
+    }
+
+    private int getCapacity() {
+        return Math.min(options.maxRunningQueries(), runningLimit) - tracker.getRunningAttemptCount();
+    }
+
+    private void startWindows(List<PendingQuery> queries) {
+        if (!queries.isEmpty()) {
+            List<Window> windows = tracker.createWindows(queries);
             currentVersion = versions.getCurrentVersion();
             windows.forEach(window -> resolver.resolve(window, this::planWindow, tracker::failAttempt));
         }
@@ -215,6 +232,10 @@ final class WindowScheduler implements QueryScheduler {
         if (monitor.getLiveHubs().isEmpty()) {
             Failure failure = Failure.of(ErrorCode.CONNECTION_FAILURE, "No hub is reachable");
             window.attempts().forEach(attempt -> tracker.failAttempt(attempt, failure));
+            return;
+        }
+        if (window.attempts().stream().allMatch(attempt -> attempt.slices.isEmpty())) {
+            dispatchWindow(window, createPlanWithoutFragments(window));
             return;
         }
         Map<Attempt, QueryDemand> demands = new LinkedHashMap<>();
@@ -240,6 +261,16 @@ final class WindowScheduler implements QueryScheduler {
                     planWindow(window);
                 },
                 error -> bisectWindow(window, error));
+    }
+
+    /** Spreads the residuals over the hubs, without waiting for the planner, which a burst may occupy. */
+    private WindowPlan createPlanWithoutFragments(Window window) {
+        List<String> hubs = monitor.getLiveHubs();
+        List<WindowPlan.QueryPlan> queries = window.attempts().stream()
+                .map(attempt -> new WindowPlan.QueryPlan(
+                        attempt.queryId, List.of(), hubs.get(Math.floorMod(attempt.queryId, hubs.size())), 0))
+                .toList();
+        return new WindowPlan(List.of(), List.of(), queries, Map.of());
     }
 
     /** Isolates a query that the planner cannot handle, so that it fails alone. */

@@ -198,7 +198,8 @@ final class TestingSimulation {
                 .isEqualTo(answer.version())
                 .isGreaterThanOrEqualTo(submission.query.minVersion());
         assertThat(outcome.result().hubs()).isEqualTo(answer.hubs());
-        if (submission.query.explainMode() != ExplainMode.NONE) {
+        if (submission.query.explainMode() != ExplainMode.NONE
+                || submission.query.compiled().fragments().isEmpty()) {
             return;
         }
         Fragment fragment = submission.query.compiled().fragments().getFirst();

@@ -16,6 +16,7 @@ import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.query.CompiledQuery;
+import dev.carpool.core.query.ResultColumn;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -151,6 +152,35 @@ class WindowSchedulerTest {
 
         assertThat(limited.scheduler.getWindows(0)).hasSize(2);
         assertThat(limited.getAnswer(submission).residualSql()).isEqualTo("SELECT 1");
+    }
+
+    @Test
+    void plansRecoveredQueriesWhileABurstStillArrives() {
+        simulation.scheduler.expectRecoveredQueries();
+        for (int index = 0; index < 600; index++) {
+            simulation.submit("SELECT " + index, Sites.ALL);
+            simulation.runFor(Duration.ofMillis(1));
+        }
+        simulation.runFor(SECOND);
+
+        assertThat(simulation.scheduler.getWindows(0))
+                .extracting(PlacedWindow.Summary::queryCount)
+                .satisfiesExactlyInAnyOrder(
+                        count -> assertThat(count).isBetween(140, 160),
+                        count -> assertThat(count).isBetween(440, 460));
+    }
+
+    @Test
+    void answersAQueryWithoutFragmentsWhileABurstIsGathered() {
+        simulation.runFor(SECOND);
+        IntStream.range(0, 200).forEach(index -> simulation.submit("SELECT " + index, Sites.ALL));
+        CompiledQuery compiled =
+                new CompiledQuery(List.of(), "SELECT -1", Map.of(), List.of(new ResultColumn("n", SqlType.TEXT)));
+        Submission submission = simulation.submit(compiled, ExplainMode.NONE, 0);
+        simulation.runFor(Duration.ofMillis(140));
+
+        assertThat(submission.outcome).isCompleted();
+        assertThat(simulation.scheduler.getWindows(0)).singleElement().returns(1, PlacedWindow.Summary::queryCount);
     }
 
     @Test
