@@ -71,6 +71,7 @@ final class RaftNode implements AutoCloseable {
     private final RaftTransport transport;
     private final RaftServer server;
     private final RaftServer.Division division;
+    private final ElectionTimer electionTimer;
     private volatile boolean isDiskOutdated;
 
     /** The index at which an entry committed. */
@@ -93,6 +94,7 @@ final class RaftNode implements AutoCloseable {
                     .setOption(RaftStorage.StartupOption.RECOVER)
                     .build();
             division = server.getDivision(GROUP_ID);
+            electionTimer = new ElectionTimer(division, peers, transport);
         } catch (IOException | RuntimeException e) {
             peers.close();
             throw e;
@@ -134,6 +136,7 @@ final class RaftNode implements AutoCloseable {
     /** Lets this node vote by Raft's ordinary rules. */
     void openGate() {
         gate.open();
+        electionTimer.start();
         isDiskOutdated = false;
     }
 
@@ -199,6 +202,7 @@ final class RaftNode implements AutoCloseable {
     @Override
     public void close() throws IOException {
         try (peers) {
+            electionTimer.close();
             transport.refuseRequests();
             server.close();
         }
@@ -254,11 +258,14 @@ final class RaftNode implements AutoCloseable {
                 .toList();
     }
 
-    private PeerPosition getPosition() {
+    /** Returns the end of the log, or of the snapshot if that has replaced the whole log. */
+    static TermIndex getLastEntry(RaftServer.Division division) {
         TermIndex lastEntry = division.getRaftLog().getLastEntryTermIndex();
-        if (lastEntry == null) {
-            lastEntry = division.getStateMachine().getLastAppliedTermIndex();
-        }
+        return lastEntry != null ? lastEntry : division.getStateMachine().getLastAppliedTermIndex();
+    }
+
+    private PeerPosition getPosition() {
+        TermIndex lastEntry = getLastEntry(division);
         return new PeerPosition(
                 division.getInfo().getCurrentTerm(), lastEntry.getTerm(), lastEntry.getIndex(), isDiskOutdated);
     }

@@ -17,6 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
@@ -63,6 +64,7 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     private final RecoveryGate gate;
     private final InetSocketAddress address;
     private final Map<String, LogAppender> appendersByFollower = new ConcurrentHashMap<>();
+    private final AtomicLong leaderMessageCount = new AtomicLong();
     private volatile boolean isRefusing;
     private volatile long candidacyResumesAtNanos = System.nanoTime();
 
@@ -99,7 +101,10 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
 
     /** Starts passing the peers' messages to a running server. */
     void registerHandlers(RaftServer server) {
-        peers.getHandlers().register(PING, (request, call) -> Empty.INSTANCE);
+        peers.getHandlers().register(PING, (request, call) -> {
+            leaderMessageCount.incrementAndGet();
+            return Empty.INSTANCE;
+        });
         register(REQUEST_VOTE, bytes -> {
             RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(bytes);
             checkVote(request);
@@ -122,6 +127,11 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
             checkLeader(request.getLeaderTerm());
             return server.installSnapshot(request);
         });
+    }
+
+    /** Returns the number of heartbeats, appends and pings that this node has received. */
+    long getLeaderMessageCount() {
+        return leaderMessageCount.get();
     }
 
     /** Tells the followers the commit index now, instead of at the next periodic heartbeat. */
@@ -252,6 +262,7 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
         if (!gate.allowsLeader(leaderTerm)) {
             throw new IOException("A recovering node cannot yet follow leaderTerm=" + leaderTerm);
         }
+        leaderMessageCount.incrementAndGet();
     }
 
     private byte[] send(
