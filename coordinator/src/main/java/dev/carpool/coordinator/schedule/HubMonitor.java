@@ -40,6 +40,7 @@ final class HubMonitor {
     private final HubCalls calls;
     private final Topology topology;
     private final Duration hubTimeout;
+    private final Duration slowRoundTrip;
     private final SlowHubDetector slowHubs;
     private final Listener listener;
     private final Map<String, HubState> hubs = new LinkedHashMap<>();
@@ -63,7 +64,8 @@ final class HubMonitor {
         this.calls = calls;
         this.topology = topology;
         hubTimeout = options.hubTimeout();
-        slowHubs = new SlowHubDetector(options.slowHubRoundTrip());
+        slowRoundTrip = options.slowHubRoundTrip();
+        slowHubs = new SlowHubDetector(slowRoundTrip);
         this.listener = listener;
         topology.hubs().forEach(address -> hubs.put(address.name(), new HubState(address.name())));
         status = createStatus();
@@ -134,12 +136,17 @@ final class HubMonitor {
 
     private void sendHeartbeat(HubState hub) {
         long sentAtNanos = loop.getNanos();
+        EventLoop.Timer overdue = loop.schedule(slowRoundTrip, () -> {
+            slowHubs.observePending(hub.name, loop.getNanos() - sentAtNanos, loop.getNanos());
+            updateLiveHubs();
+        });
         calls.send(
                 hub.name,
                 HubMethods.HEARTBEAT,
                 listener.createHeartbeat(),
                 hubTimeout,
                 reply -> {
+                    overdue.cancel();
                     loop.schedule(HEARTBEAT_INTERVAL, () -> sendHeartbeat(hub));
                     hub.isResponsive = true;
                     hub.unreachableHubs = reply.unreachableHubs();
@@ -154,6 +161,7 @@ final class HubMonitor {
                     listener.onHeartbeatReply(reply);
                 },
                 failure -> {
+                    overdue.cancel();
                     loop.schedule(HEARTBEAT_INTERVAL, () -> sendHeartbeat(hub));
                     // A hub that is late with a heartbeat but answers other calls is busy, and replanning would add
                     // load.
@@ -162,10 +170,8 @@ final class HubMonitor {
                     hub.isResponsive &= isBusy;
                     if (isBusy) {
                         slowHubs.addRoundTrip(hub.name, loop.getNanos() - sentAtNanos, loop.getNanos());
-                    } else {
+                    } else if (hub.isLive) {
                         slowHubs.removeHub(hub.name);
-                    }
-                    if (hub.isLive && !isBusy) {
                         markFailed(hub, failure.message());
                     }
                 });

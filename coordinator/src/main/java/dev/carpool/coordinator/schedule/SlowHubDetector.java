@@ -11,8 +11,7 @@ import java.util.Map;
  * link and a starved process both delay those. A single pause does not count, nor does a delay of most hubs.
  */
 final class SlowHubDetector {
-    private static final int SAMPLE_COUNT = 4;
-    private static final int MIN_SLOW_SAMPLE_COUNT = 2;
+    private static final int SAMPLE_COUNT = 3;
     private static final int MIN_RATIO_TO_PEERS = 8;
     /** A congested link looks healthy once it is idle, so each further detection doubles the exclusion. */
     private static final Duration MIN_EXCLUSION = Duration.ofSeconds(10);
@@ -41,12 +40,18 @@ final class SlowHubDetector {
     }
 
     void addRoundTrip(String hub, long roundTripNanos, long nowNanos) {
-        History history = historiesByHub.computeIfAbsent(hub, _ -> new History());
-        history.roundTripsNanos.addLast(roundTripNanos);
-        if (history.roundTripsNanos.size() > SAMPLE_COUNT) {
-            history.roundTripsNanos.removeFirst();
+        observePending(hub, roundTripNanos, nowNanos);
+        Deque<Long> samples = getHistory(hub).roundTripsNanos;
+        samples.addLast(roundTripNanos);
+        if (samples.size() > SAMPLE_COUNT) {
+            samples.removeFirst();
         }
-        if (roundTripNanos > slowRoundTripNanos && isOutlier(hub, history)) {
+    }
+
+    /** Judges a hub by a heartbeat that has taken elapsedNanos so far, without waiting for its end. */
+    void observePending(String hub, long elapsedNanos, long nowNanos) {
+        History history = getHistory(hub);
+        if (elapsedNanos >= slowRoundTripNanos && isOutlier(hub, history, elapsedNanos)) {
             if (!history.isExcluded(nowNanos)) {
                 boolean isRepeated = nowNanos - history.detectedAtNanos < 2 * MAX_EXCLUSION.toNanos();
                 history.exclusionNanos = Math.clamp(
@@ -66,17 +71,19 @@ final class SlowHubDetector {
         return history != null && history.isExcluded(nowNanos);
     }
 
-    private boolean isOutlier(String hub, History history) {
-        long slowSampleCount = history.roundTripsNanos.stream()
-                .filter(nanos -> nanos > slowRoundTripNanos)
-                .count();
+    private History getHistory(String hub) {
+        return historiesByHub.computeIfAbsent(hub, _ -> new History());
+    }
+
+    private boolean isOutlier(String hub, History history, long latestNanos) {
         long[] peerTotalsNanos = historiesByHub.entrySet().stream()
                 .filter(entry -> !entry.getKey().equals(hub))
                 .mapToLong(entry -> entry.getValue().getTotalNanos())
                 .sorted()
                 .toArray();
-        return slowSampleCount >= MIN_SLOW_SAMPLE_COUNT
+        return history.roundTripsNanos.stream().anyMatch(nanos -> nanos >= slowRoundTripNanos)
                 && peerTotalsNanos.length > 0
-                && history.getTotalNanos() > MIN_RATIO_TO_PEERS * peerTotalsNanos[peerTotalsNanos.length / 2];
+                && history.getTotalNanos() + latestNanos
+                        > MIN_RATIO_TO_PEERS * peerTotalsNanos[peerTotalsNanos.length / 2];
     }
 }

@@ -18,13 +18,18 @@ import dev.carpool.transport.protocol.ChangeReport;
 import dev.carpool.transport.protocol.ReferenceProjection;
 import dev.carpool.transport.protocol.SiteRequest;
 import dev.carpool.transport.protocol.TransferKey.ReferenceStamp;
+import dev.carpool.transport.rpc.Empty;
 import dev.carpool.transport.rpc.Priority;
 import dev.carpool.transport.rpc.RpcCaller;
 import dev.carpool.transport.rpc.RpcMethod;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -43,13 +48,17 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a hub's {@link ReferenceCopy} current. Every hub tries site 0's hubs in the same order, and only the first that
- * is connected to site 0 reads from it. So each change crosses that link once, without an election.
+ * is connected to site 0 reads from it. So each change crosses that link once, without an election. A hub
+ * that is slow to answer a ping is tried last.
  */
 final class ReplicatedReferenceStore implements ReferenceStore {
     static final RpcMethod<PeerRequest, PeerResponse> READ_CHANGES =
             new RpcMethod<>(7, "link.read_reference_changes", PeerRequest.class, PeerResponse.class, Priority.DELTA);
+    static final RpcMethod<Empty, Empty> PING =
+            new RpcMethod<>(13, "link.ping_hub", Empty.class, Empty.class, Priority.CONTROL);
 
     private static final Logger LOG = LoggerFactory.getLogger(ReplicatedReferenceStore.class);
+    private static final Duration PING_TIMEOUT = Duration.ofMillis(150);
     private static final Duration PEER_TIMEOUT = Duration.ofMinutes(10);
     private static final long PRUNE_INTERVAL_MICROS = TimeUnit.HOURS.toMicros(1);
     private static final int MAX_CONFIRMATION_COUNT = 10_000;
@@ -254,12 +263,16 @@ final class ReplicatedReferenceStore implements ReferenceStore {
     private void updateFromHubs(long version) {
         peerLock.lock();
         try {
-            for (String hub : getSourceHubs()) {
-                if (isConfirmed(version)) {
-                    break;
-                }
+            Deque<String> hubs = new ArrayDeque<>(getSourceHubs());
+            Set<String> deferredHubs = new HashSet<>();
+            while (!hubs.isEmpty() && !isConfirmed(version)) {
+                String hub = hubs.removeFirst();
                 if (hub.equals(hubName)) {
                     updateFromSite(version);
+                } else if (copy != null && !deferredHubs.contains(hub) && isSlow(hub)) {
+                    // Changes are cheap to read twice, unlike the first copy.
+                    deferredHubs.add(hub);
+                    hubs.addLast(hub);
                 } else {
                     updateFromPeer(hub, version);
                 }
@@ -268,6 +281,14 @@ final class ReplicatedReferenceStore implements ReferenceStore {
         } finally {
             peerLock.unlock();
         }
+    }
+
+    private boolean isSlow(String hub) {
+        return hubByName
+                .apply(hub)
+                .call(PING, Empty.INSTANCE, PING_TIMEOUT)
+                .handle((_, error) -> error != null)
+                .join();
     }
 
     private void updateFromSite(long version) {

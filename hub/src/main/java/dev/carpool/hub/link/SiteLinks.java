@@ -50,6 +50,7 @@ public final class SiteLinks implements AutoCloseable {
                         LinkProtocol.READ_PROJECTION,
                         (request, _) -> projections.readProjection(references.findCopy(), request));
         handlers.restrictTo(topology::isHub)
+                .register(ReplicatedReferenceStore.PING, (request, _) -> request)
                 .register(HighWaterMarkExchange.GET_MARKS, (request, _) -> markExchange.getMarks(request))
                 .register(ReplicatedReferenceStore.READ_CHANGES, (request, _) -> references.serveChanges(request));
         handlers.addListener(sites);
