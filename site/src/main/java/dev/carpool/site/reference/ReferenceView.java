@@ -34,6 +34,15 @@ public record ReferenceView(Catalog catalog, List<Part> parts) {
                 .toList();
     }
 
+    /** Returns a version since which neither a column nor the set of keys changed, up to the transfer's later version. */
+    public long getLastChangeVersion(String table, String column) {
+        return getParts(table).stream()
+                .filter(part -> part.projection().columns().contains(column))
+                .mapToLong(Part::lastChangeVersion)
+                .min()
+                .orElseThrow();
+    }
+
     private List<Part> getParts(String table) {
         return parts.stream()
                 .filter(part -> part.projection().table().equals(table))

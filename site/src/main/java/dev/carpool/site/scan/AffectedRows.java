@@ -7,6 +7,7 @@ import dev.carpool.core.SqlText;
 import dev.carpool.core.aggregate.LookupJoins;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expression.Lookup;
 import dev.carpool.core.expression.Expressions;
@@ -17,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -35,6 +37,23 @@ final class AffectedRows {
         this.inputs = inputs;
         this.key = key;
         this.changedDatesByTable = changedDatesByTable;
+    }
+
+    /** Returns the affected rows of other dates. */
+    AffectedRows withDates(IntRanges dates) {
+        AffectedRows rows = new AffectedRows(
+                inputs,
+                new TransferKey(key.definition(), dates, key.fromVersion(), key.toVersion(), key.stamp()),
+                changedDatesByTable);
+        rows.changedKeysSqlByTable.putAll(changedKeysSqlByTable);
+        return rows;
+    }
+
+    /** Returns the key and the changed keys of each lookup that has any. These determine the affected rows. */
+    Set<Map.Entry<List<Expression>, String>> getChangedLookups() {
+        return streamLookups()
+                .flatMap(lookup -> findChangedKeysSql(lookup.table()).map(sql -> Map.entry(lookup.key(), sql)).stream())
+                .collect(Collectors.toSet());
     }
 
     boolean isEmpty() {

@@ -16,7 +16,6 @@ import dev.carpool.storage.ChunkScan;
 import dev.carpool.storage.version.StoreReader;
 import dev.carpool.transport.codec.Compression;
 import dev.carpool.transport.protocol.TransferKey;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +25,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
- * Computes the chunks of aggregate transfers. A diff reads as few rows as its definition allows:
+ * Computes the chunks of one aggregate transfer in SQL. A diff reads as few rows as its definition allows:
  *
  * <ul>
  *   <li>Additive cells come from the affected rows alone.
@@ -35,53 +34,44 @@ import java.util.stream.Collectors;
  *   <li>Cells of a derived source are recomputed, and compared with the cached ones.
  * </ul>
  */
-public final class CellScanner {
-    private static final long CELL_CACHE_BYTES = 16 << 20;
-    private static final int CACHE_ENTRY_OVERHEAD_BYTES = 1024;
-
+final class CellScanner {
     private final Compression compression;
     private final Cache<VersionRange, Map<String, IntRanges>> changedDatesCache =
             Caffeine.newBuilder().maximumSize(256).executor(Runnable::run).build();
-    private final Cache<SliceKey, CachedCells> cellCache = Caffeine.newBuilder()
-            .maximumWeight(CELL_CACHE_BYTES)
-            .weigher((SliceKey _, CachedCells cells) -> CACHE_ENTRY_OVERHEAD_BYTES
-                    + Math.toIntExact(Math.min(
-                            CELL_CACHE_BYTES,
-                            cells.chunks().stream()
-                                    .mapToLong(chunk -> chunk.length)
-                                    .sum())))
-            .expireAfterAccess(Duration.ofHours(1))
-            .executor(Runnable::run)
-            .build();
+    private final CellCache cache;
 
     private record VersionRange(long incarnation, long earlierVersion, long laterVersion) {}
 
-    private record SliceKey(
-            long incarnation, long referenceIncarnation, AggregateDefinition definition, IntRanges dates) {}
-
-    private record CachedCells(long version, List<byte[]> chunks) {}
-
-    public CellScanner(Compression compression) {
+    CellScanner(Compression compression, CellCache cache) {
         this.compression = compression;
+        this.cache = cache;
     }
 
     /** Returns the changed tables with their changed dates. An advance and the diffs after it share the result. */
-    public Map<String, IntRanges> getChangedDates(StoreReader reader, long earlierVersion, long laterVersion) {
+    Map<String, IntRanges> getChangedDates(StoreReader reader, long earlierVersion, long laterVersion) {
         return changedDatesCache.get(
                 new VersionRange(reader.getIncarnation(), earlierVersion, laterVersion),
                 _ -> reader.findChangedDates(earlierVersion, laterVersion));
     }
 
-    public void scanCells(ScanInputs inputs, TransferKey key, SharedScans.Ticket ticket, Consumer<byte[]> output) {
-        AggregateDefinition definition = key.definition();
-        if (!key.isDiff()) {
-            exportCells(inputs, ticket.getCellsSql(inputs), output);
+    void scanSnapshot(ScanInputs inputs, TransferKey key, Consumer<byte[]> output) {
+        String sql = inputs.getSnapshotCellsSql(key.toVersion(), key.dates());
+        if (!CellCache.isUseful(key.definition(), inputs.catalog())) {
+            exportCells(inputs, sql, output);
             return;
         }
+        CellCache.Recorder recorder = new CellCache.Recorder();
+        exportCells(inputs, sql, output.andThen(recorder));
+        recorder.findChunks()
+                .ifPresent(chunks -> cache.putNewCells(inputs.reader().getIncarnation(), key, chunks));
+    }
+
+    void scanDiff(ScanInputs inputs, TransferKey key, Consumer<byte[]> output) {
+        AggregateDefinition definition = key.definition();
         AffectedRows affected = new AffectedRows(
                 inputs, key, getChangedDates(inputs.reader(), key.getEarlierVersion(), key.getLaterVersion()));
         if (affected.isEmpty()) {
-            findCachedCells(inputs, key).ifPresent(chunks -> cacheCells(inputs, key, chunks));
+            cache.keepCells(inputs.reader().getIncarnation(), key);
             return;
         }
         Optional<Column> dateKey =
@@ -99,7 +89,7 @@ public final class CellScanner {
     private void exportDiffFromCache(
             ScanInputs inputs, TransferKey key, AffectedRows affected, Consumer<byte[]> output) {
         AggregateDefinition definition = key.definition();
-        List<byte[]> oldChunks = findCachedCells(inputs, key)
+        List<byte[]> oldChunks = cache.findOldCells(inputs.reader().getIncarnation(), key)
                 .orElseGet(() -> materializeCells(inputs, inputs.getSnapshotCellsSql(key.fromVersion(), key.dates())));
         try (ChunkScan oldCells = ChunkScan.open(Cells.getColumns(definition), oldChunks)) {
             String oldSql = "FROM " + oldCells.getRelationSql();
@@ -107,7 +97,7 @@ public final class CellScanner {
                     inputs,
                     findUpdatedCellsSql(inputs, key, affected, oldSql)
                             .orElseGet(() -> inputs.getSnapshotCellsSql(key.toVersion(), key.dates())));
-            cacheCells(inputs, key, newChunks);
+            cache.putNewCells(inputs.reader().getIncarnation(), key, newChunks);
             try (ChunkScan newCells = ChunkScan.open(Cells.getColumns(definition), newChunks)) {
                 exportCells(
                         inputs,
@@ -162,16 +152,6 @@ public final class CellScanner {
         return Optional.of(algebra.getUpdatedCellsSql(operands));
     }
 
-    private Optional<List<byte[]>> findCachedCells(ScanInputs inputs, TransferKey key) {
-        return Optional.ofNullable(cellCache.getIfPresent(createSliceKey(inputs, key)))
-                .filter(cells -> cells.version() == key.fromVersion())
-                .map(CachedCells::chunks);
-    }
-
-    private void cacheCells(ScanInputs inputs, TransferKey key, List<byte[]> chunks) {
-        cellCache.put(createSliceKey(inputs, key), new CachedCells(key.toVersion(), chunks));
-    }
-
     private static List<byte[]> materializeCells(ScanInputs inputs, String sql) {
         return inputs.call(connection -> ChunkIo.export(connection, sql, Cells.getTypes(inputs.definition())));
     }
@@ -183,11 +163,7 @@ public final class CellScanner {
         exportCells(inputs, sql, output);
     }
 
-    private void exportCells(ScanInputs inputs, String sql, Consumer<byte[]> output) {
+    void exportCells(ScanInputs inputs, String sql, Consumer<byte[]> output) {
         inputs.call(connection -> ChunkIo.exportCells(connection, sql, inputs.definition(), compression, output));
-    }
-
-    private static SliceKey createSliceKey(ScanInputs inputs, TransferKey key) {
-        return new SliceKey(inputs.reader().getIncarnation(), key.stamp().incarnation(), key.definition(), key.dates());
     }
 }

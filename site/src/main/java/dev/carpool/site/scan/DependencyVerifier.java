@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * Verifies that the arguments of a definition's distinct counts determine its determinedKeys, over all of the site's
  * rows. A dependency is checked once in full. At another version, only the groups with a changed row are checked.
  */
-public final class DependencyVerifier {
+final class DependencyVerifier {
     private static final int MAX_RESULT_COUNT = 1024;
 
     private final VersionedStore store;
@@ -45,12 +45,12 @@ public final class DependencyVerifier {
 
     private record Result(long version, boolean isValid) {}
 
-    public DependencyVerifier(VersionedStore store) {
+    DependencyVerifier(VersionedStore store) {
         this.store = store;
     }
 
     /** Throws CHECK_VIOLATION if the rows at the transfer's toVersion contradict a dependency. */
-    public void verify(ScanInputs inputs, TransferKey transfer) {
+    void verify(ScanInputs inputs, TransferKey transfer) {
         AggregateDefinition definition = transfer.definition();
         if (definition.source() instanceof Source.Derived derived) {
             verifyTransactionDates(inputs, transfer, derived);

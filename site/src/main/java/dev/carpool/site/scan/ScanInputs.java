@@ -14,6 +14,7 @@ import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.site.reference.ReferenceView;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.DuckDbErrors;
+import dev.carpool.storage.columnar.LookupTables;
 import dev.carpool.storage.version.StoreReader;
 import java.sql.SQLException;
 import java.util.Optional;
@@ -21,7 +22,7 @@ import java.util.stream.Collectors;
 import org.duckdb.DuckDBConnection;
 
 /** The relations that one definition reads at a site, and the connection on which its scan runs. */
-public record ScanInputs(
+record ScanInputs(
         DuckDBConnection connection,
         int siteId,
         Catalog catalog,
@@ -73,6 +74,25 @@ public record ScanInputs(
     boolean hasRows(String selectSql) {
         return !call(_ -> Database.query(connection, "SELECT 1 FROM (" + selectSql + ") LIMIT 1", _ -> true))
                 .isEmpty();
+    }
+
+    LookupTables getLookupTables(long version) {
+        return new LookupTables() {
+            @Override
+            public String getRelationSql(String table) {
+                return getTableSql(table, version);
+            }
+
+            /** After a later change the last one is unknown, and the version itself identifies the content. */
+            @Override
+            public long getLastChangeVersion(String table, String column) {
+                return Math.min(
+                        version,
+                        catalog.getTable(table).isReference()
+                                ? references.getLastChangeVersion(table, column)
+                                : reader.getLastChangeVersion(table));
+            }
+        };
     }
 
     LookupJoins createJoins(long version) {

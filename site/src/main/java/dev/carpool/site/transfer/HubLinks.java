@@ -7,6 +7,7 @@ import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.Settings;
 import dev.carpool.site.ledger.ByteLedger;
+import dev.carpool.site.preaggregate.PreaggregateMaintenance;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.version.VersionedStore;
 import dev.carpool.transport.http.Access;
@@ -50,6 +51,7 @@ public final class HubLinks implements AutoCloseable {
     private final ByteLedger ledger;
     private final Spool spool;
     private final ScanPools pools;
+    private final PreaggregateMaintenance maintenance;
     private final PayloadProducer producer;
     private final HubDialer dialer;
     private final LiveTopology topology;
@@ -74,7 +76,8 @@ public final class HubLinks implements AutoCloseable {
                         Duration.ofSeconds(settings.getLong("transfer.spool_expiry_s", 600))),
                 InstantSource.system());
         pools = new ScanPools(Math.toIntExact(settings.getLong("site.scan_threads", 2)));
-        producer = new PayloadProducer(config, database, store, pools, spool);
+        maintenance = PreaggregateMaintenance.start(config, database, store);
+        producer = new PayloadProducer(config, database, store, maintenance.getPreaggregates(), pools, spool);
         topology = new LiveTopology(config);
         RpcHandlers handlers = createHandlers();
         RpcOptions options = RpcOptions.of(config).withByteListener(new LedgerListener());
@@ -120,7 +123,9 @@ public final class HubLinks implements AutoCloseable {
     }
 
     public Optional<String> findUnavailableReason() {
-        return sessions.isEmpty() ? Optional.of("The site has not completed a handshake with a hub") : Optional.empty();
+        return sessions.isEmpty()
+                ? Optional.of("The site has not completed a handshake with a hub")
+                : maintenance.findUnavailableReason();
     }
 
     @Override
@@ -128,6 +133,7 @@ public final class HubLinks implements AutoCloseable {
         timer.close();
         dialer.close();
         pools.close();
+        maintenance.close();
         ledger.flush();
     }
 

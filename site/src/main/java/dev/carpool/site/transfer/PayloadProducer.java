@@ -1,17 +1,14 @@
 package dev.carpool.site.transfer;
 
-import dev.carpool.core.CarpoolException;
-import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.config.NodeConfig;
+import dev.carpool.site.preaggregate.Preaggregates;
 import dev.carpool.site.reference.ReferenceReplica;
 import dev.carpool.site.reference.ReferenceView;
-import dev.carpool.site.scan.CellScanner;
-import dev.carpool.site.scan.DependencyVerifier;
-import dev.carpool.site.scan.ScanInputs;
-import dev.carpool.site.scan.SharedScans;
+import dev.carpool.site.scan.SiteScanner;
+import dev.carpool.site.transfer.ScanQueue.SpoolKey;
 import dev.carpool.site.transfer.Spool.Payload;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.replica.HistoryTable;
@@ -26,10 +23,6 @@ import dev.carpool.transport.protocol.LinkProtocol.ProjectionRequest;
 import dev.carpool.transport.protocol.SiteRequest.Advance;
 import dev.carpool.transport.protocol.SiteRequest.Fetch;
 import dev.carpool.transport.protocol.StatisticsCodec;
-import dev.carpool.transport.protocol.TransferKey;
-import dev.carpool.transport.protocol.WireWriter;
-import io.micrometer.core.instrument.Metrics;
-import io.micrometer.core.instrument.Timer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -38,26 +31,19 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
-import org.duckdb.DuckDBConnection;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Computes the payloads of requests. Its methods block, and are called on virtual threads. */
 final class PayloadProducer {
-    private static final Logger LOG = LoggerFactory.getLogger(PayloadProducer.class);
-
-    private final NodeConfig config;
     private final Catalog catalog;
     private final Database database;
     private final VersionedStore store;
     private final ScanPools pools;
     private final Spool spool;
     private final ReferenceReplica replica;
-    private final DependencyVerifier verifier;
     private final AtomicLong closedVersion = new AtomicLong();
-    private final CellScanner scanner;
-    private final SharedComputations computations;
-    private final SharedScans sharedScans;
+    private final SiteScanner scanner;
+    private final ScanQueue diffQueue;
+    private final ScanQueue scanQueue;
 
     /** The consumer of a payload. */
     interface Requester {
@@ -73,25 +59,35 @@ final class PayloadProducer {
     /** A payload, and the key under which it may be spooled. */
     record Result(Object key, Payload payload) {}
 
-    private record SpoolKey(long incarnation, TransferKey transfer) {}
-
-    PayloadProducer(NodeConfig config, Database database, VersionedStore store, ScanPools pools, Spool spool) {
-        this.config = config;
+    PayloadProducer(
+            NodeConfig config,
+            Database database,
+            VersionedStore store,
+            Preaggregates preaggregates,
+            ScanPools pools,
+            Spool spool) {
         this.catalog = config.catalog();
         this.database = database;
         this.store = store;
         this.pools = pools;
         this.spool = spool;
-        this.scanner = new CellScanner(Compression.forTransfers(config.settings()));
+        this.scanner = new SiteScanner(
+                database,
+                catalog,
+                store,
+                preaggregates,
+                new SiteScanner.Options(
+                        config.siteId(),
+                        Compression.forTransfers(config.settings()),
+                        Runtime.getRuntime().maxMemory() / 4 / pools.getScanThreadCount()));
         this.replica = new ReferenceReplica(catalog, database, pools.getChangeExecutor(), store::getOldestVersion);
-        this.computations = new SharedComputations(database);
-        this.sharedScans = new SharedScans(database, catalog);
-        this.verifier = new DependencyVerifier(store);
+        this.diffQueue = new ScanQueue(database, scanner, spool, pools.getDiffExecutor(), 1);
+        this.scanQueue = new ScanQueue(database, scanner, spool, pools.getScanExecutor(), pools.getScanThreadCount());
     }
 
     Result produceStatistics() {
         return spoolBytes(
-                callOn(pools.getScanExecutor(), () -> StatisticsCodec.encode(store.getStatistics(), catalog)));
+                callOn(pools.getTableExecutor(), () -> StatisticsCodec.encode(store.getStatistics(), catalog)));
     }
 
     Result produceAdvance(Advance advance, Requester requester) {
@@ -100,7 +96,7 @@ final class PayloadProducer {
         List<TableReport> tables = advance.fromVersion() == advance.toVersion()
                 ? List.of()
                 : callOn(pools.getChangeExecutor(), () -> readChanges(advance, requester));
-        checkIncarnation(closed.incarnation(), requester);
+        SiteScanner.checkIncarnation(closed.incarnation(), requester.getIncarnation());
         return spoolBytes(new ChangeReport(closed.latestCommitVersion(), omittedAgeMs, 0, tables)
                 .encode(catalog, advance.toVersion()));
     }
@@ -108,7 +104,7 @@ final class PayloadProducer {
     Result produceReferenceCopy(long toVersion, Requester requester) {
         ClosedVersion closed = closeVersion(toVersion);
         long omittedAgeMs = getOmittedAgeMs(closed);
-        return callOn(pools.getScanExecutor(), () -> {
+        return callOn(pools.getTableExecutor(), () -> {
             long baseVersion = Math.min(Math.max(1, store.getOldestVersion()), toVersion);
             try (StoreReader reader = openReader(baseVersion, requester)) {
                 List<TableReport> tables = new ArrayList<>();
@@ -140,48 +136,16 @@ final class PayloadProducer {
         }
         closeVersion(fetch.key().getLaterVersion());
         ReferenceView references = replica.openView(fetch.key(), requester::readProjection);
-        try (SharedScans.Ticket ticket = sharedScans.register(key.incarnation(), fetch.key(), references)) {
-            Payload payload = computations.computePayload(
-                    key,
-                    requester::isAbandoned,
-                    pools.getExecutor(fetch),
-                    connection -> computeCells(connection, key, references, ticket, requester));
-            return new Result(key, payload);
-        }
+        ScanQueue queue = fetch.key().isDiff() ? diffQueue : scanQueue;
+        return new Result(
+                key,
+                queue.submit(key, references, fetch.queryIds().size(), requester::isAbandoned)
+                        .join());
     }
 
     void interruptAbandonedScans() {
-        computations.interruptAbandonedComputations();
-    }
-
-    private Payload computeCells(
-            DuckDBConnection connection,
-            SpoolKey key,
-            ReferenceView references,
-            SharedScans.Ticket ticket,
-            Requester requester) {
-        TransferKey transfer = key.transfer();
-        Timer.Sample sample = Timer.start();
-        try (StoreReader reader = openReader(transfer.getEarlierVersion(), requester)) {
-            ScanInputs inputs =
-                    new ScanInputs(connection, config.siteId(), catalog, transfer.definition(), reader, references);
-            verifier.verify(inputs, transfer);
-            Payload payload = spool.write(
-                    key,
-                    output -> scanner.scanCells(inputs, transfer, ticket, chunk -> {
-                        WireWriter frame = new WireWriter();
-                        frame.writeBytes(chunk);
-                        output.accept(frame.toByteArray());
-                    }));
-            long elapsedNanos =
-                    sample.stop(Metrics.timer("carpool.site.scan", "kind", transfer.isDiff() ? "diff" : "full"));
-            LOG.debug(
-                    "Computed byte_count={} in elapsed_ms={}: {}",
-                    payload.byteCount(),
-                    TimeUnit.NANOSECONDS.toMillis(elapsedNanos),
-                    transfer);
-            return payload;
-        }
+        diffQueue.interruptAbandonedRuns();
+        scanQueue.interruptAbandonedRuns();
     }
 
     private List<TableReport> readChanges(Advance advance, Requester requester) {
@@ -215,27 +179,12 @@ final class PayloadProducer {
     }
 
     private StoreReader openReader(long oldestVersion, Requester requester) {
-        StoreReader reader = store.openReader(oldestVersion);
-        try {
-            checkIncarnation(reader.getIncarnation(), requester);
-            return reader;
-        } catch (CarpoolException e) {
-            reader.close();
-            throw e;
-        }
+        return SiteScanner.openReader(store, oldestVersion, requester.getIncarnation());
     }
 
     private Result spoolBytes(byte[] bytes) {
         Object uniqueKey = new Object();
         return new Result(uniqueKey, spool.write(uniqueKey, output -> output.accept(bytes)));
-    }
-
-    private static void checkIncarnation(long incarnation, Requester requester) {
-        if (incarnation != requester.getIncarnation()) {
-            throw new CarpoolException(
-                    ErrorCode.CANNOT_CONNECT_NOW,
-                    "The site has incarnation=%d, expected %d".formatted(incarnation, requester.getIncarnation()));
-        }
     }
 
     private static long getOmittedAgeMs(ClosedVersion closed) {

@@ -108,7 +108,7 @@ public final class ValueDictionary {
     }
 
     /** Returns whether vectors of a type hold text. */
-    static boolean isTextType(SqlType type) {
+    public static boolean isTextType(SqlType type) {
         return !isOrderedInteger(type) && type.kind() != SqlType.Kind.REAL && type.kind() != SqlType.Kind.DOUBLE;
     }
 

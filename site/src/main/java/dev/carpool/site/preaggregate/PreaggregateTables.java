@@ -1,0 +1,235 @@
+package dev.carpool.site.preaggregate;
+
+import static dev.carpool.core.SqlText.quoteIdentifier;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.Json;
+import dev.carpool.core.SqlText;
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.DateRanges;
+import dev.carpool.core.aggregate.Rollup;
+import dev.carpool.core.aggregate.Source;
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.storage.Database;
+import dev.carpool.storage.version.StoreReader;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The pre-aggregates in the site's database: a table of cells for each, and a registry that changes in the same
+ * transactions. Each cell has the version that added it, so a reader of an earlier state ignores later appends.
+ */
+final class PreaggregateTables {
+    private static final Logger LOG = LoggerFactory.getLogger(PreaggregateTables.class);
+
+    /** A new format gets a new schema name. */
+    private static final String SCHEMA = "preaggregates_v1";
+
+    /** DuckDB reads wider decimals several times slower. A sum that exceeds this fails the build. */
+    private static final int SUM_PRECISION = 18;
+
+    private static final Column WEIGHT = new Column(StoreReader.WEIGHT_COLUMN, SqlType.BIGINT);
+
+    private final Database database;
+    private final Catalog catalog;
+
+    PreaggregateTables(Database database, Catalog catalog) {
+        this.database = database;
+        this.catalog = catalog;
+    }
+
+    /** Returns the registered pre-aggregates, and drops the tables of unfinished builds. */
+    List<Preaggregate> load() {
+        database.execute("""
+                CREATE SCHEMA IF NOT EXISTS %1$s;
+                CREATE TABLE IF NOT EXISTS %1$s.registry (id BIGINT, json VARCHAR);
+                CREATE TABLE IF NOT EXISTS %1$s.selections (incarnation BIGINT, table_name VARCHAR)""".formatted(SCHEMA));
+        List<Preaggregate> preaggregates =
+                database.query("SELECT json FROM %s.registry".formatted(SCHEMA), row -> row.getString(1)).stream()
+                        .flatMap(json -> parseState(json).stream())
+                        .toList();
+        Set<Long> ids = preaggregates.stream().map(Preaggregate::id).collect(Collectors.toSet());
+        database
+                .query(
+                        "SELECT substr(table_name, 7) FROM duckdb_tables() WHERE schema_name = ? AND table_name LIKE 'cells%'",
+                        row -> Long.parseLong(row.getString(1)), SCHEMA)
+                .stream()
+                .filter(id -> !ids.contains(id))
+                .forEach(this::drop);
+        return preaggregates;
+    }
+
+    /** Returns whether a table's initial pre-aggregates were all built. */
+    boolean isSelected(long incarnation, String table) {
+        String sql = "FROM %s.selections WHERE incarnation = ? AND table_name = ?".formatted(SCHEMA);
+        return !database.query(sql, _ -> true, incarnation, table).isEmpty();
+    }
+
+    void markSelected(long incarnation, String table) {
+        database.execute("""
+                DELETE FROM %1$s.selections WHERE table_name = %3$s;
+                INSERT INTO %1$s.selections VALUES (%2$d, %3$s)""".formatted(SCHEMA, incarnation, SqlText.quoteLiteral(table)));
+    }
+
+    /** Returns the columns of {@link Cells}, with the types in which they are stored. */
+    static List<Column> getColumns(AggregateDefinition definition) {
+        List<Column> columns = new ArrayList<>(Cells.getColumns(definition));
+        columns.subList(definition.keys().size() + 1, columns.size())
+                .replaceAll(sum -> new Column(
+                        sum.name(), SqlType.numeric(SUM_PRECISION, sum.type().scale())));
+        return columns;
+    }
+
+    Column getDateKey(AggregateDefinition definition) {
+        return Cells.getKeyColumn(definition, definition.keys().indexOf(getDateColumn(definition)));
+    }
+
+    /**
+     * Builds and registers a pre-aggregate, with one transaction for each batch of dates.
+     *
+     * @param state the result, except for its cell counts
+     * @param cellsSql returns a SELECT of the cells of some dates
+     */
+    Preaggregate build(Preaggregate state, List<IntRanges> dateBatches, Function<IntRanges, String> cellsSql) {
+        String columnsSql = getColumns(state.definition()).stream()
+                .map(column -> column.name() + " " + column.type().getDuckDbType())
+                .collect(Collectors.joining(", "));
+        database.execute("CREATE TABLE %s (%s, version BIGINT)".formatted(getTableSql(state.id()), columnsSql));
+        try {
+            long cellCount = 0;
+            for (IntRanges dates : dateBatches) {
+                String sql = "FROM (%s) WHERE row_count <> 0".formatted(cellsSql.apply(dates));
+                if (dates.getSize() > 1) {
+                    sql += " ORDER BY " + getDateKey(state.definition()).name();
+                }
+                String sortedSql = sql;
+                cellCount += database.callInTransaction(
+                        connection -> insertCells(connection, state.id(), sortedSql, state.version()));
+            }
+            Preaggregate built = new Preaggregate(
+                    state.id(), state.incarnation(), state.definition(), state.version(), cellCount, 0);
+            database.runInTransaction(connection -> saveState(connection, built));
+            return built;
+        } catch (RuntimeException e) {
+            drop(state.id());
+            throw e;
+        }
+    }
+
+    /** Appends the signed cells that lead to a later version. */
+    Preaggregate advance(Preaggregate old, StoreReader reader, long version) {
+        return database.callInTransaction(connection -> {
+            Optional<String> differenceSql = findDifferenceSql(old, reader, version, IntRanges.ALL);
+            long cellCount =
+                    differenceSql.isEmpty() ? 0 : insertCells(connection, old.id(), differenceSql.get(), version);
+            Preaggregate advanced = new Preaggregate(
+                    old.id(),
+                    old.incarnation(),
+                    old.definition(),
+                    version,
+                    old.baseCellCount(),
+                    old.appendedCellCount() + cellCount);
+            saveState(connection, advanced);
+            return advanced;
+        });
+    }
+
+    /** Removes a pre-aggregate from the registry. Its table stays readable until {@link #drop} or a restart. */
+    void unregister(long id) {
+        database.execute("DELETE FROM %s.registry WHERE id = %d".formatted(SCHEMA, id));
+    }
+
+    void drop(long id) {
+        unregister(id);
+        database.execute("DROP TABLE IF EXISTS " + getTableSql(id));
+    }
+
+    /** Returns a relation of signed cells that add up to those at any readable version. */
+    String getCellsSql(Preaggregate preaggregate, StoreReader reader, long version, IntRanges dates) {
+        AggregateDefinition definition = preaggregate.definition();
+        String storedSql = "SELECT * EXCLUDE (version) FROM %s WHERE version <= %d AND %s"
+                .formatted(
+                        getTableSql(preaggregate.id()),
+                        preaggregate.version(),
+                        DateRanges.toPredicateSql(getDateKey(definition).name(), dates));
+        String castsSql = getColumns(definition).stream()
+                .map(column ->
+                        "CAST(%s AS %s)".formatted(column.name(), column.type().getDuckDbType()))
+                .collect(Collectors.joining(", "));
+        return findDifferenceSql(preaggregate, reader, version, dates)
+                .map(sql -> "(%s UNION ALL SELECT %s FROM (%s))".formatted(storedSql, castsSql, sql))
+                .orElse("(" + storedSql + ")");
+    }
+
+    /** Returns a relation of the rows of a definition's table on some dates. */
+    String restrictRows(AggregateDefinition definition, String rowsSql, IntRanges dates) {
+        return "(FROM %s WHERE %s)"
+                .formatted(
+                        rowsSql,
+                        DateRanges.toPredicateSql(
+                                quoteIdentifier(getDateColumn(definition).name()), dates));
+    }
+
+    private Optional<String> findDifferenceSql(Preaggregate old, StoreReader reader, long version, IntRanges dates) {
+        if (old.version() == version
+                || reader.getLastChangeVersion(old.getTable()) <= Math.min(old.version(), version)) {
+            return Optional.empty();
+        }
+        String rowsSql =
+                restrictRows(old.definition(), reader.getDifferenceSql(old.getTable(), old.version(), version), dates);
+        return Optional.of(Rollup.fromRows(old.definition(), WEIGHT).toSql(rowsSql, catalog, UnaryOperator.identity()));
+    }
+
+    private Column getDateColumn(AggregateDefinition definition) {
+        return catalog.getTable(((Source.Table) definition.source()).name())
+                .findDateColumn()
+                .map(column -> new Column(column.name(), column.type()))
+                .orElseThrow();
+    }
+
+    private static long insertCells(Connection connection, long id, String cellsSql, long version) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            return statement.executeLargeUpdate(
+                    "INSERT INTO %s SELECT *, %d FROM (%s)".formatted(getTableSql(id), version, cellsSql));
+        }
+    }
+
+    private static void saveState(Connection connection, Preaggregate state) throws SQLException {
+        Database.execute(connection, "DELETE FROM %s.registry WHERE id = %d".formatted(SCHEMA, state.id()));
+        Database.execute(
+                connection,
+                "INSERT INTO %s.registry VALUES (%d, %s)"
+                        .formatted(
+                                SCHEMA,
+                                state.id(),
+                                SqlText.quoteLiteral(
+                                        Json.MAPPER.valueToTree(state).toString())));
+    }
+
+    private static Optional<Preaggregate> parseState(String json) {
+        try {
+            return Optional.of(Json.MAPPER.readValue(json, Preaggregate.class));
+        } catch (JsonProcessingException e) {
+            LOG.warn("Dropping a pre-aggregate with unreadable metadata: {}", json, e);
+            return Optional.empty();
+        }
+    }
+
+    private static String getTableSql(long id) {
+        return SCHEMA + ".cells_" + id;
+    }
+}

@@ -1,0 +1,86 @@
+package dev.carpool.site.scan;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.Source;
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.transport.protocol.TransferKey;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** The latest cells of the slices whose diffs need their earlier cells. It is thread-safe. */
+final class CellCache {
+    private static final long MAX_BYTES = 16 << 20;
+    private static final int ENTRY_OVERHEAD_BYTES = 1024;
+
+    private final Cache<SliceKey, CachedCells> cache = Caffeine.newBuilder()
+            .maximumWeight(MAX_BYTES)
+            .weigher((SliceKey _, CachedCells cells) -> ENTRY_OVERHEAD_BYTES
+                    + Math.toIntExact(Math.min(
+                            MAX_BYTES,
+                            cells.chunks().stream()
+                                    .mapToLong(chunk -> chunk.length)
+                                    .sum())))
+            .expireAfterAccess(Duration.ofHours(1))
+            .executor(Runnable::run)
+            .build();
+
+    private record SliceKey(
+            long incarnation, long referenceIncarnation, AggregateDefinition definition, IntRanges dates) {}
+
+    private record CachedCells(long version, List<byte[]> chunks) {}
+
+    /** Collects the chunks of a transfer, unless they would displace much of the cache. */
+    static final class Recorder implements Consumer<byte[]> {
+        private final List<byte[]> chunks = new ArrayList<>();
+        private long remainingBytes = MAX_BYTES / 16;
+
+        @Override
+        public void accept(byte[] chunk) {
+            remainingBytes -= chunk.length;
+            if (remainingBytes >= 0) {
+                chunks.add(chunk);
+            }
+        }
+
+        Optional<List<byte[]>> findChunks() {
+            return remainingBytes >= 0 ? Optional.of(chunks) : Optional.empty();
+        }
+    }
+
+    /** Returns whether a definition's diffs need more than the affected rows or dates. */
+    static boolean isUseful(AggregateDefinition definition, Catalog catalog) {
+        return !(definition.isAdditive() && definition.source() instanceof Source.Table)
+                && definition
+                        .source()
+                        .findDateColumn(catalog)
+                        .filter(definition.keys()::contains)
+                        .isEmpty();
+    }
+
+    /** Returns the cells at the key's fromVersion. */
+    Optional<List<byte[]>> findOldCells(long incarnation, TransferKey key) {
+        return Optional.ofNullable(cache.getIfPresent(createSliceKey(incarnation, key)))
+                .filter(cells -> cells.version() == key.fromVersion())
+                .map(CachedCells::chunks);
+    }
+
+    /** Stores the cells at the key's toVersion. */
+    void putNewCells(long incarnation, TransferKey key, List<byte[]> chunks) {
+        cache.put(createSliceKey(incarnation, key), new CachedCells(key.toVersion(), chunks));
+    }
+
+    /** Records that the cells are equal at both versions of a diff. */
+    void keepCells(long incarnation, TransferKey key) {
+        findOldCells(incarnation, key).ifPresent(chunks -> putNewCells(incarnation, key, chunks));
+    }
+
+    private static SliceKey createSliceKey(long incarnation, TransferKey key) {
+        return new SliceKey(incarnation, key.stamp().incarnation(), key.definition(), key.dates());
+    }
+}

@@ -1,0 +1,154 @@
+package dev.carpool.site.scan;
+
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.Measure;
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.storage.columnar.ValueDictionary;
+import dev.carpool.transport.codec.ColumnBatch;
+import dev.carpool.transport.codec.ColumnVector;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The cells of one definition by their keys, for the few cells of a diff. {@link CellAlgebra} does the same in SQL. */
+final class CellMap {
+    private static final int MAX_CELL_COUNT = 100_000;
+
+    private final AggregateDefinition definition;
+
+    /** A key is a Long, a String or null. The values are the row count and the measures. */
+    private final Map<List<@Nullable Object>, List<@Nullable Long>> cells = new LinkedHashMap<>();
+
+    private CellMap(AggregateDefinition definition) {
+        this.definition = definition;
+    }
+
+    /** Returns nothing if there are too many cells, or a number exceeds 64 bits, or a measure is text. */
+    static Optional<CellMap> create(AggregateDefinition definition, List<ColumnBatch> batches) {
+        if (batches.stream().mapToLong(ColumnBatch::rowCount).sum() > MAX_CELL_COUNT) {
+            return Optional.empty();
+        }
+        CellMap map = new CellMap(definition);
+        List<SqlType> types = Cells.getTypes(definition);
+        int keyCount = definition.keys().size();
+        for (ColumnBatch batch : batches) {
+            List<ColumnVector> columns = batch.columns();
+            if (IntStream.range(0, types.size())
+                    .anyMatch(index -> columns.get(index) instanceof ColumnVector.Texts
+                            && (index >= keyCount || types.get(index).isExactNumber()))) {
+                return Optional.empty();
+            }
+            for (int row = 0; row < batch.rowCount(); row++) {
+                @Nullable Object[] keys = new Object[keyCount];
+                @Nullable Long[] values = new Long[types.size() - keyCount];
+                for (int index = 0; index < keyCount; index++) {
+                    keys[index] = getValue(columns.get(index), row);
+                }
+                for (int index = 0; index < values.length; index++) {
+                    values[index] = (Long) getValue(columns.get(keyCount + index), row);
+                }
+                map.cells.put(Arrays.asList(keys), Arrays.asList(values));
+            }
+        }
+        return Optional.of(map);
+    }
+
+    /**
+     * Returns these cells plus {@code factor} times the others, without the cells that become all 0. The definition must
+     * have no extremum. Throws ArithmeticException if a sum overflows.
+     */
+    CellMap add(CellMap other, int factor) {
+        CellMap result = new CellMap(definition);
+        result.cells.putAll(cells);
+        List<@Nullable Long> zeros = getEmptyValues();
+        other.cells.forEach((keys, values) -> {
+            List<@Nullable Long> sums = new ArrayList<>(result.cells.getOrDefault(keys, zeros));
+            for (int index = 0; index < sums.size(); index++) {
+                long addend = Math.multiplyExact(Objects.requireNonNull(values.get(index)), factor);
+                sums.set(index, Math.addExact(Objects.requireNonNull(sums.get(index)), addend));
+            }
+            if (sums.equals(zeros)) {
+                result.cells.remove(keys);
+            } else {
+                result.cells.put(keys, sums);
+            }
+        });
+        return result;
+    }
+
+    /** Returns the cells that differ from older ones: signed differences if additive, and otherwise the new cells. */
+    CellMap getDiff(CellMap old) {
+        if (definition.isAdditive()) {
+            return add(old, -1);
+        }
+        CellMap result = new CellMap(definition);
+        result.cells.putAll(cells);
+        List<@Nullable Long> emptyValues = getEmptyValues();
+        old.cells.forEach((keys, values) -> {
+            if (!result.cells.remove(keys, values)) {
+                result.cells.putIfAbsent(keys, emptyValues);
+            }
+        });
+        return result;
+    }
+
+    List<ColumnBatch> toBatches() {
+        if (cells.isEmpty()) {
+            return List.of();
+        }
+        List<ColumnVector> columns = new ArrayList<>();
+        for (int index = 0; index < definition.keys().size(); index++) {
+            columns.add(toVector(
+                    cells.keySet(),
+                    index,
+                    ValueDictionary.isTextType(definition.keys().get(index).type())));
+        }
+        for (int index = 0; index <= definition.measures().size(); index++) {
+            columns.add(toVector(cells.values(), index, false));
+        }
+        return List.of(new ColumnBatch(cells.size(), columns));
+    }
+
+    private List<@Nullable Long> getEmptyValues() {
+        List<@Nullable Long> values = new ArrayList<>(List.of(0L));
+        for (Measure measure : definition.measures()) {
+            values.add(measure.kind() == Measure.Kind.MIN || measure.kind() == Measure.Kind.MAX ? null : (Long) 0L);
+        }
+        return values;
+    }
+
+    private static @Nullable Object getValue(ColumnVector vector, int row) {
+        return switch (vector) {
+            case ColumnVector.Longs longs -> longs.isNull(row) ? null : (Long) longs.get(row);
+            case ColumnVector.Texts texts -> texts.get(row);
+        };
+    }
+
+    private ColumnVector toVector(
+            Iterable<? extends List<? extends @Nullable Object>> rows, int index, boolean isText) {
+        List<@Nullable String> texts = new ArrayList<>();
+        long[] numbers = new long[cells.size()];
+        BitSet nulls = new BitSet();
+        int row = 0;
+        for (List<? extends @Nullable Object> values : rows) {
+            Object value = values.get(index);
+            if (isText) {
+                texts.add((String) value);
+            } else if (value == null) {
+                nulls.set(row);
+            } else {
+                numbers[row] = (Long) value;
+            }
+            row++;
+        }
+        return isText ? new ColumnVector.Texts(texts) : new ColumnVector.Longs(numbers, nulls);
+    }
+}

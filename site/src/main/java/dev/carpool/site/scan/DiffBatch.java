@@ -1,0 +1,235 @@
+package dev.carpool.site.scan;
+
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.Measure;
+import dev.carpool.core.aggregate.Rollup;
+import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.core.expression.Expressions;
+import dev.carpool.site.scan.SharedPasses.Relation;
+import dev.carpool.site.scan.SharedPasses.Target;
+import dev.carpool.transport.codec.ChunkCodec;
+import dev.carpool.transport.codec.ColumnBatch;
+import dev.carpool.transport.codec.Compression;
+import dev.carpool.transport.protocol.TransferKey;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The diffs of one table between two versions. Diffs that need the same rows share a pass at each version, and their
+ * cells are compared in Java. The rows are those that {@link CellScanner} would read for each diff by itself.
+ */
+final class DiffBatch {
+    private final ScanRoute.Batch batch;
+    private final SharedPasses passes;
+    private final CellCache cache;
+    private final Map<String, IntRanges> changedDates;
+    private final BiConsumer<ScanTask, List<ColumnBatch>> output;
+    private final List<Diff> diffs = new ArrayList<>();
+    private final Map<Selection, SelectedRows> selections = new LinkedHashMap<>();
+    private final Map<List<?>, IntRanges> affectedDatesByLookups = new HashMap<>();
+
+    /** Rows at a version. Two diffs with equal {@code criteria} select the same rows on their common dates. */
+    private record Selection(long version, List<?> criteria) {}
+
+    private record SelectedRows(ScanInputs inputs, Function<IntRanges, String> rowsSql, List<Target> targets) {}
+
+    /** One task's operands. An operand stays null if its pass could not compute it. */
+    private static final class Diff {
+        final ScanTask task;
+        final ScanInputs inputs;
+        boolean isIncremental;
+
+        @Nullable
+        CellMap oldCells;
+
+        @Nullable
+        CellMap newCells;
+
+        @Nullable
+        CellMap removedCells;
+
+        @Nullable
+        CellMap addedCells;
+
+        Diff(ScanTask task, ScanInputs inputs) {
+            this.task = task;
+            this.inputs = inputs;
+        }
+    }
+
+    DiffBatch(
+            ScanRoute.Batch batch,
+            SharedPasses passes,
+            CellCache cache,
+            Map<String, IntRanges> changedDates,
+            BiConsumer<ScanTask, List<ColumnBatch>> output) {
+        this.batch = batch;
+        this.passes = passes;
+        this.cache = cache;
+        this.changedDates = changedDates;
+        this.output = output;
+    }
+
+    /** Returns the column that every distinct count counts, if the other measures are additive. */
+    static Optional<Column> findCountedColumn(AggregateDefinition definition) {
+        List<Measure> measures = definition.measures().stream()
+                .filter(measure -> !measure.isAdditive())
+                .toList();
+        return measures.stream()
+                .findFirst()
+                .map(measure -> measure.arguments().getFirst())
+                .filter(argument -> measures.stream()
+                        .allMatch(measure -> measure.kind() == Measure.Kind.COUNT_DISTINCT
+                                && measure.arguments().equals(List.of(argument))))
+                .filter(Column.class::isInstance)
+                .map(Column.class::cast);
+    }
+
+    void addTask(ScanTask task, ScanInputs inputs) {
+        TransferKey key = task.getKey();
+        AggregateDefinition definition = key.definition();
+        AffectedRows affected = new AffectedRows(inputs, key, changedDates);
+        if (affected.isEmpty()) {
+            cache.keepCells(task.getIncarnation(), key);
+            output.accept(task, List.of());
+            return;
+        }
+        Diff diff = new Diff(task, inputs);
+        diffs.add(diff);
+        if (definition.isAdditive()) {
+            selectAffectedRows(diff, affected, null, key.fromVersion(), cells -> diff.oldCells = cells);
+            selectAffectedRows(diff, affected, null, key.toVersion(), cells -> diff.newCells = cells);
+            return;
+        }
+        if (!CellCache.isUseful(definition, inputs.catalog())) {
+            IntRanges dates = getAffectedDates(diff, affected);
+            selectSnapshot(diff, key.fromVersion(), dates, cells -> diff.oldCells = cells);
+            selectSnapshot(diff, key.toVersion(), dates, cells -> diff.newCells = cells);
+            return;
+        }
+        diff.oldCells = cache.findOldCells(task.getIncarnation(), key)
+                .flatMap(chunks -> CellMap.create(
+                        definition, chunks.stream().map(ChunkCodec::decode).toList()))
+                .orElse(null);
+        if (diff.oldCells == null) {
+            selectSnapshot(diff, key.fromVersion(), key.dates(), cells -> diff.oldCells = cells);
+        }
+        Column counted = findCountedColumn(definition).orElse(null);
+        if (counted == null) {
+            selectSnapshot(diff, key.toVersion(), key.dates(), cells -> diff.newCells = cells);
+        } else {
+            diff.isIncremental = true;
+            selectAffectedRows(diff, affected, counted, key.fromVersion(), cells -> diff.removedCells = cells);
+            selectAffectedRows(diff, affected, counted, key.toVersion(), cells -> diff.addedCells = cells);
+        }
+    }
+
+    void run() {
+        selections
+                .values()
+                .forEach(rows -> passes.run(
+                        rows.inputs().connection(),
+                        new Relation(
+                                batch.scope(),
+                                rows.rowsSql(),
+                                rows.inputs().findDateColumn().orElse(null),
+                                UnaryOperator.identity()),
+                        rows.targets()));
+        for (Diff diff : diffs) {
+            computeCells(diff).ifPresent(cells -> output.accept(diff.task, cells));
+        }
+    }
+
+    private Optional<List<ColumnBatch>> computeCells(Diff diff) {
+        CellMap oldCells = diff.oldCells;
+        CellMap newCells = diff.newCells;
+        TransferKey key = diff.task.getKey();
+        try {
+            if (diff.isIncremental && oldCells != null && diff.removedCells != null && diff.addedCells != null) {
+                newCells = oldCells.add(diff.removedCells, -1).add(diff.addedCells, 1);
+            }
+            if (oldCells == null || newCells == null) {
+                return Optional.empty();
+            }
+            if (CellCache.isUseful(key.definition(), diff.inputs.catalog())) {
+                cache.putNewCells(
+                        diff.task.getIncarnation(),
+                        key,
+                        newCells.toBatches().stream()
+                                .map(cells -> ChunkCodec.encode(cells, Compression.FAST))
+                                .toList());
+            }
+            return Optional.of(newCells.getDiff(oldCells).toBatches());
+        } catch (ArithmeticException e) {
+            // SQL has 128-bit sums.
+            return Optional.empty();
+        }
+    }
+
+    private IntRanges getAffectedDates(Diff diff, AffectedRows affected) {
+        IntRanges dates = diff.task.getKey().dates();
+        Column dateColumn = diff.inputs.findDateColumn().orElseThrow();
+        return affectedDatesByLookups.computeIfAbsent(
+                List.of(affected.getChangedLookups(), dates), _ -> affected.getDates(dateColumn));
+    }
+
+    /** With {@code counted}, it also selects the rows that share a counted value with an affected row. */
+    private void selectAffectedRows(
+            Diff diff, AffectedRows affected, @Nullable Column counted, long version, Consumer<CellMap> operand) {
+        Function<IntRanges, String> rowsSql = dates -> {
+            AffectedRows rows = affected.withDates(dates);
+            return counted == null
+                    ? rows.getRowsSql(version)
+                    : "(FROM %2$s AS r WHERE %1$s IN (SELECT %1$s FROM %3$s UNION SELECT %1$s FROM %4$s) UNION ALL FROM %5$s AS n WHERE %1$s IS NULL)"
+                            .formatted(
+                                    Expressions.toSql(counted),
+                                    diff.inputs.getRowsSql(version, dates),
+                                    rows.getRowsSql(batch.fromVersion()),
+                                    rows.getRowsSql(batch.toVersion()),
+                                    rows.getRowsSql(version));
+        };
+        Selection selection =
+                new Selection(version, List.of(affected.getChangedLookups(), Optional.ofNullable(counted)));
+        addTarget(diff, selection, rowsSql, diff.task.getKey().dates(), operand);
+    }
+
+    private void selectSnapshot(Diff diff, long version, IntRanges dates, Consumer<CellMap> operand) {
+        List<Expression> keys = Expressions.toCanonicalList(RowProjection.findKeys(
+                diff.inputs.definition(), diff.inputs.findDateColumn().orElse(null)));
+        addTarget(
+                diff,
+                new Selection(version, List.of(keys)),
+                selectedDates -> diff.inputs.getRowsSql(version, selectedDates),
+                dates,
+                operand);
+    }
+
+    private void addTarget(
+            Diff diff,
+            Selection selection,
+            Function<IntRanges, String> rowsSql,
+            IntRanges dates,
+            Consumer<CellMap> operand) {
+        AggregateDefinition definition = diff.inputs.definition();
+        selections
+                .computeIfAbsent(selection, _ -> new SelectedRows(diff.inputs, rowsSql, new ArrayList<>()))
+                .targets()
+                .add(new Target(
+                        Rollup.fromRows(definition, null),
+                        dates,
+                        diff.inputs.getLookupTables(selection.version()),
+                        diff.task::isAbandoned,
+                        cells -> CellMap.create(definition, cells).ifPresent(operand)));
+    }
+}

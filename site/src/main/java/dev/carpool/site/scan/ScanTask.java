@@ -1,0 +1,20 @@
+package dev.carpool.site.scan;
+
+import dev.carpool.site.reference.ReferenceView;
+import dev.carpool.transport.protocol.TransferKey;
+import java.util.function.Consumer;
+
+/** A queued aggregate transfer, and the destination of its chunks. */
+public interface ScanTask {
+    /** Returns the incarnation of the site that the requester expects. */
+    long getIncarnation();
+
+    TransferKey getKey();
+
+    ReferenceView getReferences();
+
+    boolean isAbandoned();
+
+    /** Ends the task with the chunks that {@code producer} passes on, or with the exception that it throws. */
+    void complete(Consumer<Consumer<byte[]>> producer);
+}

@@ -1,0 +1,248 @@
+package dev.carpool.site.scan;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.Rollup;
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.site.preaggregate.Preaggregates;
+import dev.carpool.site.preaggregate.Preaggregates.OpenCells;
+import dev.carpool.site.scan.ScanRoute.Batch;
+import dev.carpool.site.scan.ScanRoute.Input;
+import dev.carpool.site.scan.SharedPasses.Relation;
+import dev.carpool.site.scan.SharedPasses.Target;
+import dev.carpool.storage.ChunkIo;
+import dev.carpool.storage.ChunkScan;
+import dev.carpool.storage.Database;
+import dev.carpool.storage.version.StoreReader;
+import dev.carpool.storage.version.VersionedStore;
+import dev.carpool.transport.codec.ChunkCodec;
+import dev.carpool.transport.codec.ColumnBatch;
+import dev.carpool.transport.codec.Compression;
+import dev.carpool.transport.protocol.TransferKey;
+import io.micrometer.core.instrument.Metrics;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.duckdb.DuckDBConnection;
+
+/** Computes aggregate transfers: in batches that share passes where that is possible, and otherwise one by one in SQL. */
+public final class SiteScanner {
+    private final Database database;
+    private final Catalog catalog;
+    private final VersionedStore store;
+    private final Preaggregates preaggregates;
+    private final Options options;
+    private final ScanRouter router;
+    private final SharedPasses passes;
+    private final DependencyVerifier verifier;
+    private final CellCache cache = new CellCache();
+    private final CellScanner scanner;
+
+    /** {@code maxPassBytes} limits the heap of the groups in one shared pass. */
+    public record Options(int siteId, Compression compression, long maxPassBytes) {}
+
+    public SiteScanner(
+            Database database, Catalog catalog, VersionedStore store, Preaggregates preaggregates, Options options) {
+        this.database = database;
+        this.catalog = catalog;
+        this.store = store;
+        this.preaggregates = preaggregates;
+        this.options = options;
+        router = new ScanRouter(catalog, preaggregates);
+        passes = new SharedPasses(database, catalog, options.siteId(), options.maxPassBytes());
+        verifier = new DependencyVerifier(store);
+        scanner = new CellScanner(options.compression(), cache);
+    }
+
+    /** Throws CANNOT_CONNECT_NOW if the store has another incarnation. */
+    public static StoreReader openReader(VersionedStore store, long oldestVersion, long expectedIncarnation) {
+        StoreReader reader = store.openReader(oldestVersion);
+        try {
+            checkIncarnation(reader.getIncarnation(), expectedIncarnation);
+            return reader;
+        } catch (CarpoolException e) {
+            reader.close();
+            throw e;
+        }
+    }
+
+    public static void checkIncarnation(long incarnation, long expectedIncarnation) {
+        if (incarnation != expectedIncarnation) {
+            throw new CarpoolException(
+                    ErrorCode.CANNOT_CONNECT_NOW,
+                    "The site has incarnation=%d, expected %d".formatted(incarnation, expectedIncarnation));
+        }
+    }
+
+    public ScanRoute findRoute(long incarnation, TransferKey key) {
+        return router.findRoute(incarnation, key);
+    }
+
+    /** Returns the changed tables with their changed dates. An advance and the diffs after it share the result. */
+    public Map<String, IntRanges> getChangedDates(StoreReader reader, long earlierVersion, long laterVersion) {
+        return scanner.getChangedDates(reader, earlierVersion, laterVersion);
+    }
+
+    /**
+     * Completes the tasks that shared passes can compute. The caller passes the others to {@link #scanAlone}, also if this
+     * throws: a pass reads rows that a task's own predicate excludes, so its error is not that task's.
+     */
+    public void scanBatch(DuckDBConnection connection, Batch batch, List<ScanTask> tasks) {
+        if (tasks.size() == 1 && batch.input() instanceof Input.Rows) {
+            // DuckDB filters and aggregates faster than it streams.
+            return;
+        }
+        TransferKey first = tasks.getFirst().getKey();
+        try (StoreReader reader =
+                openReader(store, first.getEarlierVersion(), batch.scope().incarnation())) {
+            Map<ScanTask, ScanInputs> inputsByTask = new LinkedHashMap<>();
+            for (ScanTask task : tasks) {
+                ScanInputs inputs = createInputs(connection, task, reader);
+                if (isValid(inputs, task.getKey())) {
+                    inputsByTask.put(task, inputs);
+                }
+            }
+            if (inputsByTask.isEmpty()) {
+                return;
+            }
+            switch (batch.input()) {
+                case Input.Cells(long id) -> scanPreaggregate(connection, batch, id, inputsByTask);
+                case Input.Rows _ -> scanRows(connection, batch, inputsByTask);
+                case Input.Changes _ -> {
+                    DiffBatch diffs = new DiffBatch(
+                            batch,
+                            passes,
+                            cache,
+                            getChangedDates(reader, first.getEarlierVersion(), first.getLaterVersion()),
+                            (task, cells) -> completeTask(task, cells, "changes"));
+                    inputsByTask.forEach(diffs::addTask);
+                    diffs.run();
+                }
+            }
+        }
+    }
+
+    /** Completes a task, or throws its error. */
+    public void scanAlone(DuckDBConnection connection, ScanTask task) {
+        TransferKey key = task.getKey();
+        try (StoreReader reader = openReader(store, key.getEarlierVersion(), task.getIncarnation())) {
+            ScanInputs inputs = createInputs(connection, task, reader);
+            verifier.verify(inputs, key);
+            countScan("sql");
+            Optional<Preaggregates.Match> match =
+                    key.isDiff() ? Optional.empty() : preaggregates.findMatch(task.getIncarnation(), key.definition());
+            try (OpenCells cells = match.flatMap(found -> preaggregates.openCells(found.id(), key.toVersion()))
+                    .orElse(null)) {
+                task.complete(output -> {
+                    if (key.isDiff()) {
+                        scanner.scanDiff(inputs, key, output);
+                    } else if (cells == null) {
+                        scanner.scanSnapshot(inputs, key, output);
+                    } else {
+                        Rollup rollup = match.orElseThrow().rollup();
+                        scanner.exportCells(
+                                inputs,
+                                inputs.getRollupSql(rollup, cells.getSql(key.dates()), key.toVersion()),
+                                output);
+                    }
+                });
+            }
+        }
+    }
+
+    private void scanPreaggregate(
+            DuckDBConnection connection, Batch batch, long id, Map<ScanTask, ScanInputs> inputsByTask) {
+        try (OpenCells cells = preaggregates.openCells(id, batch.toVersion()).orElse(null)) {
+            if (cells != null) {
+                passes.run(
+                        connection,
+                        new Relation(batch.scope(), cells::getSql, cells.getDateKey(), cells::toSourceExpression),
+                        createTargets(inputsByTask, cells::createRollup, "preaggregate"));
+            }
+        }
+    }
+
+    private void scanRows(DuckDBConnection connection, Batch batch, Map<ScanTask, ScanInputs> inputsByTask) {
+        ScanInputs inputs = inputsByTask.values().iterator().next();
+        Column dateColumn = inputs.findDateColumn().orElse(null);
+        passes.run(
+                connection,
+                new Relation(
+                        batch.scope(),
+                        dates -> inputs.getRowsSql(batch.toVersion(), dates),
+                        dateColumn,
+                        UnaryOperator.identity()),
+                createTargets(inputsByTask, definition -> Rollup.fromRows(definition, null), "rows"));
+    }
+
+    private List<Target> createTargets(
+            Map<ScanTask, ScanInputs> inputsByTask, Function<AggregateDefinition, Rollup> rollup, String source) {
+        return inputsByTask.entrySet().stream()
+                .map(entry -> {
+                    ScanTask task = entry.getKey();
+                    TransferKey key = task.getKey();
+                    return new Target(
+                            rollup.apply(key.definition()),
+                            key.dates(),
+                            entry.getValue().getLookupTables(key.toVersion()),
+                            task::isAbandoned,
+                            cells -> {
+                                if (CellCache.isUseful(key.definition(), catalog)) {
+                                    cache.putNewCells(task.getIncarnation(), key, toFastChunks(cells));
+                                }
+                                completeTask(task, cells, source);
+                            });
+                })
+                .toList();
+    }
+
+    private void completeTask(ScanTask task, List<ColumnBatch> cells, String source) {
+        countScan(source);
+        AggregateDefinition definition = task.getKey().definition();
+        task.complete(output -> {
+            if (cells.size() == 1 && cells.getFirst().rowCount() == 1) {
+                output.accept(ChunkCodec.encode(cells.getFirst(), options.compression()));
+            } else if (!cells.isEmpty()) {
+                try (ChunkScan scan = ChunkScan.open(Cells.getColumns(definition), toFastChunks(cells))) {
+                    database.run(connection -> ChunkIo.exportCells(
+                            connection, "FROM " + scan.getRelationSql(), definition, options.compression(), output));
+                }
+            }
+        });
+    }
+
+    /** A violated dependency fails its own task later, in {@link #scanAlone}. */
+    private boolean isValid(ScanInputs inputs, TransferKey key) {
+        try {
+            verifier.verify(inputs, key);
+            return true;
+        } catch (CarpoolException e) {
+            if (e.getCode() != ErrorCode.CHECK_VIOLATION) {
+                throw e;
+            }
+            return false;
+        }
+    }
+
+    private ScanInputs createInputs(DuckDBConnection connection, ScanTask task, StoreReader reader) {
+        return new ScanInputs(
+                connection, options.siteId(), catalog, task.getKey().definition(), reader, task.getReferences());
+    }
+
+    private static List<byte[]> toFastChunks(List<ColumnBatch> cells) {
+        return cells.stream()
+                .map(batch -> ChunkCodec.encode(batch, Compression.FAST))
+                .toList();
+    }
+
+    private static void countScan(String source) {
+        Metrics.counter("carpool.site.scan.inputs", "source", source).increment();
+    }
+}

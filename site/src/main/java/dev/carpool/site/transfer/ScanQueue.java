@@ -1,0 +1,289 @@
+package dev.carpool.site.transfer;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.site.reference.ReferenceView;
+import dev.carpool.site.scan.ScanRoute;
+import dev.carpool.site.scan.ScanTask;
+import dev.carpool.site.scan.SiteScanner;
+import dev.carpool.site.transfer.Spool.Payload;
+import dev.carpool.storage.ConnectionInterrupter;
+import dev.carpool.storage.Database;
+import dev.carpool.transport.protocol.TransferKey;
+import dev.carpool.transport.protocol.WireWriter;
+import io.micrometer.core.instrument.Metrics;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Computes each aggregate transfer once for all its requesters. A worker takes the task with the earliest deadline, and
+ * with it every queued task of the same batch. The deadline is the submission time plus a bounded delay for the cost, so
+ * cheap tasks overtake, but none starves. The sessions bound the queue by limiting their pending requests.
+ */
+final class ScanQueue {
+    private static final Logger LOG = LoggerFactory.getLogger(ScanQueue.class);
+    private static final long DELAY_NANOS_PER_ROW = 500;
+    private static final long MAX_COST_DELAY_NANOS = TimeUnit.SECONDS.toNanos(20);
+    private static final long HEAVY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    /** A hub that has lost its connection may repeat the request within this time. */
+    private static final Duration INTERRUPT_DELAY = Duration.ofSeconds(4);
+
+    private final Database database;
+    private final SiteScanner scanner;
+    private final Spool spool;
+    private final Executor executor;
+    private final int maxWorkerCount;
+    private final long startNanos = System.nanoTime();
+    private final Map<SpoolKey, Task> tasksByKey = new HashMap<>();
+    private final NavigableSet<Task> queuedTasks = new TreeSet<>(
+            Comparator.<Task>comparingLong(task -> task.deadlineNanos).thenComparingLong(task -> task.sequenceNumber));
+    private final Set<Run> runs = new HashSet<>();
+    private int workerCount;
+    private long taskCount;
+
+    /** Identifies the payload of a transfer. */
+    record SpoolKey(long incarnation, TransferKey transfer) {}
+
+    /** The tasks that one worker computes together. */
+    private static final class Run {
+        final List<Task> tasks;
+        final ScanRoute route;
+        final CompletableFuture<Boolean> interruption = new CompletableFuture<>();
+        long requiredAtNanos = System.nanoTime();
+
+        Run(List<Task> tasks) {
+            this.tasks = tasks;
+            this.route = tasks.getFirst().route;
+        }
+    }
+
+    /** {@code executor} must be able to run {@code maxWorkerCount} workers at once. */
+    ScanQueue(Database database, SiteScanner scanner, Spool spool, Executor executor, int maxWorkerCount) {
+        this.database = database;
+        this.scanner = scanner;
+        this.spool = spool;
+        this.executor = executor;
+        this.maxWorkerCount = maxWorkerCount;
+    }
+
+    /** Joins the computation of a transfer, or queues it. */
+    CompletableFuture<Payload> submit(
+            SpoolKey key, ReferenceView references, int queryCount, BooleanSupplier isAbandoned) {
+        ScanRoute route = scanner.findRoute(key.incarnation(), key.transfer());
+        long delayNanos = (route.isHeavy() ? HEAVY_DELAY_NANOS : 0)
+                + Math.min(route.estimatedRowCount() * DELAY_NANOS_PER_ROW, MAX_COST_DELAY_NANOS)
+                        / Math.max(1, queryCount);
+        synchronized (this) {
+            Task task = tasksByKey.get(key);
+            if (task == null) {
+                task = new Task(key, references, route, System.nanoTime() - startNanos + delayNanos, taskCount++);
+                tasksByKey.put(key, task);
+                queuedTasks.add(task);
+            }
+            task.abandonmentChecks.add(isAbandoned);
+            startWorker();
+            return task.payload;
+        }
+    }
+
+    /** Interrupts each run whose unfinished tasks have had no requester for a while. */
+    synchronized void interruptAbandonedRuns() {
+        long now = System.nanoTime();
+        for (Run run : runs) {
+            if (run.tasks.stream().anyMatch(task -> !task.payload.isDone() && !task.isAbandoned())) {
+                run.requiredAtNanos = now;
+            } else if (now - run.requiredAtNanos > INTERRUPT_DELAY.toNanos() && !run.interruption.isDone()) {
+                run.tasks.forEach(Task::cancel);
+                run.interruption.complete(true);
+            }
+        }
+    }
+
+    private void startWorker() {
+        if (workerCount < maxWorkerCount) {
+            executor.execute(this::runWorker);
+            workerCount++;
+        }
+    }
+
+    private void runWorker() {
+        for (Run run; (run = takeRun()) != null; ) {
+            Run current = run;
+            try {
+                database.run(connection -> {
+                    try (ConnectionInterrupter interrupter = new ConnectionInterrupter(connection)) {
+                        var _ = current.interruption.thenRun(interrupter::interruptUntilClosed);
+                        ScanRoute.Batch batch = current.route.batch();
+                        if (batch == null) {
+                            scanner.scanAlone(connection, current.tasks.getFirst());
+                        } else {
+                            scanner.scanBatch(connection, batch, List.copyOf(current.tasks));
+                        }
+                    }
+                    Throwable error = current.route.batch() == null ? current.tasks.getFirst().error : null;
+                    if (error != null) {
+                        // The database closes the connection of a failed call, with its temporary tables.
+                        throw CarpoolException.from(error);
+                    }
+                });
+            } catch (RuntimeException | Error e) {
+                if (run.route.batch() == null) {
+                    run.tasks.getFirst().fail(e);
+                } else if (!run.interruption.isDone()) {
+                    LOG.info(
+                            "A shared pass failed, so its task_count={} run alone: {}", run.tasks.size(), e.toString());
+                }
+            }
+            finishRun(run);
+        }
+    }
+
+    /** Returns null, and counts the worker as ended, if no task may start. Heavy runs leave one worker to the others. */
+    private synchronized @Nullable Run takeRun() {
+        boolean allowsHeavy =
+                runs.stream().filter(run -> run.route.isHeavy()).count() < Math.max(1, maxWorkerCount - 1);
+        while (true) {
+            Task first = queuedTasks.stream()
+                    .filter(task -> allowsHeavy || !task.route.isHeavy())
+                    .findFirst()
+                    .orElse(null);
+            if (first == null) {
+                workerCount--;
+                return null;
+            }
+            ScanRoute.Batch batch = first.route.batch();
+            List<Task> candidates = batch == null
+                    ? List.of(first)
+                    : queuedTasks.stream()
+                            .filter(task -> batch.equals(task.route.batch()))
+                            .toList();
+            List<Task> tasks = new ArrayList<>();
+            for (Task task : candidates) {
+                queuedTasks.remove(task);
+                if (task.isAbandoned()) {
+                    task.cancel();
+                } else {
+                    task.startNanos = System.nanoTime();
+                    tasks.add(task);
+                }
+            }
+            if (!tasks.isEmpty()) {
+                Run run = new Run(tasks);
+                runs.add(run);
+                return run;
+            }
+        }
+    }
+
+    /** Queues each task that a batch left unfinished to run by itself, with its original deadline. */
+    private synchronized void finishRun(Run run) {
+        runs.remove(run);
+        for (Task task : run.tasks) {
+            if (!task.payload.isDone()) {
+                task.route = new ScanRoute(null, task.route.estimatedRowCount(), task.route.isHeavy());
+                queuedTasks.add(task);
+                startWorker();
+            }
+        }
+    }
+
+    private final class Task implements ScanTask {
+        final SpoolKey key;
+        final ReferenceView references;
+        final long deadlineNanos;
+        final long sequenceNumber;
+        final List<BooleanSupplier> abandonmentChecks = new CopyOnWriteArrayList<>();
+        final CompletableFuture<Payload> payload = new CompletableFuture<>();
+        ScanRoute route;
+        long startNanos;
+        volatile @Nullable Throwable error;
+
+        Task(SpoolKey key, ReferenceView references, ScanRoute route, long deadlineNanos, long sequenceNumber) {
+            this.key = key;
+            this.references = references;
+            this.route = route;
+            this.deadlineNanos = deadlineNanos;
+            this.sequenceNumber = sequenceNumber;
+        }
+
+        @Override
+        public long getIncarnation() {
+            return key.incarnation();
+        }
+
+        @Override
+        public TransferKey getKey() {
+            return key.transfer();
+        }
+
+        @Override
+        public ReferenceView getReferences() {
+            return references;
+        }
+
+        @Override
+        public boolean isAbandoned() {
+            return abandonmentChecks.stream().allMatch(BooleanSupplier::getAsBoolean);
+        }
+
+        @Override
+        public void complete(Consumer<Consumer<byte[]>> producer) {
+            try {
+                Payload written = spool.write(
+                        key,
+                        output -> producer.accept(chunk -> {
+                            WireWriter frame = new WireWriter();
+                            frame.writeBytes(chunk);
+                            output.accept(frame.toByteArray());
+                        }));
+                long elapsedNanos = System.nanoTime() - startNanos;
+                Metrics.timer("carpool.site.scan", "kind", getKey().isDiff() ? "diff" : "full")
+                        .record(elapsedNanos, TimeUnit.NANOSECONDS);
+                LOG.debug(
+                        "Computed byte_count={} is_shared={} in elapsed_ms={}: {}",
+                        written.byteCount(),
+                        route.batch() != null,
+                        TimeUnit.NANOSECONDS.toMillis(elapsedNanos),
+                        getKey());
+                unregister();
+                payload.complete(written);
+            } catch (RuntimeException e) {
+                fail(e);
+            }
+        }
+
+        void cancel() {
+            fail(new CarpoolException(ErrorCode.QUERY_CANCELED, "The transfer has no consumer"));
+        }
+
+        void fail(Throwable failure) {
+            error = failure;
+            unregister();
+            payload.completeExceptionally(failure);
+        }
+
+        private void unregister() {
+            synchronized (ScanQueue.this) {
+                tasksByKey.remove(key, this);
+            }
+        }
+    }
+}

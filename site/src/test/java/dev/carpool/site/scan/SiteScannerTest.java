@@ -1,0 +1,138 @@
+package dev.carpool.site.scan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.Measure;
+import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Call;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.site.scan.ScanRoute.Input;
+import dev.carpool.site.scan.TestingScanSite.Task;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Compares shared passes and pre-aggregates with one SQL statement over the rows, for random definitions. */
+class SiteScannerTest {
+    private TestingScanSite site;
+
+    @BeforeEach
+    void openSite(@TempDir Path directory) {
+        site = new TestingScanSite(directory);
+    }
+
+    @AfterEach
+    void closeSite() {
+        site.close();
+    }
+
+    @Test
+    void scansEqualSqlBeforeAndAfterThePreaggregatesVersion() {
+        long before = site.commitChanges(200);
+        site.commitChanges(200);
+        site.runMaintenance();
+        long advanced = site.commitChanges(200);
+        site.runMaintenance();
+        long after = site.commitChanges(200);
+        site.restart();
+
+        List<Task> tasks = new ArrayList<>();
+        for (long version : List.of(before, advanced, after)) {
+            Stream.generate(() -> site.createTask(site.chooseDefinition(), site.chooseDates(), 0, version))
+                    .limit(50)
+                    .forEach(tasks::add);
+        }
+        site.runTasks(tasks);
+
+        tasks.forEach(site::verifyCells);
+        assertThat(countShared(tasks, Input.Cells.class)).isGreaterThan(30);
+        assertThat(countShared(tasks, Input.Rows.class)).isGreaterThan(10);
+    }
+
+    @Test
+    void diffsInBothDirectionsEqualSql() {
+        List<Task> slices = Stream.generate(() -> site.createTask(site.chooseDefinition(), site.chooseDates(), 0, 1))
+                .limit(40)
+                .toList();
+        site.runTasks(slices);
+        List<Long> versions = List.of(1L, site.commitChanges(30), site.commitChanges(30), site.moveProduct(), 1L);
+
+        for (int index = 1; index < versions.size(); index++) {
+            long fromVersion = versions.get(index - 1);
+            long toVersion = versions.get(index);
+            List<Task> diffs = slices.stream()
+                    .map(slice -> site.createTask(slice.key.definition(), slice.key.dates(), fromVersion, toVersion))
+                    .toList();
+            site.runTasks(diffs);
+
+            diffs.forEach(site::verifyCells);
+            assertThat(countShared(diffs, Input.Changes.class)).isGreaterThan(30);
+        }
+    }
+
+    @Test
+    void failingExpressionFailsOnlyItsOwnTask() {
+        Column channel = TestingScanSite.CHANNEL;
+        Expression failing =
+                new Call("cast", "CAST({0} AS INTEGER)", List.of(channel), TestingScanSite.PRODUCT.type(), false);
+        long version = site.commitChanges(20);
+        List<Task> diffs = Stream.of(List.<Expression>of(), List.of(failing), List.<Expression>of(channel))
+                .map(keys -> site.createTask(
+                        new AggregateDefinition(TestingScanSite.SALES, List.of(), keys, List.of()),
+                        IntRanges.ALL,
+                        1,
+                        version))
+                .toList();
+
+        site.runTasks(diffs);
+
+        assertThat(diffs.get(1).error).hasMessageContaining("convert");
+        site.verifyCells(diffs.getFirst());
+        site.verifyCells(diffs.getLast());
+    }
+
+    @Test
+    void repeatedScansGetAPreaggregateThatSurvivesCompaction() {
+        site.runMaintenance();
+        AggregateDefinition definition = new AggregateDefinition(
+                TestingScanSite.SALES,
+                List.of(TestingScanSite.compare(TestingScanSite.AMOUNT, ">", "20")),
+                List.of(TestingScanSite.CATEGORY),
+                List.of(Measure.of(Measure.Kind.SUM, TestingScanSite.AMOUNT)));
+        for (int scan = 0; scan < 5; scan++) {
+            assertThat(site.createTask(definition, IntRanges.ALL, 0, 1)
+                            .route
+                            .batch()
+                            .input())
+                    .isInstanceOf(Input.Rows.class);
+        }
+        site.runMaintenance();
+        Input built =
+                site.createTask(definition, IntRanges.ALL, 0, 1).route.batch().input();
+        long version = 1;
+        for (int round = 0; round < 12; round++) {
+            version = site.commitChanges(300);
+            site.runMaintenance();
+        }
+        Task task = site.createTask(definition, IntRanges.ALL, 0, version);
+        site.runTasks(List.of(task));
+
+        site.verifyCells(task);
+        assertThat(built).isInstanceOf(Input.Cells.class);
+        assertThat(task.route.batch().input()).isInstanceOf(Input.Cells.class).isNotEqualTo(built);
+    }
+
+    private static long countShared(List<Task> tasks, Class<? extends Input> input) {
+        return tasks.stream()
+                .filter(task ->
+                        task.isShared && input.isInstance(task.route.batch().input()))
+                .count();
+    }
+}

@@ -1,0 +1,342 @@
+package dev.carpool.site.scan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.Measure;
+import dev.carpool.core.aggregate.Source;
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.ColumnSchema;
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.config.Settings;
+import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Call;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.core.expression.Expression.Literal;
+import dev.carpool.core.expression.Expression.Lookup;
+import dev.carpool.core.expression.Expressions;
+import dev.carpool.site.preaggregate.PreaggregateMaintenance;
+import dev.carpool.site.reference.ReferenceView;
+import dev.carpool.storage.ChunkScan;
+import dev.carpool.storage.Database;
+import dev.carpool.storage.replica.HistorySchema;
+import dev.carpool.storage.replica.HistoryTable;
+import dev.carpool.storage.schema.SchemaParser;
+import dev.carpool.storage.version.Change;
+import dev.carpool.storage.version.StoreOptions;
+import dev.carpool.storage.version.StoreReader;
+import dev.carpool.storage.version.Transaction;
+import dev.carpool.storage.version.VersionedStore;
+import dev.carpool.transport.codec.Compression;
+import dev.carpool.transport.protocol.ReferenceProjection;
+import dev.carpool.transport.protocol.TransferKey;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** A site of random sales, with NULLs, negative amounts and products that do not exist, and random definitions over it. */
+final class TestingScanSite implements AutoCloseable {
+    static final Source SALES = new Source.Table("sales");
+    static final Column PRODUCT = new Column("product_id", SqlType.INTEGER);
+    static final Column CHANNEL = new Column("channel", SqlType.TEXT);
+    static final Column AMOUNT = new Column("amount", SqlType.numeric(10, 2));
+    static final Expression CATEGORY = new Lookup("products", "category", List.of(PRODUCT), SqlType.INTEGER);
+    static final Column DATE = new Column("sale_date", SqlType.DATE);
+    static final Column RECEIPT = new Column("receipt_id", SqlType.INTEGER);
+
+    private static final Catalog CATALOG = SchemaParser.parse("""
+            CREATE TABLE products (product_id integer PRIMARY KEY, category integer);
+            CREATE TABLE stock (site_id integer NOT NULL, product_id integer NOT NULL, on_hand integer,
+                PRIMARY KEY (site_id, product_id));
+            CREATE TABLE sales (site_id integer NOT NULL, receipt_id integer NOT NULL, line_number integer NOT NULL,
+                sale_date date NOT NULL, sold_at timestamp, product_id integer, customer_id integer, channel text,
+                amount numeric(10, 2), PRIMARY KEY (site_id, receipt_id, line_number));
+            """, Set.of("products"), Settings.EMPTY);
+    private static final int DAY_COUNT = 6;
+    private static final int RECEIPT_COUNT = 6000;
+    private static final int PRODUCT_COUNT = 40;
+    private static final List<String> CHANNELS = List.of("till", "self-checkout terminal", "self-checkout scanner");
+    private static final Column CUSTOMER = new Column("customer_id", SqlType.INTEGER);
+    private static final Expression HOUR = new Call(
+            "extract_hour",
+            "CAST(date_part('hour', {0}) AS INTEGER)",
+            List.of(new Column("sold_at", SqlType.TIMESTAMP)),
+            SqlType.INTEGER,
+            false);
+    private static final Expression IS_THIRD_DAY = compare(DATE, "=", "1970-01-03");
+    private static final List<Expression> KEYS = List.of(DATE, CATEGORY, CHANNEL, Cells.SITE, HOUR, PRODUCT);
+    private static final List<Expression> CONJUNCTS = List.of(
+            Expressions.isNotNull(new Lookup("products", "product_id", List.of(PRODUCT), SqlType.INTEGER)),
+            compare(CATEGORY, "=", "1"),
+            compare(CHANNEL, "<>", "till"),
+            compare(AMOUNT, "<", "0"),
+            compare(new Lookup("stock", "on_hand", List.of(Cells.SITE, PRODUCT), SqlType.INTEGER), ">", "0"));
+    private static final List<Measure> ADDITIVE_MEASURES = List.of(
+            Measure.of(Measure.Kind.SUM, AMOUNT),
+            new Measure(Measure.Kind.SUM, List.of(AMOUNT), List.of(IS_THIRD_DAY, compare(CATEGORY, "=", "0"))),
+            new Measure(Measure.Kind.COUNT, List.of(), List.of(Expressions.isNotNull(AMOUNT))),
+            new Measure(Measure.Kind.COUNT, List.of(), List.of(Expressions.isNotNull(CUSTOMER))));
+    private static final List<Measure> OTHER_MEASURES = List.of(
+            Measure.of(Measure.Kind.MAX, AMOUNT),
+            new Measure(Measure.Kind.MIN, List.of(AMOUNT), List.of(IS_THIRD_DAY)),
+            Measure.of(Measure.Kind.COUNT_DISTINCT, RECEIPT),
+            Measure.of(Measure.Kind.COUNT_DISTINCT, CUSTOMER));
+
+    private final Random random = new Random(1);
+    private final Path directory;
+    private Database database;
+    private VersionedStore store;
+    private PreaggregateMaintenance maintenance;
+    private SiteScanner scanner;
+    private HistoryTable products;
+    private long moveVersion;
+
+    /** A transfer and its outcome. */
+    final class Task implements ScanTask {
+        final TransferKey key;
+        final ScanRoute route;
+        final List<byte[]> chunks = new ArrayList<>();
+        boolean isDone;
+        boolean isShared;
+        RuntimeException error;
+
+        Task(TransferKey key) {
+            this.key = key;
+            this.route = scanner.findRoute(getIncarnation(), key);
+        }
+
+        @Override
+        public long getIncarnation() {
+            return store.getIncarnation();
+        }
+
+        @Override
+        public TransferKey getKey() {
+            return key;
+        }
+
+        @Override
+        public ReferenceView getReferences() {
+            long lastChangeVersion = moveVersion != 0 && moveVersion <= key.getLaterVersion() ? moveVersion : 1;
+            return new ReferenceView(
+                    CATALOG,
+                    ReferenceProjection.findAll(key.definition(), CATALOG).stream()
+                            .map(projection -> new ReferenceView.Part(projection, products, lastChangeVersion))
+                            .toList());
+        }
+
+        @Override
+        public boolean isAbandoned() {
+            return false;
+        }
+
+        @Override
+        public void complete(Consumer<Consumer<byte[]>> producer) {
+            isDone = true;
+            producer.accept(chunks::add);
+        }
+    }
+
+    TestingScanSite(Path directory) {
+        this.directory = directory;
+        openStore();
+    }
+
+    static Expression compare(Expression value, String operator, String literal) {
+        return new Call(
+                operator,
+                "({0} " + operator + " {1})",
+                List.of(value, new Literal(literal, value.type())),
+                SqlType.BOOLEAN,
+                false);
+    }
+
+    void restart() {
+        close();
+        openStore();
+    }
+
+    void runMaintenance() {
+        maintenance.run();
+    }
+
+    /** Inserts, replaces and deletes sales, and changes the stock. A receipt keeps its date. */
+    long commitChanges(int count) {
+        List<Change> changes = new ArrayList<>();
+        for (int index = 0; index < count; index++) {
+            changes.add(createSale(random.nextInt(RECEIPT_COUNT), null));
+        }
+        String product = Integer.toString(random.nextInt(PRODUCT_COUNT));
+        changes.add(new Change("stock", Change.Operation.UPSERT, Arrays.asList("1", product, chooseValue(-1, 3))));
+        return commit(changes);
+    }
+
+    /** Adds a line on another date to a receipt. */
+    long splitReceipt(int receiptId) {
+        return commit(List.of(createSale(receiptId, LocalDate.ofEpochDay(DAY_COUNT))));
+    }
+
+    /** Moves product 0 from category 0 to 1, at a version that also changes sales. */
+    long moveProduct() {
+        moveVersion = commitChanges(10);
+        addProductChanges(
+                "(FROM (VALUES (%1$d, -1, 0, 0), (%1$d, 1, 0, 1)) t(\"$version\", \"$weight\", product_id, category))"
+                        .formatted(moveVersion));
+        return moveVersion;
+    }
+
+    AggregateDefinition chooseDefinition() {
+        List<Measure> measures = new ArrayList<>(chooseSubset(ADDITIVE_MEASURES, 2));
+        if (random.nextInt(5) < 2) {
+            measures.add(OTHER_MEASURES.get(random.nextInt(OTHER_MEASURES.size())));
+        }
+        return new AggregateDefinition(SALES, chooseSubset(CONJUNCTS, 5), chooseSubset(KEYS, 5), measures);
+    }
+
+    IntRanges chooseDates() {
+        return random.nextInt(5) == 0 ? IntRanges.ALL : IntRanges.from(random.ints(4, 0, DAY_COUNT + 2));
+    }
+
+    Task createTask(AggregateDefinition definition, IntRanges dates, long fromVersion, long toVersion) {
+        return new Task(new TransferKey(definition, dates, fromVersion, toVersion, TransferKey.ReferenceStamp.NONE));
+    }
+
+    /** Runs each batch, and then each task that is left by itself. */
+    void runTasks(List<Task> tasks) {
+        Map<ScanRoute.Batch, List<ScanTask>> batches = new LinkedHashMap<>();
+        tasks.stream()
+                .filter(task -> task.route.batch() != null)
+                .forEach(task -> batches.computeIfAbsent(task.route.batch(), _ -> new ArrayList<>())
+                        .add(task));
+        batches.forEach((batch, members) -> {
+            try {
+                database.run(connection -> scanner.scanBatch(connection, batch, members));
+            } catch (RuntimeException e) {
+                assertThat(e).hasMessageContaining("convert");
+            }
+        });
+        for (Task task : tasks) {
+            task.isShared = task.isDone;
+            try {
+                if (!task.isDone) {
+                    database.run(connection -> scanner.scanAlone(connection, task));
+                }
+            } catch (RuntimeException e) {
+                task.error = e;
+            }
+        }
+    }
+
+    void verifyCells(Task task) {
+        TransferKey key = task.key;
+        assertThat(task.error).isNull();
+        try (StoreReader reader = store.openReader(1);
+                ChunkScan cells = ChunkScan.open(Cells.getColumns(key.definition()), task.chunks)) {
+            String expectedSql = database.call(connection -> {
+                ScanInputs inputs =
+                        new ScanInputs(connection, 1, CATALOG, key.definition(), reader, task.getReferences());
+                String newSql = inputs.getSnapshotCellsSql(key.toVersion(), key.dates());
+                return key.isDiff()
+                        ? new CellAlgebra(key.definition())
+                                .getDiffSql(inputs.getSnapshotCellsSql(key.fromVersion(), key.dates()), newSql)
+                        : newSql;
+            });
+            assertThat(queryRows("FROM " + cells.getRelationSql()))
+                    .as("%s, %s", task.route, key)
+                    .isEqualTo(queryRows(expectedSql));
+        }
+    }
+
+    @Override
+    public void close() {
+        maintenance.close();
+        store.close();
+        database.close();
+    }
+
+    private void openStore() {
+        database = Database.open(new Database.Options(directory.resolve("site.duckdb"), 1, 512, null));
+        store = VersionedStore.open(database, StoreOptions.of(directory, 1, CATALOG), (connection, table) -> {
+            table.insertInitialRows(
+                    connection,
+                    table.getSchema().name().equals("stock")
+                            ? "(SELECT 1 AS site_id, range AS product_id, range % 3 AS on_hand FROM range(30))"
+                            : """
+                            (SELECT 1 AS site_id, range // 3 AS receipt_id, range %% 3 AS line_number,
+                                DATE '1970-01-01' + CAST(receipt_id * %d // %d AS INTEGER) AS sale_date,
+                                sale_date + to_minutes(receipt_id %% 200) AS sold_at,
+                                nullif(hash(range) %% %d, 7) AS product_id,
+                                CASE WHEN receipt_id %% 3 > 0 THEN hash(receipt_id) %% 3000 END AS customer_id,
+                                ['till', 'self-checkout terminal'][receipt_id %% 2 + 1] AS channel,
+                                nullif(CAST(hash(range, 1) %% 60 AS INTEGER) - 5, 9) AS amount
+                            FROM range(%d))""".formatted(DAY_COUNT, RECEIPT_COUNT, PRODUCT_COUNT, 3 * RECEIPT_COUNT));
+        });
+        products =
+                database.call(connection -> new HistorySchema(database).createTable(connection, getProductColumns()));
+        addProductChanges(
+                "(SELECT 1 AS \"$version\", 1 AS \"$weight\", range AS product_id, range % 3 AS category FROM range(36))");
+        maintenance = new PreaggregateMaintenance(database, CATALOG, store, 1000);
+        scanner = new SiteScanner(
+                database,
+                CATALOG,
+                store,
+                maintenance.getPreaggregates(),
+                new SiteScanner.Options(1, Compression.FAST, 8 << 20));
+    }
+
+    private void addProductChanges(String signedSql) {
+        List<byte[]> chunks = HistoryTable.exportNetChanges(database, signedSql, getProductColumns(), Compression.FAST);
+        database.run(connection -> products.applyChanges(connection, chunks, 0));
+    }
+
+    private static List<ColumnSchema> getProductColumns() {
+        return CATALOG.getTable("products").columns();
+    }
+
+    private long commit(List<Change> changes) {
+        long version = store.commit(new Transaction(null, 0, changes));
+        store.closeVersion(version);
+        return version;
+    }
+
+    private Change createSale(int receiptId, LocalDate otherDate) {
+        LocalDate date =
+                otherDate != null ? otherDate : LocalDate.ofEpochDay((long) receiptId * DAY_COUNT / RECEIPT_COUNT);
+        boolean isDelete = otherDate == null && random.nextInt(3) == 0;
+        Stream<String> values = Stream.of(
+                "1",
+                Integer.toString(receiptId),
+                Integer.toString(otherDate != null ? 9 : random.nextInt(4)),
+                date.toString(),
+                random.nextInt(20) == 0 ? null : "%s 0%d:30:00".formatted(date, random.nextInt(5)),
+                chooseValue(0, PRODUCT_COUNT),
+                chooseValue(0, 3000),
+                random.nextInt(20) == 0 ? null : CHANNELS.get(random.nextInt(CHANNELS.size())),
+                chooseValue(-9, 70));
+        return new Change("sales", isDelete ? Change.Operation.DELETE : Change.Operation.UPSERT, values.toList());
+    }
+
+    private String chooseValue(int origin, int bound) {
+        return random.nextInt(10) == 0 ? null : Integer.toString(random.nextInt(origin, bound));
+    }
+
+    private <T> List<T> chooseSubset(List<T> values, int inverseProbability) {
+        return values.stream()
+                .filter(_ -> random.nextInt(inverseProbability) == 0)
+                .toList();
+    }
+
+    private List<List<String>> queryRows(String sql) {
+        return database.query("FROM (%s) ORDER BY ALL".formatted(sql), row -> Database.getTexts(row, 1));
+    }
+}
