@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
@@ -21,6 +22,9 @@ final class Placement {
     private static final double RESIDUAL_SECONDS = 0.003;
 
     private static final double MERGE_BYTES_PER_SECOND = 50e6;
+
+    /** Up to this multiple of the least loaded hub's work, a hub's work does not count against it. */
+    private static final double TOLERATED_LOAD_RATIO = 1.5;
 
     private final Map<String, IntRanges> siteAssignment = new TreeMap<>();
     private final Map<String, Double> loadSeconds = new HashMap<>();
@@ -56,7 +60,7 @@ final class Placement {
     }
 
     /** Returns the hub at which the query finishes first, given the backbone transfers and the work placed so far. */
-    String placeMerge(long queryId, List<Slice> fragments, ToDoubleFunction<Slice> getFragmentBytes) {
+    String placeMerge(List<Slice> fragments, ToDoubleFunction<Slice> getFragmentBytes) {
         Map<String, Double> localBytes = new HashMap<>();
         double totalBytes = 0;
         for (Slice fragment : fragments) {
@@ -65,12 +69,18 @@ final class Placement {
             getSiteShares(fragment.sites()).forEach((hub, share) -> localBytes.merge(hub, bytes * share, Double::sum));
         }
         List<String> hubs = new ArrayList<>(siteAssignment.keySet());
-        // Ties rotate with the query id, which spreads small windows over the hubs.
-        Collections.rotate(hubs, (int) (queryId % hubs.size()));
+        // Ties rotate with the fragments, which spreads small windows, and brings a repeated query to the hub that has
+        // cached its result.
+        Collections.rotate(hubs, new SplittableRandom(fragments.hashCode()).nextInt(hubs.size()));
+        double toleratedSeconds = TOLERATED_LOAD_RATIO
+                * hubs.stream()
+                        .mapToDouble(hub -> loadSeconds.getOrDefault(hub, 0.0))
+                        .min()
+                        .orElseThrow();
         double allBytes = totalBytes;
         String best = Collections.min(
                 hubs,
-                Comparator.comparingDouble(hub -> loadSeconds.getOrDefault(hub, 0.0)
+                Comparator.comparingDouble(hub -> Math.max(toleratedSeconds, loadSeconds.getOrDefault(hub, 0.0))
                         + (allBytes - localBytes.getOrDefault(hub, 0.0)) / backboneBytesPerSecond));
         loadSeconds.merge(best, RESIDUAL_SECONDS + totalBytes / MERGE_BYTES_PER_SECOND, Double::sum);
         return best;

@@ -65,7 +65,7 @@ public final class Planner {
             queryPlans.add(new QueryPlan(
                     query.queryId(),
                     indexes.stream().map(List::of).toList(),
-                    placement.placeMerge(query.queryId(), query.fragments(), costModel::getBytes),
+                    placement.placeMerge(query.fragments(), costModel::getBytes),
                     Math.round(indexes.stream()
                             .mapToDouble(index -> requests.get(index).getOwnBytes())
                             .sum())));

@@ -4,12 +4,16 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.carpool.core.Json;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +21,14 @@ import org.jspecify.annotations.Nullable;
 /** JSON requests to the nodes of a cluster. */
 public final class ApiClient implements AutoCloseable {
     /** HttpClient's default executor starts a thread for each concurrent response, which is several times slower. */
-    private static final int THREAD_COUNT = 4;
+    private static final int THREAD_COUNT = Math.max(4, Runtime.getRuntime().availableProcessors());
+
+    static {
+        // The default of 30 s would close the connections between two bursts. The nodes close them after 1,800 s.
+        System.setProperty("jdk.httpclient.keepalive.timeout", "1200");
+    }
+
+    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(20);
 
     /** A response. The status is 0 when none arrived, and the description names the node and the error. */
     public record Response(int status, JsonNode body, String description) {
@@ -37,6 +48,34 @@ public final class ApiClient implements AutoCloseable {
         Optional.ofNullable(cluster.sslContext()).ifPresent(builder::sslContext);
         client = builder.build();
         token = cluster.token();
+    }
+
+    /** Opens about connectionCount connections, spread over the nodes, and keeps them for later requests. */
+    void openConnections(List<URI> nodes, int connectionCount) {
+        // No body ends before all are requested, so no request finds an idle connection.
+        CountDownLatch started = new CountDownLatch(connectionCount);
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (int index = 0; index < connectionCount; index++) {
+                HttpRequest request = HttpRequest.newBuilder(
+                                nodes.get(index % nodes.size()).resolve("/health"))
+                        .timeout(CONNECT_TIMEOUT)
+                        .build();
+                var _ = threads.submit(() -> holdConnection(request, started));
+            }
+        }
+    }
+
+    private long holdConnection(HttpRequest request, CountDownLatch started) throws IOException, InterruptedException {
+        HttpResponse<InputStream> response;
+        try {
+            response = client.send(request, HttpResponse.BodyHandlers.ofInputStream());
+        } finally {
+            started.countDown();
+        }
+        started.await();
+        try (InputStream body = response.body()) {
+            return body.transferTo(OutputStream.nullOutputStream());
+        }
     }
 
     /** Sends a POST with body as JSON, or a GET if body is null. */

@@ -32,6 +32,7 @@ public final class Replayer {
     public static final int MAX_IN_FLIGHT = 15_000;
 
     private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(5);
+    private static final long PEAK_INTERVAL_MS = 2000;
     private static final long SAMPLE_INTERVAL_MS = 60_000;
     private static final int MIN_REAL_SAMPLE_INTERVAL_MS = 1000;
 
@@ -75,6 +76,10 @@ public final class Replayer {
                         "Cannot read /v1/bytes at the sites %s; check that the cluster is running"
                                 .formatted(ledgers.getUnreadSiteIds()));
             }
+            if (cluster.sslContext() != null) {
+                // This one process stands for thousands of clients, whose TLS handshakes it would have to serialize.
+                client.openConnections(cluster.coordinators(), Math.min(maxInFlight, countPeakQueries(trace)));
+            }
             // Ids and keys follow the wall clock, so that they differ from those of earlier runs.
             long runId = System.currentTimeMillis();
             List<WriteSource> sources =
@@ -96,6 +101,19 @@ public final class Replayer {
             statistics.addByteSample(clock.getTraceTimeMs(), ledgers.readTotals());
             return statistics.createReport(ledgers.readQueryBytes(), ledgers.getUnreadSiteIds());
         }
+    }
+
+    /** Returns the most queries that are due within one interval of PEAK_INTERVAL_MS, in real time. */
+    private int countPeakQueries(List<TraceQuery> trace) {
+        long[] timesMs = trace.stream().mapToLong(TraceQuery::timeMs).sorted().toArray();
+        int peakCount = 0;
+        for (int first = 0, last = 0; last < timesMs.length; last++) {
+            while (timesMs[last] - timesMs[first] > PEAK_INTERVAL_MS * options.speed()) {
+                first++;
+            }
+            peakCount = Math.max(peakCount, last - first + 1);
+        }
+        return peakCount;
     }
 
     private void submitQueries(

@@ -21,7 +21,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,7 +45,7 @@ final class HubMonitor {
     private final Map<String, HubState> hubs = new LinkedHashMap<>();
     private final TrafficMonitor traffic = new TrafficMonitor();
     private Map<Integer, Map<String, TableStatistics>> statistics = Map.of();
-    private @Nullable List<Slice> retained;
+    private final RetainedSlices retained = new RetainedSlices(this::isLive);
     private boolean hasStartupWaitEnded;
     private volatile ClusterStatus status;
 
@@ -112,13 +111,7 @@ final class HubMonitor {
 
     /** Returns the slices that live hubs retain. The instance changes only when the slices do. */
     List<Slice> getRetained() {
-        if (retained == null) {
-            retained = streamLiveHubs()
-                    .flatMap(hub -> hub.retained.stream())
-                    .distinct()
-                    .toList();
-        }
-        return retained;
+        return retained.getSlices(loop.getNanos());
     }
 
     /** Returns the latest status. Any thread may call it. */
@@ -201,7 +194,7 @@ final class HubMonitor {
             if (!hub.isLive) {
                 LOG.info("Hub is live: hub={}", hub.name);
                 hub.isLive = true;
-                retained = null;
+                retained.handleLivenessChange();
             }
         }
         excluded.stream().filter(hub -> hub.isLive).forEach(hub -> markFailed(hub, "slower than the other hubs"));
@@ -251,7 +244,7 @@ final class HubMonitor {
         LOG.warn("Hub is not live: hub={}, reason={}", hub.name, reason);
         hub.isLive = false;
         hub.connectedSites = IntRanges.EMPTY;
-        retained = null;
+        retained.handleLivenessChange();
         status = createStatus();
         Failure failure = Failure.of(
                 ErrorCode.CONNECTION_FAILURE, "Hub is unreachable: hub=%s, reason=%s".formatted(hub.name, reason));
@@ -279,8 +272,7 @@ final class HubMonitor {
         hub.confirmationAgesMs = reply.confirmationAgesMs();
         traffic.addReport(hub.name, reply.traffic(), loop.getNanos());
         if (reply.retained() != null) {
-            hub.retained = reply.retained();
-            retained = null;
+            retained.applyReport(hub.name, reply.retained());
         }
         if (reply.statistics() != null) {
             // An offline site keeps its last statistics. The planner caches estimates while the instance is the same.
@@ -297,7 +289,11 @@ final class HubMonitor {
                 topology,
                 hubs.values().stream()
                         .map(hub -> new ClusterStatus.HubSnapshot(
-                                hub.name, hub.isLive, hub.connectedSites, hub.retained.size(), hub.confirmationAgesMs))
+                                hub.name,
+                                hub.isLive,
+                                hub.connectedSites,
+                                retained.getSliceCount(hub.name),
+                                hub.confirmationAgesMs))
                         .toList());
     }
 
@@ -313,7 +309,7 @@ final class HubMonitor {
 
         long statisticsTag;
         long retainedTag;
-        List<Slice> retained = List.of();
+
         Map<Integer, Long> confirmationAgesMs = Map.of();
 
         HubState(String name) {

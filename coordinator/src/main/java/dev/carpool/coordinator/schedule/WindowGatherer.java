@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.function.IntSupplier;
 
 /**
  * The queries that wait for the next window. The window closes at a pause in arrivals, and the required pause grows
@@ -23,6 +24,8 @@ final class WindowGatherer {
     private final Runnable onDue;
     private final SequencedMap<String, SequencedSet<PendingQuery>> queriesByUser = new LinkedHashMap<>();
     private final SequencedSet<PendingQuery> queriesWithoutFragments = new LinkedHashSet<>();
+    private final BurstDetector bursts = new BurstDetector();
+    private final IntSupplier getRunningCount;
     private int queryCount;
     private long firstArrivalNanos;
     private long lastArrivalNanos;
@@ -30,7 +33,8 @@ final class WindowGatherer {
     private boolean isShortened;
 
     /** {@code onDue} runs once when the window becomes due. If it takes nothing, the caller polls {@link #isDue}. */
-    WindowGatherer(EventLoop loop, SchedulerOptions options, Runnable onDue) {
+    WindowGatherer(EventLoop loop, SchedulerOptions options, IntSupplier getRunningCount, Runnable onDue) {
+        this.getRunningCount = getRunningCount;
         this.loop = loop;
         this.options = options;
         this.onDue = onDue;
@@ -38,6 +42,7 @@ final class WindowGatherer {
 
     void add(PendingQuery query) {
         lastArrivalNanos = loop.getNanos();
+        bursts.addArrival(lastArrivalNanos);
         if (queryCount == 0) {
             firstArrivalNanos = lastArrivalNanos;
         }
@@ -100,8 +105,11 @@ final class WindowGatherer {
         Duration maxDuration = isShortened
                 ? Collections.min(List.of(options.maxWindowGap(), options.maxWindowDuration()))
                 : options.maxWindowDuration();
+        // A burst can arrive too slowly to fill a window from empty, so its earlier windows count too. A client that
+        // waits for each answer has none running, however fast it is.
+        long burstCount = Math.min(bursts.getExcessCount(), getRunningCount.getAsInt());
         long gapNanos = Math.clamp(
-                GAP_PER_QUERY.toNanos() * queryCount,
+                GAP_PER_QUERY.toNanos() * (queryCount + burstCount),
                 options.minWindowGap().toNanos(),
                 options.maxWindowGap().toNanos());
         long now = loop.getNanos();

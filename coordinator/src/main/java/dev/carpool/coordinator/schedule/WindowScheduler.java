@@ -82,7 +82,7 @@ final class WindowScheduler implements QueryScheduler {
         monitor = new HubMonitor(loop, calls, topology, options, events);
         versions = new VersionSequence(loop, options.versionInterval());
         versions.observeCommit(membership.getSitesVersion());
-        gatherer = new WindowGatherer(loop, options, this::closeWindowIfDue);
+        gatherer = new WindowGatherer(loop, options, this::getRunningAttemptCount, this::closeWindowIfDue);
         tracker = new QueryTracker(loop, options.sharing(), monitor, versions, gatherer);
         resolver = new SliceResolver(loop, calls, monitor, versions, membership);
         this.planner = new PlannerQueue(loop, environment.plannerExecutor, planner, options);
@@ -206,8 +206,12 @@ final class WindowScheduler implements QueryScheduler {
         }
     }
 
+    private int getRunningAttemptCount() {
+        return tracker.getRunningAttemptCount();
+    }
+
     private int getCapacity() {
-        return Math.min(options.maxRunningQueries(), runningLimit) - tracker.getRunningAttemptCount();
+        return Math.min(options.maxRunningQueries(), runningLimit) - getRunningAttemptCount();
     }
 
     private void startWindows(List<PendingQuery> queries) {

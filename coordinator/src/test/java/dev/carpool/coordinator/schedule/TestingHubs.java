@@ -196,8 +196,7 @@ final class TestingHubs implements HubCaller {
                     reply.accept(Empty.INSTANCE);
                 });
             case GetInventory _ ->
-                reply.accept(
-                        new GetInventory.Reply(1, STATISTICS, 1, List.of(), Map.of(), new LinkTraffic(1, Map.of())));
+                reply.accept(new GetInventory.Reply(1, STATISTICS, 1, null, Map.of(), new LinkTraffic(1, Map.of())));
             case ResolveFilters resolve -> reply.accept(resolveFilters(resolve));
             case OpenWindow open -> {
                 checkTerm(hub, open.term());

@@ -184,6 +184,19 @@ class WindowSchedulerTest {
     }
 
     @Test
+    void gathersABurstThatArrivesOneQueryAtATime() {
+        simulation.runFor(SECOND);
+        for (int index = 0; index < 200; index++) {
+            simulation.submit("SELECT " + index, Sites.ALL);
+            simulation.runFor(Duration.ofMillis(4));
+        }
+        simulation.runFor(SECOND);
+
+        assertThat(simulation.scheduler.getWindows(0))
+                .anySatisfy(window -> assertThat(window.queryCount()).isGreaterThan(180));
+    }
+
+    @Test
     void gathersABurstThatArrivesInBatchesIntoOneWindow() {
         for (int batch = 0; batch < 20; batch++) {
             for (int index = 0; index < 50; index++) {
