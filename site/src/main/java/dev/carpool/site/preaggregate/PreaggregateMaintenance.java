@@ -45,12 +45,14 @@ public final class PreaggregateMaintenance implements AutoCloseable {
     private final long minRowCount;
     private final PreaggregateTables tables;
     private final Preaggregates preaggregates;
+    private final KeyDependencies dependencies;
     private final List<Long> retiredIds = new ArrayList<>();
     private final Set<Selection> finishedSelections = new HashSet<>();
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("site-preaggregates").daemon().factory());
     private volatile boolean isAwaitingImport;
     private long lastId;
+    private long advancedVersion;
 
     private record Selection(long incarnation, String table) {}
 
@@ -66,6 +68,7 @@ public final class PreaggregateMaintenance implements AutoCloseable {
             preaggregates.put(preaggregate);
             lastId = Math.max(lastId, preaggregate.id());
         }
+        dependencies = new KeyDependencies(database, store);
     }
 
     /** Runs a round at once, and then at intervals that are well within the retention of the store's history. */
@@ -94,6 +97,10 @@ public final class PreaggregateMaintenance implements AutoCloseable {
         return preaggregates;
     }
 
+    public KeyDependencies getDependencies() {
+        return dependencies;
+    }
+
     /** Runs one round. A table that a round retires is dropped by the next, when no statement is about to read it. */
     public void run() {
         retiredIds.forEach(tables::drop);
@@ -108,6 +115,10 @@ public final class PreaggregateMaintenance implements AutoCloseable {
                     .mapToLong(reader::getLastChangeVersion)
                     .reduce(store.getOldestVersion(), Math::max);
             preaggregates.getAll().forEach(preaggregate -> advance(preaggregate, reader, version));
+            if (version > advancedVersion) {
+                dependencies.advanceProofs(version);
+                advancedVersion = version;
+            }
             statistics.forEach((name, tableStatistics) -> {
                 TableSchema table = catalog.getTable(name);
                 if (tableStatistics.rowCount() >= minRowCount
@@ -198,6 +209,7 @@ public final class PreaggregateMaintenance implements AutoCloseable {
                     build(definition);
                 }
             }
+            dependencies.createProof(reader, table, statistics, version);
             tables.markSelected(reader.getIncarnation(), table.name());
         }
 

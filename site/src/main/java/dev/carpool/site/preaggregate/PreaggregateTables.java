@@ -37,7 +37,7 @@ final class PreaggregateTables {
     private static final Logger LOG = LoggerFactory.getLogger(PreaggregateTables.class);
 
     /** A new format gets a new schema name. */
-    private static final String SCHEMA = "preaggregates_v1";
+    static final String SCHEMA = "preaggregates_v1";
 
     /** DuckDB reads wider decimals several times slower. A sum that exceeds this fails the build. */
     private static final int SUM_PRECISION = 18;
@@ -60,7 +60,7 @@ final class PreaggregateTables {
                 CREATE TABLE IF NOT EXISTS %1$s.selections (incarnation BIGINT, table_name VARCHAR)""".formatted(SCHEMA));
         List<Preaggregate> preaggregates =
                 database.query("SELECT json FROM %s.registry".formatted(SCHEMA), row -> row.getString(1)).stream()
-                        .flatMap(json -> parseState(json).stream())
+                        .flatMap(json -> parseMetadata(json, Preaggregate.class).stream())
                         .toList();
         Set<Long> ids = preaggregates.stream().map(Preaggregate::id).collect(Collectors.toSet());
         database
@@ -220,11 +220,12 @@ final class PreaggregateTables {
                                         Json.MAPPER.valueToTree(state).toString())));
     }
 
-    private static Optional<Preaggregate> parseState(String json) {
+    /** Derived data whose metadata this release cannot read is dropped and built again. */
+    static <T> Optional<T> parseMetadata(String json, Class<T> type) {
         try {
-            return Optional.of(Json.MAPPER.readValue(json, Preaggregate.class));
+            return Optional.of(Json.MAPPER.readValue(json, type));
         } catch (JsonProcessingException e) {
-            LOG.warn("Dropping a pre-aggregate with unreadable metadata: {}", json, e);
+            LOG.warn("Ignoring unreadable metadata: {}", json, e);
             return Optional.empty();
         }
     }

@@ -6,12 +6,14 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.Cells;
 import dev.carpool.core.aggregate.LookupJoins;
 import dev.carpool.core.aggregate.Measure;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Lookup;
 import dev.carpool.core.expression.Expressions;
+import dev.carpool.site.preaggregate.KeyDependencies;
 import dev.carpool.site.reference.ReferenceView;
 import dev.carpool.storage.version.StoreReader;
 import dev.carpool.storage.version.VersionedStore;
@@ -31,6 +33,7 @@ final class DependencyVerifier {
     private static final int MAX_RESULT_COUNT = 1024;
 
     private final VersionedStore store;
+    private final KeyDependencies proofs;
     private final Cache<Dependency, Result> results = Caffeine.newBuilder()
             .maximumSize(MAX_RESULT_COUNT)
             .executor(Runnable::run)
@@ -45,7 +48,8 @@ final class DependencyVerifier {
 
     private record Result(long version, boolean isValid) {}
 
-    DependencyVerifier(VersionedStore store) {
+    DependencyVerifier(VersionedStore store, KeyDependencies proofs) {
+        this.proofs = proofs;
         this.store = store;
     }
 
@@ -135,11 +139,29 @@ final class DependencyVerifier {
         if (previous != null && previous.version() == version) {
             return previous.isValid();
         }
-        boolean isValid = (previous != null && previous.isValid() && dependency.source() instanceof Source.Table table)
-                ? checkChangedRows(dependency, inputs, table.name(), previous.version(), version)
-                : checkRows(dependency, inputs, version, null);
+        boolean isValid = isProven(dependency, version)
+                || ((previous != null && previous.isValid() && dependency.source() instanceof Source.Table table)
+                        ? checkChangedRows(dependency, inputs, table.name(), previous.version(), version)
+                        : checkRows(dependency, inputs, version, null));
         results.put(dependency, new Result(version, isValid));
         return isValid;
+    }
+
+    /** Columns that the arguments determine also determine every expression over them, with or without lookups. */
+    private boolean isProven(Dependency dependency, long version) {
+        return dependency.source() instanceof Source.Table table
+                && proofs.isProven(
+                        table.name(),
+                        getColumnNames(dependency.arguments().stream()),
+                        getColumnNames(dependency.key().streamNodes()),
+                        version);
+    }
+
+    private static List<String> getColumnNames(Stream<Expression> expressions) {
+        return expressions
+                .filter(expression -> expression instanceof Expression.Column && !expression.equals(Cells.SITE))
+                .map(column -> ((Expression.Column) column).name())
+                .toList();
     }
 
     private boolean checkChangedRows(

@@ -15,6 +15,6 @@ public interface ScanTask {
 
     boolean isAbandoned();
 
-    /** Ends the task with the chunks that {@code producer} passes on, or with the exception that it throws. */
+    /** Ends the task with the chunks that {@code producer} passes on. If this throws, the task has not ended. */
     void complete(Consumer<Consumer<byte[]>> producer);
 }

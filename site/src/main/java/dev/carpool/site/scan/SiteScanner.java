@@ -8,6 +8,7 @@ import dev.carpool.core.aggregate.Cells;
 import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.site.preaggregate.PreaggregateMaintenance;
 import dev.carpool.site.preaggregate.Preaggregates;
 import dev.carpool.site.preaggregate.Preaggregates.OpenCells;
 import dev.carpool.site.scan.ScanRoute.Batch;
@@ -28,12 +29,17 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.duckdb.DuckDBConnection;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Computes aggregate transfers: in batches that share passes where that is possible, and otherwise one by one in SQL. */
 public final class SiteScanner {
+    private static final Logger LOG = LoggerFactory.getLogger(SiteScanner.class);
+
     private final Database database;
     private final Catalog catalog;
     private final VersionedStore store;
@@ -49,15 +55,19 @@ public final class SiteScanner {
     public record Options(int siteId, Compression compression, long maxPassBytes) {}
 
     public SiteScanner(
-            Database database, Catalog catalog, VersionedStore store, Preaggregates preaggregates, Options options) {
+            Database database,
+            Catalog catalog,
+            VersionedStore store,
+            PreaggregateMaintenance maintenance,
+            Options options) {
         this.database = database;
         this.catalog = catalog;
         this.store = store;
-        this.preaggregates = preaggregates;
+        this.preaggregates = maintenance.getPreaggregates();
         this.options = options;
         router = new ScanRouter(catalog, preaggregates);
         passes = new SharedPasses(database, catalog, options.siteId(), options.maxPassBytes());
-        verifier = new DependencyVerifier(store);
+        verifier = new DependencyVerifier(store, maintenance.getDependencies());
         scanner = new CellScanner(options.compression(), cache);
     }
 
@@ -95,11 +105,13 @@ public final class SiteScanner {
      * throws: a pass reads rows that a task's own predicate excludes, so its error is not that task's.
      */
     public void scanBatch(DuckDBConnection connection, Batch batch, List<ScanTask> tasks) {
-        if (tasks.size() == 1 && batch.input() instanceof Input.Rows) {
-            // DuckDB filters and aggregates faster than it streams.
+        TransferKey first = tasks.getFirst().getKey();
+        if (tasks.size() == 1
+                && batch.input() instanceof Input.Rows
+                && first.definition().isAdditive()) {
+            // DuckDB filters and sums faster than it streams.
             return;
         }
-        TransferKey first = tasks.getFirst().getKey();
         try (StoreReader reader =
                 openReader(store, first.getEarlierVersion(), batch.scope().incarnation())) {
             Map<ScanTask, ScanInputs> inputsByTask = new LinkedHashMap<>();
@@ -204,18 +216,23 @@ public final class SiteScanner {
     }
 
     private void completeTask(ScanTask task, List<ColumnBatch> cells, String source) {
-        countScan(source);
-        AggregateDefinition definition = task.getKey().definition();
-        task.complete(output -> {
-            if (cells.size() == 1 && cells.getFirst().rowCount() == 1) {
-                output.accept(ChunkCodec.encode(cells.getFirst(), options.compression()));
-            } else if (!cells.isEmpty()) {
-                try (ChunkScan scan = ChunkScan.open(Cells.getColumns(definition), toFastChunks(cells))) {
-                    database.run(connection -> ChunkIo.exportCells(
-                            connection, "FROM " + scan.getRelationSql(), definition, options.compression(), output));
-                }
+        try {
+            task.complete(output -> encodeCells(task.getKey().definition(), cells, output));
+            countScan(source);
+        } catch (CarpoolException e) {
+            LOG.debug("Cannot write a payload, so its scan runs alone: {}", e.getMessage());
+        }
+    }
+
+    private void encodeCells(AggregateDefinition definition, List<ColumnBatch> cells, Consumer<byte[]> output) {
+        if (cells.size() == 1 && cells.getFirst().rowCount() == 1) {
+            output.accept(ChunkCodec.encode(cells.getFirst(), options.compression()));
+        } else if (!cells.isEmpty()) {
+            try (ChunkScan scan = ChunkScan.open(Cells.getColumns(definition), toFastChunks(cells))) {
+                database.run(connection -> ChunkIo.exportCells(
+                        connection, "FROM " + scan.getRelationSql(), definition, options.compression(), output));
             }
-        });
+        }
     }
 
     /** A violated dependency fails its own task later, in {@link #scanAlone}. */

@@ -77,7 +77,7 @@ public final class HubLinks implements AutoCloseable {
                 InstantSource.system());
         pools = new ScanPools(Math.toIntExact(settings.getLong("site.scan_threads", 2)));
         maintenance = PreaggregateMaintenance.start(config, database, store);
-        producer = new PayloadProducer(config, database, store, maintenance.getPreaggregates(), pools, spool);
+        producer = new PayloadProducer(config, database, store, maintenance, pools, spool);
         topology = new LiveTopology(config);
         RpcHandlers handlers = createHandlers();
         RpcOptions options = RpcOptions.of(config).withByteListener(new LedgerListener());

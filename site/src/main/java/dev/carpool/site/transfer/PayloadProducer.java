@@ -4,7 +4,7 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.config.NodeConfig;
-import dev.carpool.site.preaggregate.Preaggregates;
+import dev.carpool.site.preaggregate.PreaggregateMaintenance;
 import dev.carpool.site.reference.ReferenceReplica;
 import dev.carpool.site.reference.ReferenceView;
 import dev.carpool.site.scan.SiteScanner;
@@ -30,6 +30,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Supplier;
 
 /** Computes the payloads of requests. Its methods block, and are called on virtual threads. */
@@ -63,7 +65,7 @@ final class PayloadProducer {
             NodeConfig config,
             Database database,
             VersionedStore store,
-            Preaggregates preaggregates,
+            PreaggregateMaintenance maintenance,
             ScanPools pools,
             Spool spool) {
         this.catalog = config.catalog();
@@ -75,14 +77,16 @@ final class PayloadProducer {
                 database,
                 catalog,
                 store,
-                preaggregates,
+                maintenance,
                 new SiteScanner.Options(
                         config.siteId(),
                         Compression.forTransfers(config.settings()),
                         Runtime.getRuntime().maxMemory() / 4 / pools.getScanThreadCount()));
         this.replica = new ReferenceReplica(catalog, database, pools.getChangeExecutor(), store::getOldestVersion);
-        this.diffQueue = new ScanQueue(database, scanner, spool, pools.getDiffExecutor(), 1);
-        this.scanQueue = new ScanQueue(database, scanner, spool, pools.getScanExecutor(), pools.getScanThreadCount());
+        ReadWriteLock statementLock = new ReentrantReadWriteLock();
+        this.diffQueue = new ScanQueue(database, statementLock, scanner, spool, pools.getDiffExecutor(), 1);
+        this.scanQueue = new ScanQueue(
+                database, statementLock, scanner, spool, pools.getScanExecutor(), pools.getScanThreadCount());
     }
 
     Result produceStatistics() {

@@ -26,6 +26,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +49,7 @@ final class ScanQueue {
     private static final Duration INTERRUPT_DELAY = Duration.ofSeconds(4);
 
     private final Database database;
+    private final ReadWriteLock statementLock;
     private final SiteScanner scanner;
     private final Spool spool;
     private final Executor executor;
@@ -75,8 +78,15 @@ final class ScanQueue {
         }
     }
 
-    /** {@code executor} must be able to run {@code maxWorkerCount} workers at once. */
-    ScanQueue(Database database, SiteScanner scanner, Spool spool, Executor executor, int maxWorkerCount) {
+    /** {@code executor} must be able to run {@code maxWorkerCount} workers at once. The queues of one database share {@code statementLock}. */
+    ScanQueue(
+            Database database,
+            ReadWriteLock statementLock,
+            SiteScanner scanner,
+            Spool spool,
+            Executor executor,
+            int maxWorkerCount) {
+        this.statementLock = statementLock;
         this.database = database;
         this.scanner = scanner;
         this.spool = spool;
@@ -126,34 +136,56 @@ final class ScanQueue {
 
     private void runWorker() {
         for (Run run; (run = takeRun()) != null; ) {
-            Run current = run;
             try {
-                database.run(connection -> {
-                    try (ConnectionInterrupter interrupter = new ConnectionInterrupter(connection)) {
-                        var _ = current.interruption.thenRun(interrupter::interruptUntilClosed);
-                        ScanRoute.Batch batch = current.route.batch();
-                        if (batch == null) {
-                            scanner.scanAlone(connection, current.tasks.getFirst());
-                        } else {
-                            scanner.scanBatch(connection, batch, List.copyOf(current.tasks));
-                        }
-                    }
-                    Throwable error = current.route.batch() == null ? current.tasks.getFirst().error : null;
-                    if (error != null) {
-                        // The database closes the connection of a failed call, with its temporary tables.
-                        throw CarpoolException.from(error);
-                    }
-                });
-            } catch (RuntimeException | Error e) {
                 if (run.route.batch() == null) {
-                    run.tasks.getFirst().fail(e);
-                } else if (!run.interruption.isDone()) {
-                    LOG.info(
-                            "A shared pass failed, so its task_count={} run alone: {}", run.tasks.size(), e.toString());
+                    runAlone(run);
+                } else {
+                    runBatch(run, run.route.batch());
                 }
+            } finally {
+                finishRun(run);
             }
-            finishRun(run);
         }
+    }
+
+    private void runBatch(Run run, ScanRoute.Batch batch) {
+        try {
+            runInterruptibly(run, connection -> scanner.scanBatch(connection, batch, List.copyOf(run.tasks)));
+        } catch (RuntimeException | Error e) {
+            if (!run.interruption.isDone()) {
+                LOG.info("A shared pass failed, so its task_count={} run alone: {}", run.tasks.size(), e.toString());
+            }
+        }
+    }
+
+    /** Concurrent statements share DuckDB's memory, so one that runs out of it is repeated while the others wait. */
+    private void runAlone(Run run) {
+        Task task = run.tasks.getFirst();
+        for (Lock lock : List.of(statementLock.readLock(), statementLock.writeLock())) {
+            lock.lock();
+            try {
+                runInterruptibly(run, connection -> scanner.scanAlone(connection, task));
+                return;
+            } catch (RuntimeException | Error e) {
+                if (lock.equals(statementLock.writeLock())
+                        || CarpoolException.from(e).getCode() != ErrorCode.OUT_OF_MEMORY) {
+                    task.fail(e);
+                    return;
+                }
+                LOG.info("Repeating a scan by itself: {}", e.getMessage());
+            } finally {
+                lock.unlock();
+            }
+        }
+    }
+
+    private void runInterruptibly(Run run, Database.ConnectionTask body) {
+        database.run(connection -> {
+            try (ConnectionInterrupter interrupter = new ConnectionInterrupter(connection)) {
+                var _ = run.interruption.thenRun(interrupter::interruptUntilClosed);
+                body.run(connection);
+            }
+        });
     }
 
     /** Returns null, and counts the worker as ended, if no task may start. Heavy runs leave one worker to the others. */
@@ -214,7 +246,6 @@ final class ScanQueue {
         final CompletableFuture<Payload> payload = new CompletableFuture<>();
         ScanRoute route;
         long startNanos;
-        volatile @Nullable Throwable error;
 
         Task(SpoolKey key, ReferenceView references, ScanRoute route, long deadlineNanos, long sequenceNumber) {
             this.key = key;
@@ -246,28 +277,24 @@ final class ScanQueue {
 
         @Override
         public void complete(Consumer<Consumer<byte[]>> producer) {
-            try {
-                Payload written = spool.write(
-                        key,
-                        output -> producer.accept(chunk -> {
-                            WireWriter frame = new WireWriter();
-                            frame.writeBytes(chunk);
-                            output.accept(frame.toByteArray());
-                        }));
-                long elapsedNanos = System.nanoTime() - startNanos;
-                Metrics.timer("carpool.site.scan", "kind", getKey().isDiff() ? "diff" : "full")
-                        .record(elapsedNanos, TimeUnit.NANOSECONDS);
-                LOG.debug(
-                        "Computed byte_count={} is_shared={} in elapsed_ms={}: {}",
-                        written.byteCount(),
-                        route.batch() != null,
-                        TimeUnit.NANOSECONDS.toMillis(elapsedNanos),
-                        getKey());
-                unregister();
-                payload.complete(written);
-            } catch (RuntimeException e) {
-                fail(e);
-            }
+            Payload written = spool.write(
+                    key,
+                    output -> producer.accept(chunk -> {
+                        WireWriter frame = new WireWriter();
+                        frame.writeBytes(chunk);
+                        output.accept(frame.toByteArray());
+                    }));
+            long elapsedNanos = System.nanoTime() - startNanos;
+            Metrics.timer("carpool.site.scan", "kind", getKey().isDiff() ? "diff" : "full")
+                    .record(elapsedNanos, TimeUnit.NANOSECONDS);
+            LOG.debug(
+                    "Computed byte_count={} is_shared={} in elapsed_ms={}: {}",
+                    written.byteCount(),
+                    route.batch() != null,
+                    TimeUnit.NANOSECONDS.toMillis(elapsedNanos),
+                    getKey());
+            unregister();
+            payload.complete(written);
         }
 
         void cancel() {
@@ -275,7 +302,6 @@ final class ScanQueue {
         }
 
         void fail(Throwable failure) {
-            error = failure;
             unregister();
             payload.completeExceptionally(failure);
         }

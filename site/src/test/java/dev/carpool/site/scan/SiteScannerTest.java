@@ -2,6 +2,8 @@ package dev.carpool.site.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Measure;
@@ -127,6 +129,39 @@ class SiteScannerTest {
         site.verifyCells(task);
         assertThat(built).isInstanceOf(Input.Cells.class);
         assertThat(task.route.batch().input()).isInstanceOf(Input.Cells.class).isNotEqualTo(built);
+    }
+
+    @Test
+    void proofOfADependencySurvivesARestartAndEndsAtItsViolation() {
+        site.runMaintenance();
+        long valid = site.addReceipt();
+        site.runMaintenance();
+        site.restart();
+        long invalid = site.splitReceipt(5);
+        List<Expression> date = List.of(TestingScanSite.DATE);
+        AggregateDefinition baskets = new AggregateDefinition(
+                TestingScanSite.SALES,
+                List.of(),
+                date,
+                List.of(Measure.of(Measure.Kind.COUNT_DISTINCT, TestingScanSite.RECEIPT)),
+                date);
+        List<Task> tasks = Stream.of(valid, invalid)
+                .map(version -> site.createTask(baskets, IntRanges.ALL, 0, version))
+                .toList();
+
+        site.runTasks(tasks);
+
+        site.verifyCells(tasks.getFirst());
+        assertThat(CarpoolException.from(tasks.getLast().error).getCode()).isEqualTo(ErrorCode.CHECK_VIOLATION);
+        assertThat(Stream.of(1L, valid, invalid).map(site::isDateProven)).containsExactly(true, true, false);
+    }
+
+    @Test
+    void violatedDependencyGetsNoProof() {
+        long invalid = site.splitReceipt(5900);
+        site.runMaintenance();
+
+        assertThat(site.isDateProven(invalid)).isFalse();
     }
 
     private static long countShared(List<Task> tasks, Class<? extends Input> input) {

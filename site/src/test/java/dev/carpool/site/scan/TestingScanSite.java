@@ -166,6 +166,15 @@ final class TestingScanSite implements AutoCloseable {
         openStore();
     }
 
+    boolean isDateProven(long version) {
+        return maintenance.getDependencies().isProven("sales", List.of("receipt_id"), List.of("sale_date"), version);
+    }
+
+    /** Adds a receipt of one line. */
+    long addReceipt() {
+        return commit(List.of(createSale(RECEIPT_COUNT + random.nextInt(1_000_000), LocalDate.ofEpochDay(1))));
+    }
+
     void runMaintenance() {
         maintenance.run();
     }
@@ -287,11 +296,7 @@ final class TestingScanSite implements AutoCloseable {
                 "(SELECT 1 AS \"$version\", 1 AS \"$weight\", range AS product_id, range % 3 AS category FROM range(36))");
         maintenance = new PreaggregateMaintenance(database, CATALOG, store, 1000);
         scanner = new SiteScanner(
-                database,
-                CATALOG,
-                store,
-                maintenance.getPreaggregates(),
-                new SiteScanner.Options(1, Compression.FAST, 8 << 20));
+                database, CATALOG, store, maintenance, new SiteScanner.Options(1, Compression.FAST, 8 << 20));
     }
 
     private void addProductChanges(String signedSql) {

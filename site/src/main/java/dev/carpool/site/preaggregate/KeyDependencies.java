@@ -1,0 +1,136 @@
+package dev.carpool.site.preaggregate;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.Json;
+import dev.carpool.core.SqlText;
+import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.core.statistics.TableStatistics;
+import dev.carpool.storage.Database;
+import dev.carpool.storage.version.StoreReader;
+import dev.carpool.storage.version.VersionedStore;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Proofs that a prefix of a table's primary key determines other columns, as a receipt determines its date. A proof is
+ * made once for all rows and kept on disk, so a query checks only the rows that changed since. It is thread-safe.
+ */
+public final class KeyDependencies {
+    private static final String TABLE = PreaggregateTables.SCHEMA + ".dependencies";
+
+    private final Database database;
+    private final VersionedStore store;
+    private final Map<String, Proof> proofsByTable = new ConcurrentHashMap<>();
+
+    /** {@code determinant} determines {@code columns} at {@code version}. */
+    record Proof(long incarnation, String table, List<String> determinant, List<String> columns, long version) {}
+
+    KeyDependencies(Database database, VersionedStore store) {
+        this.database = database;
+        this.store = store;
+        database.execute("CREATE TABLE IF NOT EXISTS %s (table_name VARCHAR, json VARCHAR)".formatted(TABLE));
+        database.query("SELECT json FROM " + TABLE, row -> row.getString(1)).stream()
+                .flatMap(json -> PreaggregateTables.parseMetadata(json, Proof.class).stream())
+                .forEach(proof -> proofsByTable.put(proof.table(), proof));
+    }
+
+    /** Returns true only if the dependency holds at a version that the caller has pinned. False proves nothing. */
+    public boolean isProven(String table, Collection<String> determinant, Collection<String> columns, long version) {
+        Proof proof = proofsByTable.get(table);
+        return proof != null
+                && determinant.containsAll(proof.determinant())
+                && columns.stream().allMatch(column -> proof.columns().contains(column) || determinant.contains(column))
+                && extendProof(proof, version);
+    }
+
+    /** Proves the dependency that the statistics suggest, if the rows are stored in the order of its determinant. */
+    void createProof(StoreReader reader, TableSchema table, TableStatistics statistics, long version) {
+        List<String> columns = statistics.determinedColumns().stream()
+                .filter(column -> !table.getColumn(column).type().hasDistinctEqualValues())
+                .toList();
+        if (columns.isEmpty()) {
+            return;
+        }
+        Proof proof = new Proof(reader.getIncarnation(), table.name(), statistics.determinant(), columns, version);
+        String keySql = proof.determinant().size() == 1
+                ? joinNames(proof.determinant().stream())
+                : "row(" + joinNames(proof.determinant().stream()) + ")";
+        String changeSql = columns.stream()
+                .map(column -> "%1$s IS DISTINCT FROM lag(%1$s) OVER ()".formatted(SqlText.quoteIdentifier(column)))
+                .collect(Collectors.joining(" OR "));
+        // This streams, unlike a hash table of all keys. Only the first row may lack a predecessor.
+        String sql = """
+                SELECT 1 FROM %1$s AS r
+                QUALIFY lag(true) OVER () IS NULL OR %2$s < lag(%2$s) OVER () OR (%2$s = lag(%2$s) OVER () AND (%3$s))
+                LIMIT 2""".formatted(reader.getSnapshotSql(table.name(), version), keySql, changeSql);
+        if (database.query(sql, _ -> true).size() <= 1) {
+            proofsByTable.put(table.name(), proof);
+            saveProof(table.name());
+        }
+    }
+
+    /** Keeps each proof within the store's history, and drops those that no longer hold. */
+    void advanceProofs(long version) {
+        for (Proof proof : List.copyOf(proofsByTable.values())) {
+            if (!extendProof(proof, Math.max(version, proof.version()))) {
+                proofsByTable.remove(proof.table());
+            }
+            saveProof(proof.table());
+        }
+    }
+
+    /** Only a combination of values that one version has and the other lacks can violate the dependency. */
+    private boolean extendProof(Proof proof, long version) {
+        long earlierVersion = Math.min(proof.version(), version);
+        try (StoreReader reader = store.openReader(earlierVersion)) {
+            if (reader.getIncarnation() != proof.incarnation()) {
+                return false;
+            }
+            if (version != proof.version() && reader.getLastChangeVersion(proof.table()) > earlierVersion) {
+                String sql = """
+                        SELECT 1 FROM (SELECT DISTINCT %2$s FROM %3$s AS r SEMI JOIN (
+                            SELECT %1$s FROM %4$s AS d GROUP BY %2$s HAVING min("$weight") > 0) AS added USING (%1$s))
+                        GROUP BY %1$s HAVING count(*) > 1 LIMIT 1""".formatted(
+                                joinNames(proof.determinant().stream()),
+                                joinNames(Stream.concat(proof.determinant().stream(), proof.columns().stream())),
+                                reader.getSnapshotSql(proof.table(), version),
+                                reader.getDifferenceSql(proof.table(), proof.version(), version));
+                if (!database.query(sql, _ -> true).isEmpty()) {
+                    return false;
+                }
+            }
+        } catch (CarpoolException e) {
+            if (e.getCode() != ErrorCode.SNAPSHOT_TOO_OLD) {
+                throw e;
+            }
+            return false;
+        }
+        proofsByTable.replace(
+                proof.table(),
+                proof,
+                new Proof(proof.incarnation(), proof.table(), proof.determinant(), proof.columns(), version));
+        return true;
+    }
+
+    private void saveProof(String table) {
+        Proof proof = proofsByTable.get(table);
+        String tableSql = SqlText.quoteLiteral(table);
+        database.runInTransaction(connection -> {
+            Database.execute(connection, "DELETE FROM %s WHERE table_name = %s".formatted(TABLE, tableSql));
+            if (proof != null) {
+                String jsonSql =
+                        SqlText.quoteLiteral(Json.MAPPER.valueToTree(proof).toString());
+                Database.execute(connection, "INSERT INTO %s VALUES (%s, %s)".formatted(TABLE, tableSql, jsonSql));
+            }
+        });
+    }
+
+    private static String joinNames(Stream<String> names) {
+        return names.map(SqlText::quoteIdentifier).collect(Collectors.joining(", "));
+    }
+}
