@@ -161,10 +161,7 @@ final class RaftNode implements AutoCloseable {
     }
 
     Set<String> getVoters() {
-        RaftConfiguration configuration = division.getRaftConf();
-        return Stream.concat(configuration.getCurrentPeers().stream(), configuration.getPreviousPeers().stream())
-                .map(peer -> peer.getId().toString())
-                .collect(Collectors.toSet());
+        return getVoterSets().stream().flatMap(Set::stream).collect(Collectors.toSet());
     }
 
     CompletableFuture<?> setVoters(List<NodeAddress> voters) {
@@ -258,6 +255,15 @@ final class RaftNode implements AutoCloseable {
                 .toList();
     }
 
+    private List<Set<String>> getVoterSets() {
+        RaftConfiguration configuration = division.getRaftConf();
+        return Stream.of(configuration.getCurrentPeers(), configuration.getPreviousPeers())
+                .filter(voters -> !voters.isEmpty())
+                .map(voters ->
+                        voters.stream().map(peer -> peer.getId().toString()).collect(Collectors.toSet()))
+                .toList();
+    }
+
     /** Returns the end of the log, or of the snapshot if that has replaced the whole log. */
     static TermIndex getLastEntry(RaftServer.Division division) {
         TermIndex lastEntry = division.getRaftLog().getLastEntryTermIndex();
@@ -267,7 +273,11 @@ final class RaftNode implements AutoCloseable {
     private PeerPosition getPosition() {
         TermIndex lastEntry = getLastEntry(division);
         return new PeerPosition(
-                division.getInfo().getCurrentTerm(), lastEntry.getTerm(), lastEntry.getIndex(), isDiskOutdated);
+                division.getInfo().getCurrentTerm(),
+                lastEntry.getTerm(),
+                lastEntry.getIndex(),
+                isDiskOutdated,
+                getVoterSets());
     }
 
     private static RaftProperties createProperties(NodeConfig config, long snapshotEntryCount) {

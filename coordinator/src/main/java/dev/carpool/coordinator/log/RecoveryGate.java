@@ -1,11 +1,14 @@
 package dev.carpool.coordinator.log;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a coordinator that may have lost state from breaking Raft's election restriction.
@@ -29,8 +32,14 @@ final class RecoveryGate {
      * A node's Raft state.
      *
      * @param hasLostState whether the node knows that its disk is empty or old, and has not caught up yet
+     * @param voterSets its Raft configuration, which has two sets during a change; null from release 0.1.0
      */
-    record PeerPosition(long currentTerm, long lastEntryTerm, long lastEntryIndex, boolean hasLostState) {
+    record PeerPosition(
+            long currentTerm,
+            long lastEntryTerm,
+            long lastEntryIndex,
+            boolean hasLostState,
+            @Nullable List<Set<String>> voterSets) {
         TermIndex getLastEntry() {
             return TermIndex.valueOf(lastEntryTerm, lastEntryIndex);
         }
@@ -59,15 +68,18 @@ final class RecoveryGate {
         isOpen = true;
     }
 
+    /**
+     * The topology also lists joining and leaving coordinators, so the voters can have a smaller majority. Each
+     * configuration that a peer reports is checked too. A later one was committed by a majority of one of those.
+     */
     synchronized boolean hasEnoughPositions() {
         Set<String> names = peerNames.get();
-        int nodeCount = names.size() + 1;
-        int majority = nodeCount / 2 + 1;
-        long intactCount = names.stream()
-                .map(positionsByPeer::get)
-                .filter(position -> position != null && !position.hasLostState())
-                .count();
-        return positionsByPeer.keySet().containsAll(names) || intactCount > nodeCount - majority;
+        return positionsByPeer.keySet().containsAll(names)
+                || (intersectsEveryMajority(names, names.size() + 1)
+                        && positionsByPeer.values().stream()
+                                .flatMap(position -> Stream.ofNullable(position.voterSets()))
+                                .flatMap(List::stream)
+                                .allMatch(voters -> intersectsEveryMajority(voters, voters.size())));
     }
 
     /** Returns whether this node may vote for a candidate, which may be this node itself. */
@@ -83,6 +95,15 @@ final class RecoveryGate {
     synchronized boolean allowsLeader(long leaderTerm) {
         return (isDiskTrusted && leaderTerm >= committedEntry.getTerm())
                 || allowsAll(position -> leaderTerm >= position.currentTerm());
+    }
+
+    /** Returns whether every majority of a group of nodeCount has one of the names that reported an intact disk. */
+    private boolean intersectsEveryMajority(Set<String> names, int nodeCount) {
+        long intactCount = names.stream()
+                .map(positionsByPeer::get)
+                .filter(position -> position != null && !position.hasLostState())
+                .count();
+        return nodeCount - intactCount < nodeCount / 2 + 1;
     }
 
     private boolean allowsAll(Predicate<PeerPosition> condition) {

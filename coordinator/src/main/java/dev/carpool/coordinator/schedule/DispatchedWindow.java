@@ -11,6 +11,7 @@ import dev.carpool.planner.WindowPlan.QueryPlan;
 import dev.carpool.planner.protocol.Failure;
 import dev.carpool.planner.protocol.HubMethods;
 import dev.carpool.planner.protocol.ReleaseWindow;
+import dev.carpool.planner.protocol.ResultPage;
 import dev.carpool.planner.protocol.RunQuery;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,7 +19,6 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
-import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -215,8 +215,7 @@ final class DispatchedWindow {
         Collections.shuffle(otherHubs, context.random);
         run.replicaHubs = otherHubs.stream().limit(MAX_REPLICA_CANDIDATES).toList();
         long sentAtNanos = context.loop.getNanos();
-        String resultId = HexFormat.of().toHexDigits(context.random.nextLong())
-                + HexFormat.of().toHexDigits(context.random.nextLong());
+        String resultId = ResultPage.createResultId(context.random, context.loop.getEpochMicros() / 1_000_000);
         CompiledQuery compiled = attempt.key.compiled();
         // Without retention a second attempt would repeat the transfers, and be just as old when they end.
         RunQuery.AgeLimit ageLimit = new RunQuery.AgeLimit(

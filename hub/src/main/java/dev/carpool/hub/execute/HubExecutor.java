@@ -23,6 +23,7 @@ import dev.carpool.transport.rpc.Empty;
 import dev.carpool.transport.rpc.RpcHandlers;
 import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -85,7 +86,8 @@ public final class HubExecutor implements AutoCloseable {
                 config.name(),
                 resultLog,
                 peers,
-                () -> topology.get().hubs().stream().map(NodeAddress::name).toList());
+                () -> topology.get().hubs().stream().map(NodeAddress::name).toList(),
+                InstantSource.system());
         replicator = new ResultReplicator(config.name(), resultLog, peers, repairer);
         FragmentMemory memory = new FragmentMemory(
                 settings.getLong("hub.max_fragment_mib", 512) << 20,

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -102,6 +103,14 @@ public final class ResultLog implements AutoCloseable {
                             .formatted(appends.size(), isClosed)));
         }
         return append.durable;
+    }
+
+    Set<ResultPage.Key> getKeys() {
+        return Set.copyOf(index.keySet());
+    }
+
+    Duration getRetention() {
+        return options.retention;
     }
 
     boolean hasPage(ResultPage.Key key) {

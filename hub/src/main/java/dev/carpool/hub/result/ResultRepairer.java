@@ -7,9 +7,12 @@ import dev.carpool.planner.protocol.ResultPage;
 import dev.carpool.transport.rpc.Priority;
 import dev.carpool.transport.rpc.RpcMethod;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,12 +21,13 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Restores the second copy of result pages. It refills a hub that restarts without them, and copies them to a third
- * hub if that one stays unreachable. It knows only the pages that were stored since this hub started.
+ * hub if that one stays unreachable. After its own restart, it first asks the other hubs which of its pages they hold.
  */
 public final class ResultRepairer {
     public static final Duration PASS_INTERVAL = Duration.ofSeconds(5);
@@ -43,6 +47,13 @@ public final class ResultRepairer {
     private final ResultLog log;
     private final HubCaller peers;
     private final Supplier<List<String>> hubNames;
+    private final InstantSource clock;
+
+    /** The pages from before this hub started, until a hub with their other copy is found. */
+    private final Set<ResultPage.Key> unlocatedKeys;
+
+    private final Set<String> searchedHubs = new HashSet<>();
+    private int searchPassCount;
 
     /** The pages whose other copy each hub holds. Those without one are under this hub's own name. */
     private final Map<String, Set<ResultPage.Key>> keysByHub = new ConcurrentHashMap<>();
@@ -56,7 +67,10 @@ public final class ResultRepairer {
     /** The requested pages that a hub lacks. The epoch changes when the hub restarts. */
     public record MissingPages(long epoch, List<ResultPage.Key> keys) {}
 
-    public ResultRepairer(String hubName, ResultLog log, HubCaller peers, Supplier<List<String>> hubNames) {
+    public ResultRepairer(
+            String hubName, ResultLog log, HubCaller peers, Supplier<List<String>> hubNames, InstantSource clock) {
+        this.clock = clock;
+        unlocatedKeys = new HashSet<>(log.getKeys());
         this.hubName = hubName;
         this.log = log;
         this.peers = peers;
@@ -75,14 +89,60 @@ public final class ResultRepairer {
 
     /** Checks each hub that holds copies once, and blocks until the repairs end. One thread calls it. */
     public void runPass() {
+        locateCopies();
         keysByHub.forEach((hub, keys) -> {
-            keys.removeIf(key -> !log.hasPage(key));
+            keys.removeIf(this::isExpired);
             if (keys.isEmpty() || (!hub.equals(hubName) && verifyCopies(hub, keys))) {
                 failedPassCounts.remove(hub);
             } else if (hub.equals(hubName) || failedPassCounts.merge(hub, 1, Integer::sum) > MAX_FAILED_PASS_COUNT) {
                 moveCopies(hub, keys);
             }
         });
+    }
+
+    /**
+     * A copy is kept for a whole retention, so without a limit on a result's age, hubs that restart often would pass it
+     * back and forth for ever. The limit leaves a second retention for the query's duration and for clock skew.
+     */
+    private boolean isExpired(ResultPage.Key key) {
+        return !log.hasPage(key)
+                || clock.instant().getEpochSecond() - key.parseEpochSecond()
+                        > 2 * log.getRetention().toSeconds();
+    }
+
+    /** A page that no reachable hub holds gets a new copy, once every hub has replied or stays unreachable. */
+    private void locateCopies() {
+        unlocatedKeys.removeIf(this::isExpired);
+        if (unlocatedKeys.isEmpty()) {
+            return;
+        }
+        searchedHubs.add(hubName);
+        List<String> hubs = hubNames.get();
+        hubs.stream().filter(hub -> !searchedHubs.contains(hub)).forEach(this::searchHub);
+        if (searchedHubs.containsAll(hubs) || ++searchPassCount > MAX_FAILED_PASS_COUNT) {
+            unlocatedKeys.forEach(key -> recordCopy(key, hubName));
+            unlocatedKeys.clear();
+        }
+    }
+
+    private void searchHub(String hub) {
+        try {
+            for (List<ResultPage.Key> batch : splitKeys(unlocatedKeys)) {
+                Set<ResultPage.Key> missingKeys =
+                        Set.copyOf(requestMissingPages(hub, batch).keys());
+                batch.stream().filter(key -> !missingKeys.contains(key)).forEach(key -> {
+                    recordCopy(key, hub);
+                    unlocatedKeys.remove(key);
+                });
+            }
+            searchedHubs.add(hub);
+        } catch (CompletionException e) {
+            LOG.debug("Cannot search for result copies at hub={}", hub, e);
+        }
+    }
+
+    private static List<List<ResultPage.Key>> splitKeys(Collection<ResultPage.Key> keys) {
+        return keys.stream().gather(Gatherers.windowFixed(KEYS_PER_CALL)).toList();
     }
 
     /** Returns whether the hub responds and holds the pages. They are compared only after its restart. */
@@ -123,8 +183,7 @@ public final class ResultRepairer {
     /** Returns whether the hub now holds every page that this one can read. */
     private boolean sendMissingPages(String hub, List<ResultPage.Key> keys) {
         try {
-            for (int start = 0; start < keys.size(); start += KEYS_PER_CALL) {
-                List<ResultPage.Key> batch = keys.subList(start, Math.min(keys.size(), start + KEYS_PER_CALL));
+            for (List<ResultPage.Key> batch : splitKeys(keys)) {
                 for (ResultPage.Key key : requestMissingPages(hub, batch).keys()) {
                     findPage(key)
                             .ifPresent(page -> peers.call(hub, HubMethods.STORE_PAGE, page, PAGE_TIMEOUT)

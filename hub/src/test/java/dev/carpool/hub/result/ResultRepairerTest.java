@@ -10,10 +10,12 @@ import dev.carpool.transport.rpc.Empty;
 import dev.carpool.transport.rpc.RpcMethod;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -24,11 +26,15 @@ class ResultRepairerTest {
     private static final List<String> HUB_NAMES = List.of("hub-1", "hub-2", "hub-3");
     private static final long DIGEST = 42;
     private static final List<List<String>> ROWS = List.of(List.of("1"));
-    private static final ResultPage PAGE =
-            ResultPage.create(new ResultPage.Key("0123456789abcdef".repeat(2), 0), DIGEST, ResultPage.encodeRows(ROWS));
+    private static final ResultPage PAGE = ResultPage.create(
+            new ResultPage.Key(ResultPage.createResultId(new SplittableRandom(1), 1000), 0),
+            DIGEST,
+            ResultPage.encodeRows(ROWS));
 
     private final Map<String, Hub> liveHubs = new HashMap<>();
+    private final Map<String, Path> directoriesByHub = new HashMap<>();
     private int startCount;
+    private Instant now = Instant.ofEpochSecond(1000);
 
     @TempDir
     private Path directory;
@@ -84,6 +90,49 @@ class ResultRepairerTest {
         assertThat(getHub("hub-3").log().hasPage(PAGE.key())).isTrue();
     }
 
+    @Test
+    void restartedHubFindsTheOtherCopyAndKeepsRepairingIt() {
+        storeSecondCopy();
+        restartHub("hub-1");
+        runPasses(2);
+        assertThat(countCopies()).isEqualTo(2);
+
+        stopHub("hub-2");
+        startEmptyHub("hub-2");
+        runPasses(1);
+
+        assertThat(getHub("hub-2").log().hasPage(PAGE.key())).isTrue();
+    }
+
+    @Test
+    void restartedHubReplacesACopyThatWasLostMeanwhile() {
+        storeSecondCopy();
+        stopHub("hub-2");
+        restartHub("hub-1");
+        runPasses(ResultRepairer.MAX_FAILED_PASS_COUNT);
+        assertThat(countCopies()).isEqualTo(1);
+
+        runPasses(1);
+
+        assertThat(countCopies()).isEqualTo(2);
+    }
+
+    @Test
+    void oldResultIsNotCopiedAgain() {
+        restartHub("hub-1");
+        now = now.plus(Duration.ofHours(3));
+
+        runPasses(2);
+
+        assertThat(countCopies()).isEqualTo(1);
+    }
+
+    private long countCopies() {
+        return liveHubs.values().stream()
+                .filter(hub -> hub.log().hasPage(PAGE.key()))
+                .count();
+    }
+
     private void storeSecondCopy() {
         getHub("hub-2").log().appendPage(PAGE).join();
         getHub("hub-1").repairer().recordCopy(PAGE.key(), "hub-2");
@@ -105,11 +154,21 @@ class ResultRepairerTest {
         liveHubs.remove(name);
     }
 
+    private void restartHub(String name) {
+        stopHub(name);
+        startHub(name);
+    }
+
     private void startEmptyHub(String name) {
+        directoriesByHub.put(name, directory.resolve("disk-" + startCount++));
+        startHub(name);
+    }
+
+    private void startHub(String name) {
         ResultLog log = ResultLog.open(
-                new ResultLog.Options(directory.resolve("disk-" + startCount++), Duration.ofHours(1), 1 << 20),
+                new ResultLog.Options(Objects.requireNonNull(directoriesByHub.get(name)), Duration.ofHours(1), 1 << 20),
                 () -> 0);
-        liveHubs.put(name, new Hub(log, new ResultRepairer(name, log, new DirectCaller(), () -> HUB_NAMES)));
+        liveHubs.put(name, new Hub(log, new ResultRepairer(name, log, new DirectCaller(), () -> HUB_NAMES, () -> now)));
     }
 
     private final class DirectCaller implements HubCaller {

@@ -9,7 +9,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.random.RandomGenerator;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +27,19 @@ public record ResultPage(Key key, int checksum, byte[] payload) {
     private static final TypeReference<List<List<@Nullable String>>> ROWS_TYPE = new TypeReference<>() {};
 
     /** The identity of a page. */
-    public record Key(String resultId, int pageIndex) {}
+    public record Key(String resultId, int pageIndex) {
+        /** Returns the Unix time at which the result's attempt started; 0 for an id from release 0.1.0. */
+        public long parseEpochSecond() {
+            int separatorIndex = resultId.indexOf('-');
+            return separatorIndex < 0 ? 0 : Long.parseLong(resultId.substring(separatorIndex + 1));
+        }
+    }
+
+    /** Returns a unique id, which ends in the time that limits how long the result's pages are repaired. */
+    public static String createResultId(RandomGenerator random, long epochSecond) {
+        return HexFormat.of().toHexDigits(random.nextLong()) + HexFormat.of().toHexDigits(random.nextLong()) + "-"
+                + epochSecond;
+    }
 
     public static byte[] encodeRows(List<List<@Nullable String>> rows) {
         try {
