@@ -114,6 +114,7 @@ def main() -> None:
     parser.add_argument("--raw-rate", type=float, default=20, help="raw-row queries a second")
     parser.add_argument("--seconds", type=int, default=180, help="the length of each overload")
     parser.add_argument("--mixed-rate", type=int, default=25_000, help="queries an hour of the mixed workload")
+    parser.add_argument("--write-multiplier", type=int, default=100, help="scales the commit rate of a peak hour")
     parser.add_argument("--coordinator-cpus", help="separate CPUs for the coordinators, for taskset")
     arguments = parser.parse_args()
     _, max_open_files = resource.getrlimit(resource.RLIMIT_NOFILE)
@@ -124,7 +125,8 @@ def main() -> None:
         # The replay is a further user, commits at every site, and checks a sample of its own answers.
         case_count = len(arguments.cases)
         duration_s = 120 + (arguments.warm_up_seconds + case_count * arguments.seconds if case_count else 0)
-        replay = cluster.start_replay(f"--duration={duration_s}", f"--rate={arguments.mixed_rate}", "--sample=0.05")
+        options = [f"--rate={arguments.mixed_rate}", f"--write-multiplier={arguments.write_multiplier}"]
+        replay = cluster.start_replay(f"--duration={duration_s}", "--sample=0.05", *options)
         try:
             asyncio.run(scenario.run_cases())
             print_figures("end", replay_exit_code=replay.wait())

@@ -12,10 +12,14 @@ from urllib.parse import urlsplit
 
 from local_cluster import Json, Response
 
+# Together they stay below a common limit of 20,000 open files.
+MAX_PENDING_SUBMISSIONS = 3000
+MAX_PENDING_READS = 9000
+
 
 @dataclass(frozen=True)
 class Outcome:
-    """The result is "succeeded", "stale", "refused", or an error's status or SQLSTATE."""
+    """The result is "succeeded", "stale", "refused", "unsent", or an error's status or SQLSTATE."""
 
     result: str
     start: float
@@ -45,6 +49,8 @@ class UserClient:
         self._statements = statements
         self._idle_connections: list[list[tuple[asyncio.StreamReader, asyncio.StreamWriter]]] = [[] for _ in urls]
         self._query_count = 0
+        self._submission_slots = asyncio.Semaphore(MAX_PENDING_SUBMISSIONS)
+        self._read_slots = asyncio.Semaphore(MAX_PENDING_READS)
         self._tasks: set[asyncio.Task[None]] = set()
 
     async def run_closed_loop(self, concurrency: int, duration_s: float) -> None:
@@ -60,7 +66,11 @@ class UserClient:
         """Ignores Retry-After, and returns without waiting for the outcomes."""
         start = time.monotonic()
         for index in range(int(rate_per_s * duration_s)):
-            await asyncio.sleep(start + index / rate_per_s - time.monotonic())
+            if (delay_s := start + index / rate_per_s - time.monotonic()) > 0 or index % 100 == 0:
+                await asyncio.sleep(delay_s)
+            if self._submission_slots.locked():
+                self.outcomes.append(Outcome("unsent", time.monotonic(), time.monotonic()))
+                continue
             task = asyncio.create_task(self.run_query())
             self._tasks.add(task)
             task.add_done_callback(self._tasks.discard)
@@ -78,10 +88,15 @@ class UserClient:
         self.outcomes.append(Outcome(result, start, time.monotonic()))
 
     async def _get_result(self, index: int, sql: str) -> str:
-        response = await self._send_request(index, "POST /v1/queries", json.dumps({"sql": sql}))
+        async with self._submission_slots:
+            response = await self._send_request(index, "POST /v1/queries", json.dumps({"sql": sql}))
         if response.status != 202:
             return "refused" if response.status == 429 and response.retry_after else f"http_{response.status}"
-        request = f"GET /v1/queries/{response.parse_json()['query_id']}?wait_ms=300000"
+        async with self._read_slots:
+            return await self._await_result(index, response.parse_json()["query_id"])
+
+    async def _await_result(self, index: int, query_id: str) -> str:
+        request = f"GET /v1/queries/{query_id}?wait_ms=300000"
         while (response := await self._send_request(index, request, "")).status in (200, 429, 503):
             body = response.parse_json()
             if body.get("state") == "succeeded":
