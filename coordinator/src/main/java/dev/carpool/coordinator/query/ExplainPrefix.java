@@ -5,6 +5,8 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.query.ResultColumn;
+import dev.carpool.core.syntax.Lexer;
+import dev.carpool.core.syntax.Token;
 import java.util.List;
 import java.util.Set;
 
@@ -19,13 +21,10 @@ record ExplainPrefix(ExplainMode mode, String query) {
             "0", ",");
 
     static ExplainPrefix parse(String sql) {
-        if (new SqlLexer(sql)
-                .readToken()
-                .filter(token -> token.matches("explain"))
-                .isEmpty()) {
+        if (!new Lexer(sql).readToken().is("explain")) {
             return new ExplainPrefix(ExplainMode.NONE, sql);
         }
-        List<SqlToken> tokens = SqlLexer.tokenize(sql);
+        List<Token> tokens = Lexer.tokenize(sql);
         boolean isAnalyze = false;
         int index = 1;
         if (getText(tokens, 1).equals("(") && !QUERY_STARTS.contains(getText(tokens, 2))) {
@@ -59,11 +58,11 @@ record ExplainPrefix(ExplainMode mode, String query) {
         return word.equals("analyze") || word.equals("analyse");
     }
 
-    private static String getText(List<SqlToken> tokens, int index) {
+    private static String getText(List<Token> tokens, int index) {
         return getToken(tokens, index).text();
     }
 
-    private static SqlToken getToken(List<SqlToken> tokens, int index) {
+    private static Token getToken(List<Token> tokens, int index) {
         if (index >= tokens.size()) {
             throw new CarpoolException(ErrorCode.SYNTAX_ERROR, "syntax error at end of input");
         }

@@ -2,13 +2,13 @@ package dev.carpool.gateway.catalog;
 
 import static dev.carpool.core.SqlText.quoteLiteral;
 
-import dev.carpool.coordinator.query.SqlLexer;
-import dev.carpool.coordinator.query.SqlToken;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.SqlText;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.ColumnSchema;
+import dev.carpool.core.syntax.Lexer;
+import dev.carpool.core.syntax.Token;
 import dev.carpool.gateway.types.Field;
 import dev.carpool.gateway.types.ScalarType;
 import dev.carpool.gateway.types.WireType;
@@ -92,23 +92,23 @@ public final class CatalogDatabase implements AutoCloseable {
      * tables. This database lacks those tables, so a query that is misrouted fails; it cannot see them as empty.
      */
     public boolean isCatalogQuery(String sql) {
-        List<SqlToken> tokens = SqlLexer.tokenize(sql);
+        List<Token> tokens = Lexer.tokenize(sql);
         boolean hasSessionFunction = false;
         boolean hasUserTable = false;
         for (int index = 1; index < tokens.size(); index++) {
-            SqlToken token = tokens.get(index);
+            Token token = tokens.get(index);
             String name = token.text();
             if (!token.isIdentifier()) {
                 continue;
             }
-            if (index + 1 < tokens.size() && tokens.get(index + 1).matches("(")) {
+            if (index + 1 < tokens.size() && tokens.get(index + 1).is("(")) {
                 hasSessionFunction |= SESSION_FUNCTION.matcher(name).matches();
             } else if (userNames.contains(name)) {
                 hasUserTable |= catalog.findTable(name).isPresent();
             } else if (name.equals("information_schema") || isCatalogRelation(name, tokens.get(index - 1))) {
                 return true;
             }
-            hasSessionFunction |= token.kind() == SqlToken.Kind.WORD
+            hasSessionFunction |= token.type() == Token.Type.WORD
                     && (SESSION_KEYWORDS.contains(name) || name.matches("reg(class|type)"));
         }
         return hasSessionFunction && !hasUserTable;
@@ -135,10 +135,10 @@ public final class CatalogDatabase implements AutoCloseable {
         }
     }
 
-    private static boolean isCatalogRelation(String name, SqlToken previous) {
+    private static boolean isCatalogRelation(String name, Token previous) {
         return name.startsWith("pg_")
                 && !name.equals("pg_catalog")
-                && Stream.of("from", "join", "table", ".").anyMatch(previous::matches);
+                && Stream.of("from", "join", "table", ".").anyMatch(previous::is);
     }
 
     private <T> T runStatement(CatalogQuery query, StatementReader<T> reader) {
@@ -152,16 +152,16 @@ public final class CatalogDatabase implements AutoCloseable {
     }
 
     /** Such a word is a column's name after AS or a dot, as in Metabase's query for privileges. */
-    private static boolean isWriteKeyword(SqlToken token, SqlToken previous) {
-        return Stream.of("insert", "update", "delete", "merge").anyMatch(token::matches)
-                && !previous.matches("as")
-                && !previous.matches(".");
+    private static boolean isWriteKeyword(Token token, Token previous) {
+        return Stream.of("insert", "update", "delete", "merge").anyMatch(token::is)
+                && !previous.is("as")
+                && !previous.is(".");
     }
 
     private <T> T runStatement(Connection connection, CatalogQuery query, StatementReader<T> reader)
             throws SQLException {
-        List<SqlToken> tokens = SqlLexer.tokenize(query.sql());
-        if (Stream.of("select", "with", "values", "table", "(").noneMatch(tokens.getFirst()::matches)
+        List<Token> tokens = Lexer.tokenize(query.sql());
+        if (Stream.of("select", "with", "values", "table", "(").noneMatch(tokens.getFirst()::is)
                 || IntStream.range(1, tokens.size())
                         .anyMatch(index -> isWriteKeyword(tokens.get(index), tokens.get(index - 1)))) {
             throw new CarpoolException(ErrorCode.FEATURE_NOT_SUPPORTED, "the catalog supports only SELECT");

@@ -1,9 +1,9 @@
 package dev.carpool.gateway.catalog;
 
-import dev.carpool.coordinator.query.SqlLexer;
-import dev.carpool.coordinator.query.SqlToken;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.syntax.Lexer;
+import dev.carpool.core.syntax.Token;
 import dev.carpool.gateway.types.Argument;
 import java.util.List;
 import java.util.Map;
@@ -19,18 +19,17 @@ public record CatalogQuery(
 
     /** Returns the highest parameter number in the query. */
     public int getParameterCount() {
-        return SqlLexer.tokenize(sql).stream()
-                .filter(token -> token.kind() == SqlToken.Kind.PARAMETER)
+        return Lexer.tokenize(sql).stream()
+                .filter(token -> token.type() == Token.Type.PARAMETER)
                 .mapToInt(CatalogQuery::parseParameterNumber)
                 .max()
                 .orElse(0);
     }
 
-    static int parseParameterNumber(SqlToken token) {
-        int number =
-                token.text().length() > 6 ? 0 : Integer.parseInt(token.text().substring(1));
+    static int parseParameterNumber(Token token) {
+        int number = token.text().length() > 5 ? 0 : Integer.parseInt(token.text());
         if (number < 1 || number > MAX_PARAMETER_COUNT) {
-            throw new CarpoolException(ErrorCode.UNDEFINED_PARAMETER, "there is no parameter " + token.text());
+            throw new CarpoolException(ErrorCode.UNDEFINED_PARAMETER, "there is no parameter $" + token.text());
         }
         return number;
     }

@@ -3,12 +3,11 @@ package dev.carpool.gateway.catalog;
 import static dev.carpool.core.SqlText.quoteIdentifier;
 import static dev.carpool.core.SqlText.quoteLiteral;
 
-import dev.carpool.coordinator.query.SqlLexer;
-import dev.carpool.coordinator.query.SqlToken;
-import dev.carpool.coordinator.query.SqlToken.Kind;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.syntax.Lexer;
+import dev.carpool.core.syntax.Token;
 import dev.carpool.gateway.types.Argument;
 import dev.carpool.gateway.types.ScalarType;
 import dev.carpool.gateway.types.WireType;
@@ -49,7 +48,7 @@ final class CatalogTranslator {
             "json_object",
             "json_agg",
             "json_group_array");
-    private static final Map<String, String> ARRAY_OPERATORS = Map.of("= any", "=@", "<> all", "!=@", "!= all", "!=@");
+    private static final Map<String, String> ARRAY_OPERATORS = Map.of("= any", "=@", "<> all", "!=@");
     private static final Set<String> FROM_FUNCTIONS = Set.of("generate_series", "unnest", "string_to_array");
     private static final Set<String> KEYWORDS = Set.of(
             "select",
@@ -77,13 +76,13 @@ final class CatalogTranslator {
             "like",
             "having");
 
-    private final List<SqlToken> tokens;
+    private final List<Token> tokens;
     private final List<Argument> arguments;
     private final Set<String> forbiddenNames;
     private int index;
 
     private CatalogTranslator(CatalogQuery query, Set<String> forbiddenNames) {
-        this.tokens = SqlLexer.tokenize(query.sql());
+        this.tokens = Lexer.tokenize(query.sql());
         this.arguments = query.arguments();
         this.forbiddenNames = forbiddenNames;
     }
@@ -101,23 +100,17 @@ final class CatalogTranslator {
         }
         List<String> items = new ArrayList<>();
         while (index < tokens.size()) {
-            SqlToken token = tokens.get(index++);
-            if (token.matches(")") && depth > 0) {
+            Token token = tokens.get(index++);
+            if (token.is(")") && depth > 0) {
                 return items;
-            } else if (token.matches("(")) {
+            } else if (token.is("(")) {
                 addGroup(items, readGroup(depth + 1));
-            } else if (token.matches(":") && isNext(":")) {
-                index++;
+            } else if (token.is("::")) {
                 addCast(items, readTypeName());
-            } else if (token.matches("collate")) {
+            } else if (token.is("collate")) {
                 readTypeName(); // All text is in the C collation.
             } else if (token.isIdentifier() && token.text().equals("pg_catalog") && isNext(".")) {
                 index++;
-            } else if (isOperator(token)
-                    && index > 1
-                    && isOperator(tokens.get(index - 2))
-                    && tokens.get(index - 2).end() == token.start()) {
-                items.add(items.removeLast() + token.text());
             } else {
                 items.add(formatToken(token));
             }
@@ -169,9 +162,9 @@ final class CatalogTranslator {
         if (aliasIndex < tokens.size()
                 && tokens.get(aliasIndex).isIdentifier()
                 && !KEYWORDS.contains(tokens.get(aliasIndex).text())
-                && !tokens.get(aliasIndex).matches("with")
+                && !tokens.get(aliasIndex).is("with")
                 && (aliasIndex + 1 == tokens.size()
-                        || !tokens.get(aliasIndex + 1).matches("("))) {
+                        || !tokens.get(aliasIndex + 1).is("("))) {
             String alias = formatToken(tokens.get(aliasIndex));
             items.add("AS %s(%s)".formatted(alias, alias));
             index = aliasIndex + 1;
@@ -216,20 +209,20 @@ final class CatalogTranslator {
         return formatToken(tokens.get(index++));
     }
 
-    private String formatToken(SqlToken token) {
+    private String formatToken(Token token) {
         if (token.isIdentifier() && forbiddenNames.contains(token.text().toLowerCase(Locale.ROOT))) {
             throw new CarpoolException(
                     ErrorCode.UNDEFINED_OBJECT, "\"%s\" is not available in a catalog query".formatted(token.text()));
         }
-        return switch (token.kind()) {
+        return switch (token.type()) {
             case WORD -> RENAMED_WORDS.getOrDefault(token.text(), token.text());
-            case QUOTED_IDENTIFIER -> quoteIdentifier(RENAMED_WORDS.getOrDefault(token.text(), token.text()));
+            case QUOTED_NAME -> quoteIdentifier(RENAMED_WORDS.getOrDefault(token.text(), token.text()));
             case STRING -> formatArgument(new Argument(token.text(), null));
             case PARAMETER -> {
                 int number = CatalogQuery.parseParameterNumber(token);
                 yield formatArgument(number <= arguments.size() ? arguments.get(number - 1) : new Argument(null, null));
             }
-            case NUMBER, SYMBOL -> token.text();
+            case NUMBER, OPERATOR, PUNCTUATION, END -> token.text();
         };
     }
 
@@ -255,10 +248,6 @@ final class CatalogTranslator {
     }
 
     private boolean isNext(String word) {
-        return index < tokens.size() && tokens.get(index).matches(word);
-    }
-
-    private static boolean isOperator(SqlToken token) {
-        return token.kind() == Kind.SYMBOL && "+-*/<>=~!@#%^&|".contains(token.text());
+        return index < tokens.size() && tokens.get(index).is(word);
     }
 }

@@ -1,10 +1,11 @@
 package dev.carpool.gateway.session;
 
 import dev.carpool.coordinator.query.QueryRequest;
-import dev.carpool.coordinator.query.SqlLexer;
-import dev.carpool.coordinator.query.SqlToken;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.syntax.Lexer;
+import dev.carpool.core.syntax.Token;
+import dev.carpool.core.syntax.TokenCursor;
 import dev.carpool.gateway.session.SessionStatement.Assign;
 import dev.carpool.gateway.session.SessionStatement.Begin;
 import dev.carpool.gateway.session.SessionStatement.Close;
@@ -35,23 +36,24 @@ import java.util.stream.Stream;
 
 /** Splits a query string into statements and parses the session commands among them. */
 public final class StatementParser {
-    private final List<SqlToken> tokens;
     private final String sql;
-    private int index;
+    private final List<Token> tokens;
+    private TokenCursor cursor;
 
-    private StatementParser(List<SqlToken> tokens, String sql) {
-        this.tokens = tokens;
+    private StatementParser(List<Token> tokens, String sql) {
         this.sql = sql;
+        this.tokens = tokens;
+        cursor = new TokenCursor(sql, tokens);
     }
 
     /** Returns at least one statement. */
     public static List<SessionStatement> parseAll(String sql) {
         QueryRequest.checkSqlLength(sql);
-        List<SqlToken> tokens = SqlLexer.tokenize(sql);
+        List<Token> tokens = Lexer.tokenize(sql);
         List<SessionStatement> statements = new ArrayList<>();
         int start = 0;
         for (int end = 0; end <= tokens.size(); end++) {
-            if (end == tokens.size() || tokens.get(end).matches(";")) {
+            if (end == tokens.size() || tokens.get(end).is(";")) {
                 if (end > start) {
                     statements.add(new StatementParser(tokens.subList(start, end), sql).parseStatement());
                 }
@@ -62,8 +64,8 @@ public final class StatementParser {
     }
 
     private SessionStatement parseStatement() {
-        SqlToken first = readToken();
-        SessionStatement statement = switch (first.kind() == SqlToken.Kind.WORD ? first.text() : "") {
+        Token first = readToken();
+        SessionStatement statement = switch (first.type() == Token.Type.WORD ? first.text() : "") {
             case "set" -> parseSet();
             case "reset" ->
                 accept("all")
@@ -86,7 +88,7 @@ public final class StatementParser {
             case "execute" -> new Execute(readIdentifier(), readOptionalList());
             case "select" -> parseSetConfig().orElseGet(this::parseWholeQuery);
             case "declare" -> parseDeclare();
-            case "fetch", "move" -> parseFetch(first.matches("move"));
+            case "fetch", "move" -> parseFetch(first.is("move"));
             case "close" -> new Close(accept("all") ? null : readIdentifier());
             case "unlisten" -> {
                 readToken();
@@ -94,23 +96,20 @@ public final class StatementParser {
             }
             default -> parseWholeQuery();
         };
-        if (index < tokens.size()) {
-            throw createSyntaxError();
+        if (!cursor.isAtEnd()) {
+            throw cursor.createSyntaxError();
         }
         return statement;
     }
 
     private SessionStatement parseWholeQuery() {
-        index = 0;
-        return parseQuery();
+        return readQueryFrom(tokens.getFirst());
     }
 
     private Prepare parsePrepare() {
         String name = readIdentifier();
         List<String> parameterTypes = readOptionalList();
-        if (!accept("as")) {
-            throw createSyntaxError();
-        }
+        cursor.expect("as");
         return new Prepare(name, parameterTypes, parseQuery());
     }
 
@@ -128,7 +127,7 @@ public final class StatementParser {
                     .formatted(arguments.get(0), arguments.get(1), arguments.get(2)));
             columnNames.add(accept("as") ? readIdentifier() : "set_config");
         } while (accept(","));
-        return index < tokens.size()
+        return !cursor.isAtEnd()
                 ? Optional.empty()
                 : Optional.of(new SetConfig(columnNames, new Query("SELECT " + String.join(", ", casts))));
     }
@@ -140,35 +139,32 @@ public final class StatementParser {
             do {
                 items.add(readListItem());
             } while (accept(","));
-            if (!accept(")")) {
-                throw createSyntaxError();
-            }
+            cursor.expect(")");
         }
         return items;
     }
 
     private String readListItem() {
-        int startIndex = index;
-        for (int depth = 0; index < tokens.size(); index++) {
-            SqlToken token = tokens.get(index);
-            boolean isClosing = token.matches(")") || token.matches("]");
-            if (depth == 0 && (isClosing || token.matches(","))) {
-                break;
-            }
-            depth += isClosing ? -1 : token.matches("(") || token.matches("[") ? 1 : 0;
+        if (cursor.peek().isAnyOf(")", "]", ",")) {
+            throw cursor.createSyntaxError();
         }
-        if (index == startIndex) {
-            throw createSyntaxError();
-        }
-        return sql.substring(
-                tokens.get(startIndex).start(), tokens.get(index - 1).end());
+        Token first = cursor.peek();
+        int depth = 0;
+        do {
+            Token token = readToken();
+            depth += token.isAnyOf(")", "]") ? -1 : token.isAnyOf("(", "[") ? 1 : 0;
+        } while (!cursor.isAtEnd() && (depth > 0 || !cursor.peek().isAnyOf(")", "]", ",")));
+        return cursor.getSourceFrom(first);
     }
 
     private Query parseQuery() {
-        Query query =
-                new Query(sql.substring(readToken().start(), tokens.getLast().end()));
-        index = tokens.size();
-        return query;
+        return readQueryFrom(readToken());
+    }
+
+    /** Consumes the rest of the statement. */
+    private Query readQueryFrom(Token first) {
+        cursor = new TokenCursor(sql, List.of());
+        return new Query(sql.substring(first.start(), tokens.getLast().end()));
     }
 
     private SessionStatement parseSet() {
@@ -196,7 +192,7 @@ public final class StatementParser {
         } else {
             name = parseSettingName();
             if (!accept("to") && !accept("=")) {
-                throw createSyntaxError();
+                throw cursor.createSyntaxError();
             }
         }
         boolean isDefault = accept("default") || (name.equals("timezone") && accept("local"));
@@ -244,7 +240,7 @@ public final class StatementParser {
 
     private Map<String, Optional<String>> parseTransactionModes(String namePrefix) {
         Map<String, Optional<String>> modes = new LinkedHashMap<>();
-        while (index < tokens.size()) {
+        while (!cursor.isAtEnd()) {
             if (accept("isolation", "level")) {
                 String level = accept("serializable") ? "serializable" : readIdentifier() + " " + readIdentifier();
                 modes.put(namePrefix + "transaction_isolation", Optional.of(level));
@@ -253,7 +249,7 @@ public final class StatementParser {
             } else if (accept("read", "write")) {
                 modes.put(namePrefix + "transaction_read_only", Optional.of("off"));
             } else if (!accept("deferrable") && !accept("not", "deferrable") && !accept(",")) {
-                throw createSyntaxError();
+                throw cursor.createSyntaxError();
             }
         }
         return modes;
@@ -269,9 +265,7 @@ public final class StatementParser {
             }
         }
         boolean isHoldable = !accept("without", "hold") && accept("with", "hold");
-        if (!accept("for")) {
-            throw createSyntaxError();
-        }
+        cursor.expect("for");
         return new Declare(name, isHoldable, parseQuery());
     }
 
@@ -285,22 +279,15 @@ public final class StatementParser {
             accept("forward");
             if (accept("all")) {
                 rowCount = Long.MAX_VALUE;
-            } else if (index < tokens.size() && tokens.get(index).text().matches("[0-9]{1,18}")) {
+            } else if (cursor.peek().text().matches("[0-9]{1,18}")) {
                 rowCount = Long.parseLong(readToken().text());
             }
         }
         return new Fetch(accept("from") ? readIdentifier() : readIdentifierAfter("in"), rowCount, isMove);
     }
 
-    /** Consumes the given keywords or symbols if they all come next. */
     private boolean accept(String... words) {
-        for (int offset = 0; offset < words.length; offset++) {
-            if (index + offset >= tokens.size() || !tokens.get(index + offset).matches(words[offset])) {
-                return false;
-            }
-        }
-        index += words.length;
-        return true;
+        return cursor.accept(words);
     }
 
     private String readIdentifierAfter(String optionalKeyword) {
@@ -309,25 +296,13 @@ public final class StatementParser {
     }
 
     private String readIdentifier() {
-        if (index < tokens.size() && !tokens.get(index).isIdentifier()) {
-            throw createSyntaxError();
-        }
-        return readToken().text();
+        return cursor.expectLabel();
     }
 
-    private SqlToken readToken() {
-        if (index == tokens.size()) {
-            throw createSyntaxError();
+    private Token readToken() {
+        if (cursor.isAtEnd()) {
+            throw cursor.createSyntaxError();
         }
-        return tokens.get(index++);
-    }
-
-    private CarpoolException createSyntaxError() {
-        return new CarpoolException(
-                ErrorCode.SYNTAX_ERROR,
-                index == tokens.size()
-                        ? "syntax error at end of input"
-                        : "syntax error at or near \"%s\""
-                                .formatted(tokens.get(index).text()));
+        return cursor.next();
     }
 }

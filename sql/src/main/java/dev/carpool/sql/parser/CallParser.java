@@ -4,6 +4,7 @@ import static dev.carpool.core.ErrorCode.SYNTAX_ERROR;
 import static dev.carpool.core.ErrorCode.WINDOWING_ERROR;
 import static dev.carpool.sql.value.SqlErrors.fail;
 
+import dev.carpool.core.syntax.Token;
 import dev.carpool.sql.parser.Node.FunctionCall;
 import dev.carpool.sql.parser.WindowSpecification.Bound;
 import dev.carpool.sql.parser.WindowSpecification.BoundKind;
@@ -142,7 +143,7 @@ final class CallParser {
     WindowSpecification parseWindow() {
         return tokens.parseParenthesized(() -> {
             boolean hasBase =
-                    tokens.peek().isColumnName() && !tokens.peek().isAnyOf("partition", "rows", "range", "groups");
+                    tokens.isColumnNameNext() && !tokens.peek().isAnyOf("partition", "rows", "range", "groups");
             String baseName = hasBase ? tokens.expectName() : null;
             List<Node> partitionBy =
                     tokens.accept("partition", "by") ? tokens.parseList(expressions::parseExpression) : List.of();

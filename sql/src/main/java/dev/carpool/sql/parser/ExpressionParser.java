@@ -4,6 +4,7 @@ import static dev.carpool.core.ErrorCode.UNDEFINED_OBJECT;
 import static dev.carpool.sql.value.SqlErrors.fail;
 import static dev.carpool.sql.value.SqlErrors.unsupported;
 
+import dev.carpool.core.syntax.Token;
 import dev.carpool.sql.parser.Node.Constant;
 import dev.carpool.sql.parser.Node.ConstantKind;
 import dev.carpool.sql.parser.Node.Form;
@@ -38,13 +39,13 @@ final class ExpressionParser {
 
     private final TokenStream tokens;
     private final Supplier<Query> subqueryParser;
-    private final TypeParser types;
+    private final CastTargetParser types;
     private final CallParser calls;
 
     ExpressionParser(TokenStream tokens, Supplier<Query> subqueryParser) {
         this.tokens = tokens;
         this.subqueryParser = subqueryParser;
-        this.types = new TypeParser(tokens);
+        this.types = new CastTargetParser(tokens);
         this.calls = new CallParser(tokens, this);
     }
 

@@ -91,7 +91,7 @@ final class FromParser {
     }
 
     private FromItem.@Nullable Alias parseAlias() {
-        if (!tokens.accept("as") && !tokens.peek().isColumnName()) {
+        if (!tokens.accept("as") && !tokens.isColumnNameNext()) {
             return null;
         }
         return new FromItem.Alias(

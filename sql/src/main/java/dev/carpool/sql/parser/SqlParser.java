@@ -9,6 +9,8 @@ import static dev.carpool.core.ErrorCode.WINDOWING_ERROR;
 import static dev.carpool.sql.value.SqlErrors.fail;
 import static dev.carpool.sql.value.SqlErrors.unsupported;
 
+import dev.carpool.core.syntax.Lexer;
+import dev.carpool.core.syntax.Token;
 import dev.carpool.sql.plan.Relation.SetKind;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

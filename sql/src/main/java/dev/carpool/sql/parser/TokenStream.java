@@ -1,64 +1,35 @@
 package dev.carpool.sql.parser;
 
 import static dev.carpool.core.ErrorCode.STATEMENT_TOO_COMPLEX;
-import static dev.carpool.core.ErrorCode.SYNTAX_ERROR;
 import static dev.carpool.sql.value.SqlErrors.fail;
+import static dev.carpool.sql.value.SqlErrors.unsupported;
 
-import dev.carpool.core.CarpoolException;
-import java.util.ArrayList;
-import java.util.List;
+import dev.carpool.core.syntax.Lexer;
+import dev.carpool.core.syntax.Token;
+import dev.carpool.core.syntax.TokenCursor;
+import java.nio.charset.StandardCharsets;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 
-/** The cursor that the parsers share. */
-final class TokenStream {
+/** The cursor that the query parsers share. */
+final class TokenStream extends TokenCursor {
     private static final int MAX_DEPTH = 200;
+    private static final int MAX_IDENTIFIER_BYTES = 63;
+    private static final Pattern UNSUPPORTED_LITERAL = Pattern.compile("[bBxX]'|[uU]&['\"]");
 
-    private final String sql;
-    private final List<Token> tokens;
-    private int index;
     private int depth;
 
     TokenStream(String sql) {
-        this.sql = sql;
-        this.tokens = Lexer.tokenize(sql);
-    }
-
-    Token peek() {
-        return peek(0);
-    }
-
-    Token peek(int offset) {
-        return tokens.get(Math.min(index + offset, tokens.size() - 1));
-    }
-
-    Token next() {
-        Token token = peek();
-        index++;
-        return token;
-    }
-
-    /** Consumes the sequence of keywords or symbols if all of it comes next. */
-    boolean accept(String... sequence) {
-        for (int offset = 0; offset < sequence.length; offset++) {
-            if (!peek(offset).is(sequence[offset])) {
-                return false;
-            }
-        }
-        index += sequence.length;
-        return true;
+        super(
+                sql,
+                Lexer.tokenize(sql).stream()
+                        .map(token -> normalizeToken(token, sql))
+                        .toList());
     }
 
     /** Consumes an optional keyword that has no effect. */
     void skip(String keyword) {
         accept(keyword);
-    }
-
-    void expect(String... sequence) {
-        for (String text : sequence) {
-            if (!accept(text)) {
-                throw createSyntaxError();
-            }
-        }
     }
 
     String expect(Token.Type type) {
@@ -69,34 +40,16 @@ final class TokenStream {
     }
 
     String expectName() {
-        if (!peek().isColumnName()) {
+        if (!isColumnNameNext()) {
             throw createSyntaxError();
         }
         return next().text();
     }
 
-    /** Consumes a name in a position where reserved words are allowed. */
-    String expectLabel() {
-        return expect(peek().type() == Token.Type.QUOTED_NAME ? Token.Type.QUOTED_NAME : Token.Type.WORD);
-    }
-
-    <T> List<T> parseList(Supplier<T> itemParser) {
-        List<T> items = new ArrayList<>();
-        do {
-            items.add(itemParser.get());
-        } while (accept(","));
-        return items;
-    }
-
-    <T> T parseParenthesized(Supplier<T> parser) {
-        expect("(");
-        T result = parser.get();
-        expect(")");
-        return result;
-    }
-
-    <T> List<T> parseParenthesizedList(Supplier<T> itemParser) {
-        return parseParenthesized(() -> parseList(itemParser));
+    boolean isColumnNameNext() {
+        Token token = peek();
+        return token.type() == Token.Type.QUOTED_NAME
+                || (token.type() == Token.Type.WORD && Keywords.isColumnName(token.text()));
     }
 
     /** Runs a recursive rule under the nesting limit. */
@@ -134,10 +87,22 @@ final class TokenStream {
         return true;
     }
 
-    CarpoolException createSyntaxError() {
-        Token token = peek();
-        return token.type() == Token.Type.END
-                ? fail(SYNTAX_ERROR, "syntax error at end of input")
-                : fail(SYNTAX_ERROR, "syntax error at or near \"%s\"", sql.substring(token.start(), token.end()));
+    /** Truncates an identifier as PostgreSQL does, and refuses a literal's prefix that the lexer took for a word. */
+    private static Token normalizeToken(Token token, String sql) {
+        if (!token.isIdentifier()) {
+            return token;
+        }
+        if (token.end() - token.start() == 1
+                && UNSUPPORTED_LITERAL
+                        .matcher(sql)
+                        .region(token.start(), sql.length())
+                        .lookingAt()) {
+            throw unsupported("a bit string or Unicode escape literal");
+        }
+        String name = token.text().substring(0, Math.min(token.text().length(), MAX_IDENTIFIER_BYTES + 1));
+        while (name.getBytes(StandardCharsets.UTF_8).length > MAX_IDENTIFIER_BYTES) {
+            name = name.substring(0, name.offsetByCodePoints(name.length(), -1));
+        }
+        return new Token(token.type(), name, token.start(), token.end());
     }
 }

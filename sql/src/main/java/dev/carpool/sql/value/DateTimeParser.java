@@ -8,35 +8,21 @@ import static dev.carpool.sql.value.SqlErrors.unsupported;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.SqlType.Kind;
+import dev.carpool.core.syntax.DateTimeLiteral;
+import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
-import java.time.Month;
 import java.time.ZoneId;
 import java.time.temporal.ChronoUnit;
-import java.util.Arrays;
-import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.regex.Matcher;
+import java.util.function.Function;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /** Parses date and time input under {@code DateStyle = ISO, MDY}. */
 public final class DateTimeParser {
-    private static final String TIME =
-            "(?<hour>\\d{1,2}):(?<minute>\\d{1,2})(?::(?<second>\\d{1,2}(?:\\.\\d*)?))?" + "\\s*(?<meridiem>[ap]m\\b)?";
-    private static final String SUFFIX = "(?:(?:t|,?\\s+)" + TIME + ")?\\s*(?<zone>[-+a-z]\\S*)?";
-    private static final Pattern TIME_ONLY =
-            Pattern.compile("(?:\\d{4}-\\d{2}-\\d{2}\\s+)?" + TIME + "\\s*(?:z|[-+][\\d:]+)?");
-    private static final List<Pattern> FORMATS = Stream.of(
-                    "(?<year>\\d{4,6})[-/.](?<month>\\d{1,2}|[a-z]{3,9})[-/.](?<day>\\d{1,2})(?!\\d)",
-                    "(?<year>\\d{4})(?<month>\\d{2})(?<day>\\d{2})",
-                    "(?<month>\\d{1,2})[-/.](?<day>\\d{1,2})[-/.](?<year>\\d{4}|\\d{2})",
-                    "(?<month>[a-z]{3,9})[- ]+(?<day>\\d{1,2})[-, ]+(?<year>\\d{4})",
-                    "(?<day>\\d{1,2})[- ]+(?<month>[a-z]{3,9})[-, ]+(?<year>\\d{4})")
-            .map(date -> Pattern.compile(date + SUFFIX))
-            .toList();
+    private static final Pattern DATE_PREFIX = Pattern.compile("^\\s*+\\d{4}-\\d{2}-\\d{2}\\s++");
 
     private DateTimeParser() {}
 
@@ -49,34 +35,15 @@ public final class DateTimeParser {
         if (input.endsWith("infinity") || input.endsWith(" bc")) {
             throw unsupported("the date \"" + text + "\"");
         }
-        Matcher fields = FORMATS.stream()
-                .map(format -> format.matcher(input))
-                .filter(Matcher::matches)
-                .findFirst()
-                .orElseThrow(() -> createSyntaxError(text, type));
-        String zoneName = fields.group("zone");
+        DateTimeLiteral literal = parseLiteral(text, type, DateTimeLiteral::parseDateTime);
+        String zoneName = literal.zone();
         ZoneId zone = zoneName == null
                 ? sessionZone
                 : DateTimes.findOffset(zoneName)
                         .or(() -> DateTimes.findZone(zoneName))
                         .orElseThrow(() -> createSyntaxError(text, type));
-        int year = Integer.parseInt(fields.group("year"));
-        if (fields.group("year").length() == 2) {
-            year += year < 70 ? 2000 : 1900;
-        }
-        int month = findMonth(fields.group("month")).orElseThrow(() -> createSyntaxError(text, type));
-        int day = Integer.parseInt(fields.group("day"));
-        if (year < 1
-                || month < 1
-                || month > 12
-                || day < 1
-                || day > LocalDate.of(year, month, 1).lengthOfMonth()) {
-            throw createRangeError(text);
-        }
-        long micros = fields.group("hour") == null ? 0 : parseMicros(fields, text);
-        LocalDateTime local = LocalDate.of(year, month, day)
-                .atStartOfDay()
-                .plus(type.kind() == Kind.DATE ? 0 : micros, ChronoUnit.MICROS);
+        LocalDateTime local =
+                literal.date().atStartOfDay().plus(type.kind() == Kind.DATE ? 0 : literal.micros(), ChronoUnit.MICROS);
         return type.kind() == Kind.TIMESTAMPTZ ? DateTimes.toUtc(local, zone) : local;
     }
 
@@ -101,47 +68,25 @@ public final class DateTimeParser {
     }
 
     public static LocalTime parseTime(String text) {
-        Matcher fields = TIME_ONLY.matcher(text.strip().toLowerCase(Locale.ROOT));
-        if (!fields.matches()) {
-            throw createSyntaxError(text, Types.TIME);
-        }
-        long micros = parseMicros(fields, text);
+        long micros = parseLiteral(
+                        text,
+                        Types.TIME,
+                        input -> DateTimeLiteral.parseTime(
+                                DATE_PREFIX.matcher(input).replaceFirst("")))
+                .micros();
         if (micros == Interval.MICROS_PER_DAY) {
             throw unsupported("the time 24:00:00");
         }
         return LocalTime.ofNanoOfDay(micros * 1000);
     }
 
-    private static Optional<Integer> findMonth(String text) {
-        if (Character.isDigit(text.charAt(0))) {
-            return Optional.of(Integer.parseInt(text));
-        }
-        String name = text.toUpperCase(Locale.ROOT);
-        return Arrays.stream(Month.values())
-                .filter(month -> month.name().equals(name)
-                        || (name.length() == 3 && month.name().startsWith(name)))
-                .map(Month::getValue)
-                .findFirst();
-    }
-
-    private static long parseMicros(Matcher fields, String text) {
-        int hour = Integer.parseInt(fields.group("hour"));
-        int minute = Integer.parseInt(fields.group("minute"));
-        double second = fields.group("second") == null ? 0 : Double.parseDouble(fields.group("second"));
-        String meridiem = fields.group("meridiem");
-        if (meridiem != null) {
-            if (hour > 12) {
-                throw createRangeError(text);
-            }
-            hour = hour % 12 + (meridiem.equals("pm") ? 12 : 0);
-        }
-        long micros = hour * Interval.MICROS_PER_HOUR
-                + minute * Interval.MICROS_PER_MINUTE
-                + (long) Math.rint(second * Interval.MICROS_PER_SECOND);
-        if (minute > 59 || second >= 61 || micros > Interval.MICROS_PER_DAY) {
+    private static DateTimeLiteral parseLiteral(
+            String text, SqlType type, Function<String, Optional<DateTimeLiteral>> parser) {
+        try {
+            return parser.apply(text).orElseThrow(() -> createSyntaxError(text, type));
+        } catch (DateTimeException _) {
             throw createRangeError(text);
         }
-        return micros;
     }
 
     private static CarpoolException createSyntaxError(String text, SqlType type) {

@@ -42,7 +42,7 @@ public final class SchemaParser {
             "do",
             "security");
 
-    private final TokenStream tokens;
+    private final DdlCursor tokens;
     private final Map<String, TableDefinition> tables = new LinkedHashMap<>();
 
     private static final class TableDefinition {
@@ -57,7 +57,7 @@ public final class SchemaParser {
     }
 
     private SchemaParser(String ddl) {
-        this.tokens = new TokenStream(ddl);
+        this.tokens = new DdlCursor(ddl);
     }
 
     /** Parses a script. Every table outside {@code referenceTables} is a site table. */
@@ -110,11 +110,11 @@ public final class SchemaParser {
             readCreateTable();
         } else if (tokens.accept("alter", "table")) {
             readAlterTable();
-        } else if (!tokens.isAtAny(";") && SKIPPED_STATEMENTS.stream().noneMatch(tokens.peek()::matches)) {
+        } else if (!tokens.isAtAny(";") && SKIPPED_STATEMENTS.stream().noneMatch(tokens.peek()::is)) {
             throw tokens.createSyntaxError("a DDL statement");
         }
         while (!tokens.isAtEnd() && !tokens.accept(";")) {
-            if (tokens.isAtAny("create") && tokens.peek(1).matches("table")) {
+            if (tokens.isAtAny("create") && tokens.peek(1).is("table")) {
                 throw tokens.createSyntaxError("\";\"");
             }
             tokens.skipGroup();
@@ -165,7 +165,7 @@ public final class SchemaParser {
 
     private void readAlterColumn(TableDefinition table) {
         tokens.accept("column");
-        String column = tokens.readName();
+        String column = tokens.expectLabel();
         if (tokens.accept("set", "not", "null")) {
             table.notNullColumns.add(column);
         } else if (tokens.accept("drop", "not", "null")) {
@@ -181,19 +181,19 @@ public final class SchemaParser {
                     ErrorCode.FEATURE_NOT_SUPPORTED, "LIKE is not supported: table \"%s\"".formatted(table.name));
         }
         boolean isExclusion = tokens.isAtAny("exclude")
-                && (tokens.peek(1).matches("using") || tokens.peek(1).matches("("));
+                && (tokens.peek(1).is("using") || tokens.peek(1).is("("));
         if (!tokens.isAtAny(CONSTRAINT_KEYWORDS) && !isExclusion) {
             readColumn(table);
             return;
         }
         if (tokens.accept("constraint")) {
-            tokens.readName();
+            tokens.expectLabel();
         }
         if (tokens.accept("primary", "key")) {
             List<String> key = new ArrayList<>();
             tokens.expect("(");
             do {
-                key.add(tokens.readName());
+                key.add(tokens.expectLabel());
             } while (tokens.accept(","));
             tokens.expect(")");
             setPrimaryKey(table, key);
@@ -202,12 +202,12 @@ public final class SchemaParser {
     }
 
     private void readColumn(TableDefinition table) {
-        String name = tokens.readName();
+        String name = tokens.expectLabel();
         checkNewName("column", name, table.columns.keySet());
         if (tokens.peek().text().contains("serial")) {
             table.notNullColumns.add(name);
         }
-        table.columns.put(name, TypeParser.read(tokens, table.name + "." + name));
+        table.columns.put(name, ColumnTypes.read(tokens, table.name + "." + name));
         if (!tokens.isAtEnd()
                 && !tokens.isAtAny(CONSTRAINT_KEYWORDS)
                 && !tokens.isAtAny(

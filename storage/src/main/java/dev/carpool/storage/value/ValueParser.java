@@ -43,8 +43,8 @@ public enum ValueParser {
             case NUMERIC -> parseNumeric(text.trim(), type);
             case REAL, DOUBLE -> parseFloat(text.trim(), type);
             case DATE, TIME, TIMESTAMP, TIMESTAMPTZ ->
-                DateTimeParser.parseDateTime(text.trim(), type, this == LOSSLESS);
-            case INTERVAL -> DateTimeParser.parseInterval(text.trim(), type);
+                TemporalValues.parseDateTime(text.trim(), type, this == LOSSLESS);
+            case INTERVAL -> TemporalValues.parseInterval(text.trim(), type);
             case UUID -> parseUuid(text, type);
         };
     }

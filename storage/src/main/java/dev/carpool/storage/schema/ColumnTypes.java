@@ -3,54 +3,39 @@ package dev.carpool.storage.schema;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.SqlType.Kind;
-import java.util.ArrayList;
+import dev.carpool.core.syntax.Token;
+import dev.carpool.core.syntax.TypeName;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the name of a column's type. */
-final class TypeParser {
+/** Reads the type of a column, which must be one that a site can store. */
+final class ColumnTypes {
     private static final int MICROSECOND_DIGITS = 6;
-    private static final int MAX_REAL_BITS = 24;
 
-    private TypeParser() {}
+    private ColumnTypes() {}
 
-    static SqlType read(TokenStream tokens, String columnName) {
-        String name = tokens.readQualifiedName();
-        if ((name.equals("character") || name.equals("char")) && tokens.accept("varying")) {
-            name = "varchar";
-        } else if (name.equals("double")) {
-            tokens.expect("precision");
+    static SqlType read(DdlCursor tokens, String columnName) {
+        Token first = tokens.peek();
+        while (tokens.peek(1).is(".")) {
+            tokens.expectLabel();
+            tokens.expect(".");
         }
-        List<Integer> modifiers = new ArrayList<>();
-        if (tokens.accept("(")) {
-            do {
-                modifiers.add(tokens.readInteger());
-            } while (tokens.accept(","));
-            tokens.expect(")");
-        }
-        if (tokens.accept("with", "time", "zone")) {
-            name += "tz";
-        }
-        tokens.accept("without", "time", "zone");
+        TypeName typeName = TypeName.parse(tokens);
+        String name = typeName.name();
+        List<Integer> modifiers = typeName.modifiers();
+        String writtenName = tokens.getSourceFrom(first);
         if (tokens.isAtAny("[", "array")) {
             name += "[]";
+            writtenName += "[]";
         }
-        SqlType type = findType(name, modifiers);
-        if (type == null || tokens.isAtAny("year", "month", "day", "hour", "minute", "second")) {
+        SqlType type = modifiers.stream().anyMatch(modifier -> modifier < 0) ? null : findType(name, modifiers);
+        if (type == null || TypeName.isIntervalField(tokens.peek())) {
             throw tokens.createError(
                     ErrorCode.FEATURE_NOT_SUPPORTED,
                     ("column \"%s\" has the unsupported type %s%s. The supported types are boolean, smallint, integer, bigint,"
                                     + " numeric up to 38 digits, real, double precision, text, varchar, char, date, time,"
                                     + " timestamp, timestamptz, interval and uuid; times have microsecond precision.")
-                            .formatted(
-                                    columnName,
-                                    name,
-                                    modifiers.isEmpty()
-                                            ? ""
-                                            : modifiers
-                                                    .toString()
-                                                    .replace('[', '(')
-                                                    .replace(']', ')')));
+                            .formatted(columnName, writtenName));
         }
         return type;
     }
@@ -58,17 +43,15 @@ final class TypeParser {
     private static @Nullable SqlType findType(String name, List<Integer> modifiers) {
         int first = modifiers.isEmpty() ? 0 : modifiers.getFirst();
         return switch (name) {
-            case "boolean", "bool" -> SqlType.BOOLEAN;
-            case "smallint", "int2", "smallserial", "serial2" -> SqlType.SMALLINT;
-            case "integer", "int", "int4", "serial", "serial4" -> SqlType.INTEGER;
-            case "bigint", "int8", "bigserial", "serial8" -> SqlType.BIGINT;
-            case "numeric", "decimal", "dec" -> findNumericType(modifiers);
-            case "real", "float4" -> SqlType.of(Kind.REAL);
-            case "double", "float8" -> SqlType.DOUBLE;
-            case "float" -> first > 0 && first <= MAX_REAL_BITS ? SqlType.of(Kind.REAL) : SqlType.DOUBLE;
+            case "bool" -> SqlType.BOOLEAN;
+            case "int2", "smallserial", "serial2" -> SqlType.SMALLINT;
+            case "int4", "serial", "serial4" -> SqlType.INTEGER;
+            case "int8", "bigserial", "serial8" -> SqlType.BIGINT;
+            case "numeric" -> findNumericType(modifiers);
+            case "float4" -> SqlType.of(Kind.REAL);
+            case "float8" -> SqlType.DOUBLE;
             case "text" -> SqlType.TEXT;
             case "varchar" -> new SqlType(Kind.VARCHAR, first, 0);
-            case "character", "char" -> SqlType.character(Math.max(first, 1));
             case "bpchar" -> first > 0 ? SqlType.character(first) : null;
             case "date" -> SqlType.DATE;
             case "time" -> findTimeType(Kind.TIME, first);

@@ -3,6 +3,7 @@ package dev.carpool.storage.value;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.syntax.DateTimeLiteral;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -10,49 +11,49 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
 import java.util.Locale;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Parses dates and times whose year comes first, and intervals in PostgreSQL's default output style. */
-final class DateTimeParser {
-    private static final String TIME_REGEX =
-            "(?<hour>\\d{1,2}):(?<minute>\\d{2})(?::(?<second>\\d{2})(?<fraction>\\.\\d{1,20})?)?"
-                    + "\\s*+(?<meridiem>[AP]M)?\\s*+(?<zone>Z|UTC|GMT|[+-]\\d{2}(?::?\\d{2}){0,2})?";
-    private static final Pattern TIME = Pattern.compile(TIME_REGEX, Pattern.CASE_INSENSITIVE);
-    private static final Pattern TIMESTAMP = Pattern.compile(
-            "(?<year>\\d{4})(?:([-/.])(?<month>\\d{1,2})\\2(?<day>\\d{1,2})|(?<packed>\\d{4}))(?:(?:T|\\s++)"
-                    + TIME_REGEX + ")?",
-            Pattern.CASE_INSENSITIVE);
+/** Normalizes written dates and times whose year comes first, and intervals in PostgreSQL's default output style. */
+final class TemporalValues {
+    private static final Pattern OFFSET = Pattern.compile("[+-]\\d{2}(?::?\\d{2}){0,2}");
+    private static final Set<String> UTC_NAMES = Set.of("z", "utc", "gmt");
     private static final Pattern INTERVAL_PART = Pattern.compile(
             "\\G\\s*+(?:(?<sign>[+-]?)(?<hour>\\d{1,10}):(?<minute>[0-5]\\d)(?::(?<second>[0-5]\\d)(?<fraction>\\.\\d{1,20})?)?"
                     + "|(?<count>[+-]?\\d{1,18})\\s*+(?<unit>[a-z]+?)s?\\b)");
     private static final DateTimeFormatter TIMESTAMP_FORMAT =
             DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:ss.SSSSSS", Locale.ROOT);
     private static final long SECOND_MICROS = 1_000_000;
-    private static final long DAY_MICROS = 86_400 * SECOND_MICROS;
     private static final int MAX_YEAR = 9999;
 
-    private DateTimeParser() {}
+    private TemporalValues() {}
 
     /** A timestamp with time zone is converted to UTC, which is also the zone of one that has no offset. */
     static String parseDateTime(String text, SqlType type, boolean isLossless) {
         SqlType.Kind kind = type.kind();
-        Matcher fields = (kind == SqlType.Kind.TIME ? TIME : TIMESTAMP).matcher(text);
-        if (!fields.matches()) {
-            throw createFormatError(
-                    text,
-                    type,
-                    kind == SqlType.Kind.TIME
-                            ? "HH:MM:SS"
-                            : kind == SqlType.Kind.DATE ? "YYYY-MM-DD" : "YYYY-MM-DD HH:MM:SS");
-        }
         try {
-            long micros = getTimeMicros(fields);
-            int offsetSeconds = getOffsetSeconds(fields);
+            DateTimeLiteral literal = (kind == SqlType.Kind.TIME
+                            ? DateTimeLiteral.parseTime(text)
+                            : DateTimeLiteral.parseYearFirst(text))
+                    .filter(parsed -> parsed.zone() == null
+                            || UTC_NAMES.contains(parsed.zone())
+                            || OFFSET.matcher(parsed.zone()).matches())
+                    .orElseThrow(() -> createFormatError(
+                            text,
+                            type,
+                            kind == SqlType.Kind.TIME
+                                    ? "HH:MM:SS"
+                                    : kind == SqlType.Kind.DATE ? "YYYY-MM-DD" : "YYYY-MM-DD HH:MM:SS"));
+            long micros = literal.micros();
+            String zone = literal.zone();
+            int offsetSeconds = zone == null || UTC_NAMES.contains(zone)
+                    ? 0
+                    : ZoneOffset.of(zone).getTotalSeconds();
             if (isLossless
                     && ((kind != SqlType.Kind.TIMESTAMPTZ && offsetSeconds != 0)
                             || (kind == SqlType.Kind.DATE && micros != 0)
-                            || hasSubMicroseconds(fields))) {
+                            || literal.isRounded())) {
                 throw ValueParser.createLossError(text, type.getPostgresName());
             }
             if (kind == SqlType.Kind.TIME) {
@@ -65,14 +66,15 @@ final class DateTimeParser {
                         seconds % 60,
                         micros % SECOND_MICROS);
             }
-            LocalDate date = getDate(fields);
+            LocalDate date = literal.date();
+            checkYear(date.getYear());
             if (kind == SqlType.Kind.DATE) {
                 return date.toString();
             }
             LocalDateTime timestamp = date.atStartOfDay()
                     .plus(micros, ChronoUnit.MICROS)
                     .minusSeconds(kind == SqlType.Kind.TIMESTAMPTZ ? offsetSeconds : 0);
-            checkRange(timestamp.getYear(), 1, MAX_YEAR);
+            checkYear(timestamp.getYear());
             return TIMESTAMP_FORMAT.format(timestamp);
         } catch (DateTimeException e) {
             throw createOverflowError(text, e);
@@ -89,7 +91,7 @@ final class DateTimeParser {
             while (part.find()) {
                 end = part.end();
                 if (part.group("unit") == null) {
-                    long magnitude = toMicros(getField(part, "hour"), part);
+                    long magnitude = toMicros(part);
                     micros = Math.addExact(micros, part.group("sign").equals("-") ? -magnitude : magnitude);
                     continue;
                 }
@@ -115,44 +117,11 @@ final class DateTimeParser {
         }
     }
 
-    private static boolean hasSubMicroseconds(Matcher fields) {
-        String fraction = fields.group("fraction");
-        return fraction != null && fraction.chars().skip(".123456".length()).anyMatch(digit -> digit != '0');
-    }
-
-    private static LocalDate getDate(Matcher fields) {
-        int year = (int) checkRange(getField(fields, "year"), 1, MAX_YEAR);
-        int packed = (int) getField(fields, "packed");
-        return fields.group("packed") != null
-                ? LocalDate.of(year, packed / 100, packed % 100)
-                : LocalDate.of(year, (int) getField(fields, "month"), (int) getField(fields, "day"));
-    }
-
-    private static long getTimeMicros(Matcher fields) {
-        long hour = getField(fields, "hour");
-        String meridiem = fields.group("meridiem");
-        if (meridiem != null) {
-            hour = checkRange(hour, 0, 12) % 12 + (meridiem.equalsIgnoreCase("PM") ? 12 : 0);
-        }
-        checkRange(getField(fields, "minute"), 0, 59);
-        checkRange(getField(fields, "second"), 0, 60);
-        return checkRange(toMicros(hour, fields), 0, DAY_MICROS);
-    }
-
-    /** PostgreSQL rounds the fraction in floating point. */
-    private static long toMicros(long hours, Matcher fields) {
-        String fraction = fields.group("fraction");
-        long seconds = hours * 3600 + getField(fields, "minute") * 60 + getField(fields, "second");
+    private static long toMicros(Matcher fields) {
+        long seconds = getField(fields, "hour") * 3600 + getField(fields, "minute") * 60 + getField(fields, "second");
         return Math.addExact(
                 Math.multiplyExact(seconds, SECOND_MICROS),
-                fraction == null ? 0 : (long) Math.rint(Double.parseDouble(fraction) * 1e6));
-    }
-
-    private static int getOffsetSeconds(Matcher fields) {
-        String zone = fields.group("zone");
-        return zone == null || Character.isLetter(zone.charAt(0))
-                ? 0
-                : ZoneOffset.of(zone).getTotalSeconds();
+                DateTimeLiteral.parseFractionMicros(fields.group("fraction")));
     }
 
     private static long getField(Matcher fields, String name) {
@@ -160,11 +129,10 @@ final class DateTimeParser {
         return digits == null ? 0 : Long.parseLong(digits);
     }
 
-    private static long checkRange(long value, long min, long max) {
-        if (value < min || value > max) {
-            throw new DateTimeException("%d is not between %d and %d".formatted(value, min, max));
+    private static void checkYear(int year) {
+        if (year < 1 || year > MAX_YEAR) {
+            throw new DateTimeException("year=%d is not between 1 and %d".formatted(year, MAX_YEAR));
         }
-        return value;
     }
 
     private static CarpoolException createFormatError(String text, SqlType type, String expectedFormat) {

@@ -1,9 +1,7 @@
-package dev.carpool.sql.parser;
+package dev.carpool.core.syntax;
 
 import static dev.carpool.core.ErrorCode.CHARACTER_NOT_IN_REPERTOIRE;
 import static dev.carpool.core.ErrorCode.SYNTAX_ERROR;
-import static dev.carpool.sql.value.SqlErrors.fail;
-import static dev.carpool.sql.value.SqlErrors.unsupported;
 import static java.util.Objects.requireNonNull;
 
 import dev.carpool.core.CarpoolException;
@@ -11,17 +9,17 @@ import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Splits a statement into tokens by PostgreSQL's lexical rules, with {@code standard_conforming_strings} on. */
-final class Lexer {
-    private static final int MAX_IDENTIFIER_BYTES = 63;
+public final class Lexer {
+    private static final int MAX_OPERATOR_LENGTH = 63;
     private static final String OPERATOR_CHARACTERS = "+-*/<>=~!@#%^&|`?";
     private static final Pattern NUMBER = Pattern.compile("(\\d+(\\.(?!\\.)\\d*)?|\\.\\d+)([eE][-+]?\\d+)?");
     private static final Pattern PARAMETER = Pattern.compile("\\$\\d{1,9}");
@@ -31,24 +29,46 @@ final class Lexer {
             "\\\\(?:([0-7]{1,3})|x(\\p{XDigit}{1,2})|u(\\p{XDigit}{4})|U00(\\p{XDigit}{6})|(.))", Pattern.DOTALL);
 
     private final String sql;
-    private final List<Token> tokens = new ArrayList<>();
     private int position;
+    private int tokenStart;
 
-    private Lexer(String sql) {
+    public Lexer(String sql) {
         this.sql = sql;
     }
 
-    /** Returns the tokens, followed by an END token. */
-    static List<Token> tokenize(String sql) {
-        Lexer lexer = new Lexer(checkCharacters(sql));
-        while (lexer.position < sql.length()) {
-            lexer.readNext();
-        }
-        lexer.addToken(Token.Type.END, "", lexer.position);
-        return lexer.tokens;
+    /** Returns the tokens, without END. */
+    public static List<Token> tokenize(String sql) {
+        return Stream.generate(new Lexer(checkCharacters(sql))::readToken)
+                .takeWhile(token -> token.type() != Token.Type.END)
+                .toList();
     }
 
-    static String checkCharacters(String text) {
+    /** Returns the next token, or END. */
+    public Token readToken() {
+        for (tokenStart = position; position < sql.length(); tokenStart = position) {
+            if (" \t\n\r\f".indexOf(peek(0)) >= 0) {
+                position++;
+            } else if (startsComment(position)) {
+                skipComment();
+            } else {
+                return readNonBlank();
+            }
+        }
+        return createToken(Token.Type.END, "");
+    }
+
+    /** Returns the index of the latest token, or of the one that failed. */
+    public int getTokenStart() {
+        return tokenStart;
+    }
+
+    public void skipLine() {
+        while (position < sql.length() && peek(0) != '\n' && peek(0) != '\r') {
+            position++;
+        }
+    }
+
+    public static String checkCharacters(String text) {
         if (text.codePoints().anyMatch(code -> code == 0 || Character.getType(code) == Character.SURROGATE)) {
             throw createEncodingError();
         }
@@ -56,11 +76,15 @@ final class Lexer {
     }
 
     private static CarpoolException createEncodingError() {
-        return fail(CHARACTER_NOT_IN_REPERTOIRE, "invalid byte sequence for encoding \"UTF8\"");
+        return new CarpoolException(CHARACTER_NOT_IN_REPERTOIRE, "invalid byte sequence for encoding \"UTF8\"");
     }
 
-    private void addToken(Token.Type type, String text, int start) {
-        tokens.add(new Token(type, text, start, position));
+    private static CarpoolException createSyntaxError(String message) {
+        return new CarpoolException(SYNTAX_ERROR, message);
+    }
+
+    private Token createToken(Token.Type type, String text) {
+        return new Token(type, text, tokenStart, position);
     }
 
     private char peek(int offset) {
@@ -84,40 +108,38 @@ final class Lexer {
         return character >= '0' && character <= '9';
     }
 
-    private void readNext() {
-        int start = position;
+    private Token readNonBlank() {
         char next = peek(0);
-        if (" \t\n\r\f".indexOf(next) >= 0) {
-            position++;
-        } else if (startsComment(position)) {
-            skipComment();
-        } else if (next == '\'' || (peek(1) == '\'' && (next == 'e' || next == 'E'))) {
+        if (next == '\'' || (peek(1) == '\'' && (next == 'e' || next == 'E'))) {
             position += next == '\'' ? 0 : 1;
-            addToken(Token.Type.STRING, readQuoted('\'', next != '\''), start);
-        } else if (next == '"') {
+            return createToken(Token.Type.STRING, readQuoted('\'', next != '\''));
+        }
+        if (next == '"') {
             String name = readQuoted('"', false);
             if (name.isEmpty()) {
-                throw fail(SYNTAX_ERROR, "zero-length delimited identifier at character %d", start + 1);
+                throw createSyntaxError("zero-length delimited identifier at character " + (tokenStart + 1));
             }
-            addToken(Token.Type.QUOTED_NAME, truncateIdentifier(name), start);
-        } else if (isWordStart(next)) {
-            readWord();
-        } else if (isDigit(next) || (next == '.' && isDigit(peek(1)))) {
-            addToken(Token.Type.NUMBER, requireNonNull(match(NUMBER)).group(), start);
-            if (isWordStart(peek(0))) {
-                throw fail(
-                        SYNTAX_ERROR,
-                        "trailing junk after numeric literal at or near \"%s\"",
-                        sql.substring(start, position + 1));
-            }
-        } else if (next == '$') {
-            readDollar();
-        } else if (OPERATOR_CHARACTERS.indexOf(next) >= 0) {
-            readOperator();
-        } else {
-            position += next == ':' && (peek(1) == ':' || peek(1) == '=') ? 2 : 1;
-            addToken(Token.Type.PUNCTUATION, sql.substring(start, position), start);
+            return createToken(Token.Type.QUOTED_NAME, name);
         }
+        if (isWordStart(next)) {
+            return readWord();
+        }
+        if (isDigit(next) || (next == '.' && isDigit(peek(1)))) {
+            String number = requireNonNull(match(NUMBER)).group();
+            if (isWordStart(peek(0))) {
+                throw createSyntaxError(
+                        "trailing junk after numeric literal at or near \"%s\"".formatted(number + peek(0)));
+            }
+            return createToken(Token.Type.NUMBER, number);
+        }
+        if (next == '$') {
+            return readDollar();
+        }
+        if (OPERATOR_CHARACTERS.indexOf(next) >= 0) {
+            return readOperator();
+        }
+        position += next == ':' && (peek(1) == ':' || peek(1) == '=') ? 2 : 1;
+        return createToken(Token.Type.PUNCTUATION, sql.substring(tokenStart, position));
     }
 
     private boolean startsComment(int index) {
@@ -126,15 +148,13 @@ final class Lexer {
 
     private void skipComment() {
         if (peek(0) == '-') {
-            while (position < sql.length() && peek(0) != '\n' && peek(0) != '\r') {
-                position++;
-            }
+            skipLine();
             return;
         }
         int depth = 0;
         do {
             if (position >= sql.length()) {
-                throw fail(SYNTAX_ERROR, "unterminated /* comment");
+                throw createSyntaxError("unterminated /* comment");
             }
             int change = sql.startsWith("/*", position) ? 1 : sql.startsWith("*/", position) ? -1 : 0;
             depth += change;
@@ -142,28 +162,13 @@ final class Lexer {
         } while (depth > 0);
     }
 
-    private void readWord() {
-        int start = position;
+    private Token readWord() {
         StringBuilder word = new StringBuilder();
         for (char next = peek(0); isWordStart(next) || isDigit(next) || next == '$'; next = peek(0)) {
             word.append(next < 128 ? Character.toLowerCase(next) : next);
             position++;
         }
-        if (word.length() == 1
-                && (word.charAt(0) == 'u'
-                        ? peek(0) == '&' && (peek(1) == '\'' || peek(1) == '"')
-                        : peek(0) == '\'' && "bx".contains(word))) {
-            throw unsupported("a bit string or Unicode escape literal");
-        }
-        addToken(Token.Type.WORD, truncateIdentifier(word.toString()), start);
-    }
-
-    private static String truncateIdentifier(String name) {
-        String truncated = name.substring(0, Math.min(name.length(), MAX_IDENTIFIER_BYTES + 1));
-        while (truncated.getBytes(StandardCharsets.UTF_8).length > MAX_IDENTIFIER_BYTES) {
-            truncated = truncated.substring(0, truncated.offsetByCodePoints(truncated.length(), -1));
-        }
-        return truncated;
+        return createToken(Token.Type.WORD, word.toString());
     }
 
     private String readQuoted(char quote, boolean hasEscapes) {
@@ -171,11 +176,8 @@ final class Lexer {
         StringBuilder text = new StringBuilder();
         while (true) {
             if (position >= sql.length()) {
-                throw fail(
-                        SYNTAX_ERROR,
-                        "unterminated quoted %s at character %d",
-                        quote == '"' ? "identifier" : "string",
-                        start + 1);
+                throw createSyntaxError("unterminated quoted %s at character %d"
+                        .formatted(quote == '"' ? "identifier" : "string", start + 1));
             }
             char next = sql.charAt(position++);
             if (next != quote) {
@@ -225,26 +227,25 @@ final class Lexer {
         }
     }
 
-    private void readDollar() {
+    private Token readDollar() {
         int start = position;
         if (match(PARAMETER) != null) {
-            addToken(Token.Type.PARAMETER, sql.substring(start + 1, position), start);
-            return;
+            return createToken(Token.Type.PARAMETER, sql.substring(start + 1, position));
         }
         MatchResult delimiter = match(DOLLAR_QUOTE);
         int end = delimiter == null ? -1 : sql.indexOf(delimiter.group(), position);
         if (end < 0) {
-            throw fail(SYNTAX_ERROR, "unterminated dollar-quoted string at character %d", start + 1);
+            throw createSyntaxError("unterminated dollar-quoted string at character " + (start + 1));
         }
         String text = sql.substring(position, end);
         position = end + position - start;
-        addToken(Token.Type.STRING, text, start);
+        return createToken(Token.Type.STRING, text);
     }
 
     /** An operator ends in + or - only if it has a character that no SQL standard operator has. */
-    private void readOperator() {
+    private Token readOperator() {
         int start = position;
-        while (position - start <= MAX_IDENTIFIER_BYTES
+        while (position - start <= MAX_OPERATOR_LENGTH
                 && OPERATOR_CHARACTERS.indexOf(peek(0)) >= 0
                 && !startsComment(position)) {
             position++;
@@ -255,9 +256,8 @@ final class Lexer {
             }
         }
         String operator = sql.substring(start, position);
-        addToken(
+        return createToken(
                 operator.equals("=>") ? Token.Type.PUNCTUATION : Token.Type.OPERATOR,
-                operator.equals("!=") ? "<>" : operator,
-                start);
+                operator.equals("!=") ? "<>" : operator);
     }
 }

@@ -1,4 +1,4 @@
-package dev.carpool.sql.parser;
+package dev.carpool.core.syntax;
 
 import java.util.Arrays;
 
@@ -8,8 +8,8 @@ import java.util.Arrays;
  * @param text a word in lower case, a quoted token without its quotes and escapes, or the source text
  * @param start the index of the token's first character in the statement
  */
-record Token(Type type, String text, int start, int end) {
-    enum Type {
+public record Token(Type type, String text, int start, int end) {
+    public enum Type {
         WORD,
         QUOTED_NAME,
         STRING,
@@ -21,15 +21,15 @@ record Token(Type type, String text, int start, int end) {
     }
 
     /** Returns whether this is the given keyword, operator or punctuation. */
-    boolean is(String expected) {
+    public boolean is(String expected) {
         return (type == Type.WORD || type == Type.OPERATOR || type == Type.PUNCTUATION) && text.equals(expected);
     }
 
-    boolean isAnyOf(String... expected) {
+    public boolean isAnyOf(String... expected) {
         return Arrays.stream(expected).anyMatch(this::is);
     }
 
-    boolean isColumnName() {
-        return type == Type.QUOTED_NAME || (type == Type.WORD && Keywords.isColumnName(text));
+    public boolean isIdentifier() {
+        return type == Type.WORD || type == Type.QUOTED_NAME;
     }
 }

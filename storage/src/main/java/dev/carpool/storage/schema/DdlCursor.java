@@ -1,0 +1,87 @@
+package dev.carpool.storage.schema;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.syntax.Lexer;
+import dev.carpool.core.syntax.Token;
+import dev.carpool.core.syntax.TokenCursor;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A cursor over a DDL script without psql's backslash commands. Its errors name the line. */
+final class DdlCursor extends TokenCursor {
+    private final String script;
+
+    DdlCursor(String script) {
+        super(script, tokenize(script));
+        this.script = script;
+    }
+
+    boolean isAtAny(String... alternatives) {
+        return peek().isAnyOf(alternatives);
+    }
+
+    /** Returns the last part of a name such as {@code public.sales}. */
+    String readQualifiedName() {
+        String name = expectLabel();
+        while (accept(".")) {
+            name = expectLabel();
+        }
+        return name;
+    }
+
+    /** Skips one token, or a whole group in parentheses or brackets. */
+    void skipGroup() {
+        int depth = 0;
+        do {
+            if (isAtEnd() || (depth > 0 && isAtAny(";"))) {
+                throw createSyntaxError("\")\"");
+            }
+            Token token = next();
+            depth += token.isAnyOf("(", "[") ? 1 : token.isAnyOf(")", "]") ? -1 : 0;
+        } while (depth > 0);
+    }
+
+    void skipUntil(String... terminators) {
+        while (!isAtEnd() && !isAtAny(terminators)) {
+            skipGroup();
+        }
+    }
+
+    CarpoolException createError(ErrorCode code, String message) {
+        return createError(code, script, peek().start(), message);
+    }
+
+    @Override
+    public CarpoolException createSyntaxError(String expected) {
+        String found = isAtEnd() ? "end of file" : peek().text();
+        return createError(ErrorCode.SYNTAX_ERROR, "expected %s, but found \"%s\"".formatted(expected, found));
+    }
+
+    private static List<Token> tokenize(String script) {
+        // Editors put a byte order mark at the start of each file, and scripts are concatenated.
+        Lexer lexer = new Lexer(script.replace('\uFEFF', ' '));
+        List<Token> tokens = new ArrayList<>();
+        try {
+            for (Token token = lexer.readToken(); token.type() != Token.Type.END; token = lexer.readToken()) {
+                if (token.is("\\")) {
+                    lexer.skipLine();
+                } else {
+                    tokens.add(token);
+                }
+            }
+        } catch (CarpoolException e) {
+            throw createError(e.getCode(), script, lexer.getTokenStart(), e.getMessage());
+        }
+        return tokens;
+    }
+
+    private static CarpoolException createError(ErrorCode code, String script, int offset, String message) {
+        long line = 1
+                + script.chars()
+                        .limit(offset)
+                        .filter(character -> character == '\n')
+                        .count();
+        return new CarpoolException(code, "Schema line %d: %s".formatted(line, message));
+    }
+}
