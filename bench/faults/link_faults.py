@@ -126,8 +126,10 @@ def require_delta_only(replay: Replay, site_id: int, cut_at: float, returned_at:
         first_bytes = min(transfers, key=lambda transfer: transfer["snapshot_version"])["bytes_sent"]
         catch_up_bytes = sum(each["bytes_sent"] for each in transfers if each["snapshot_version"] / 1e6 > cut_at)
     else:
-        catch_up_bytes = get_query_bytes(replay, site, "large_cover", cut_at)
-        first_bytes = get_query_bytes(replay, site, "large_cover", 0) - catch_up_bytes
+        bytes_after_cut = {name: get_query_bytes(replay, site, name, cut_at) for name in ("large_cover", *PROBES)}
+        first_bytes = get_query_bytes(replay, site, "large_cover", 0) - bytes_after_cut["large_cover"]
+        # One change log serves all these queries, and the ledger charges it to the first.
+        catch_up_bytes = sum(bytes_after_cut.values())
     case.figures |= {"first_copy_bytes": first_bytes, "catch_up_bytes": catch_up_bytes}
     case.require_at_most("catch_up_percent", 100 * catch_up_bytes / max(1, first_bytes), 25)
 

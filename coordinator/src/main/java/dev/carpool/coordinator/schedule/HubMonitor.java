@@ -31,6 +31,8 @@ final class HubMonitor {
     private static final Duration INVENTORY_INTERVAL = Duration.ofMillis(500);
     private static final Duration INVENTORY_TIMEOUT = Duration.ofSeconds(30);
     private static final int RESULT_COPY_COUNT = 2;
+    private static final int BURST_ATTEMPT_COUNT = 50;
+    private static final Duration MAX_RETURN_DELAY = Duration.ofSeconds(60);
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(30);
     /** How long a new leader waits for the slowest hub's inventory before it plans with the others. */
     private static final Duration STARTUP_WAIT = Duration.ofMillis(750);
@@ -52,6 +54,8 @@ final class HubMonitor {
     /** The scheduler's side of the polling. */
     interface Listener {
         Heartbeat createHeartbeat();
+
+        int getRunningAttemptCount();
 
         void onHeartbeatReply(Heartbeat.Reply reply);
 
@@ -141,6 +145,9 @@ final class HubMonitor {
                 reply -> {
                     overdue.cancel();
                     loop.schedule(HEARTBEAT_INTERVAL, () -> sendHeartbeat(hub));
+                    if (!hub.isResponsive) {
+                        hub.responsiveSinceNanos = loop.getNanos();
+                    }
                     hub.isResponsive = true;
                     hub.unreachableHubs = reply.unreachableHubs();
                     hub.reportedSites = reply.connectedSites();
@@ -189,25 +196,26 @@ final class HubMonitor {
                 markFailed(hub, "disconnected from other hubs");
             }
         }
-        List<HubState> excluded = removeSlowHubs(connected);
+        List<HubState> excluded = removeAvoidedHubs(connected);
         for (HubState hub : connected) {
             if (!hub.isLive) {
                 LOG.info("Hub is live: hub={}", hub.name);
                 hub.isLive = true;
                 retained.handleLivenessChange();
+                hub.connectedSites = hub.reportedSites.subtract(hub.probedSites);
             }
         }
         excluded.stream().filter(hub -> hub.isLive).forEach(hub -> markFailed(hub, "slower than the other hubs"));
     }
 
     /**
-     * Removes and returns the slow hubs whose work can move: other hubs reach all their sites, and enough remain to
+     * Removes and returns the slow and the returning hubs whose work can move: other hubs reach all their sites, and enough remain to
      * store each result twice.
      */
-    private List<HubState> removeSlowHubs(List<HubState> candidates) {
+    private List<HubState> removeAvoidedHubs(List<HubState> candidates) {
         List<HubState> removed = new ArrayList<>();
         for (HubState hub : List.copyOf(candidates)) {
-            if (slowHubs.isSlow(hub.name, loop.getNanos())
+            if ((slowHubs.isSlow(hub.name, loop.getNanos()) || isReturningInBurst(hub))
                     && candidates.size() > RESULT_COPY_COUNT
                     && candidates.stream()
                             .filter(other -> !other.equals(hub))
@@ -219,6 +227,14 @@ final class HubMonitor {
             }
         }
         return removed;
+    }
+
+    /** Such a hub would fetch again what is in flight to its sites' standbys, and its caches are cold. */
+    private boolean isReturningInBurst(HubState hub) {
+        return hub.hasFailed
+                && !hub.isLive
+                && loop.getNanos() - hub.responsiveSinceNanos < MAX_RETURN_DELAY.toNanos()
+                && listener.getRunningAttemptCount() >= BURST_ATTEMPT_COUNT;
     }
 
     /**
@@ -243,6 +259,7 @@ final class HubMonitor {
     private void markFailed(HubState hub, String reason) {
         LOG.warn("Hub is not live: hub={}, reason={}", hub.name, reason);
         hub.isLive = false;
+        hub.hasFailed = true;
         hub.connectedSites = IntRanges.EMPTY;
         retained.handleLivenessChange();
         status = createStatus();
@@ -300,7 +317,9 @@ final class HubMonitor {
     private static final class HubState {
         final String name;
         boolean isResponsive;
+        long responsiveSinceNanos;
         boolean isLive;
+        boolean hasFailed;
         List<String> unreachableHubs = List.of();
         IntRanges connectedSites = IntRanges.EMPTY;
         IntRanges probedSites = IntRanges.EMPTY;

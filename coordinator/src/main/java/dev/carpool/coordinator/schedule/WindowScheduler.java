@@ -331,6 +331,11 @@ final class WindowScheduler implements QueryScheduler {
         }
 
         @Override
+        public int getRunningAttemptCount() {
+            return tracker.getRunningAttemptCount();
+        }
+
+        @Override
         public void onHeartbeatReply(Heartbeat.Reply reply) {
             versions.observeCommit(reply.latestCommitVersion());
         }

@@ -76,6 +76,21 @@ class WindowSchedulerTest {
     }
 
     @Test
+    void usesAReturningHubOnlyAfterTheBurst() {
+        simulation.runFor(SECOND);
+        simulation.hubs.crashHub("hub-1");
+        simulation.hubs.transferTime = Duration.ofSeconds(5);
+        IntStream.range(0, 100).forEach(index -> simulation.submit("SELECT " + index, Sites.ALL));
+        simulation.runFor(SECOND);
+        simulation.hubs.recoverHub("hub-1");
+        simulation.runFor(Duration.ofSeconds(2));
+        assertThat(getLiveHubs()).containsExactly("hub-2", "hub-3");
+
+        simulation.runFor(Duration.ofSeconds(4));
+        assertThat(getLiveHubs()).hasSize(3);
+    }
+
+    @Test
     void usesASlowHubAgainWhenAnotherFails() {
         simulation.hubs.hubs.get("hub-1").linkDelay = Duration.ofMillis(300);
         simulation.runFor(Duration.ofSeconds(3));
