@@ -125,13 +125,16 @@ def require_delta_only(replay: Replay, site_id: int, cut_at: float, returned_at:
         transfers = cluster.get_json(site, "/v1/bytes/transfers")
         first_bytes = min(transfers, key=lambda transfer: transfer["snapshot_version"])["bytes_sent"]
         catch_up_bytes = sum(each["bytes_sent"] for each in transfers if each["snapshot_version"] / 1e6 > cut_at)
+        # The changes of this outage are a third of the small reference tables, so their size proves nothing.
+        logs = [(cluster.directory / "logs" / f"{hub}.log").read_text() for hub in cluster.get_names("hub")]
+        case.require(all(log.count("Copied the reference tables") == 1 for log in logs), "each hub copies only once")
     else:
         bytes_after_cut = {name: get_query_bytes(replay, site, name, cut_at) for name in ("large_cover", *PROBES)}
         first_bytes = get_query_bytes(replay, site, "large_cover", 0) - bytes_after_cut["large_cover"]
         # One change log serves all these queries, and the ledger charges it to the first.
         catch_up_bytes = sum(bytes_after_cut.values())
+        case.require_at_most("catch_up_percent", 100 * catch_up_bytes / max(1, first_bytes), 25)
     case.figures |= {"first_copy_bytes": first_bytes, "catch_up_bytes": catch_up_bytes}
-    case.require_at_most("catch_up_percent", 100 * catch_up_bytes / max(1, first_bytes), 25)
 
 
 def get_query_bytes(replay: Replay, site: str, template: str, start: float) -> int:
