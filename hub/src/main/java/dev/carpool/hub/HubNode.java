@@ -20,7 +20,6 @@ import dev.carpool.transport.http.Routes;
 import dev.carpool.transport.rpc.RpcHandlers;
 import dev.carpool.transport.rpc.RpcOptions;
 import dev.carpool.transport.rpc.RpcServer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -37,6 +36,8 @@ public final class HubNode implements Node {
 
     /** DuckDB's cost for each statement grows with its threads. */
     private static final int MAX_DEFAULT_THREADS = 8;
+
+    private static final int MIN_DEFAULT_MEMORY_MIB = 768;
 
     /** In the order in which they close. */
     private final Deque<AutoCloseable> components = new ArrayDeque<>();
@@ -81,14 +82,13 @@ public final class HubNode implements Node {
                         ErrorCode.CONFIG_FILE_ERROR, "The topology does not list this hub: name=" + config.name()));
         // The registry that serves the metrics must exist before any component registers one.
         Routes routes = new Routes().addHealth(Optional::empty).addMetrics();
-        // Closed after the databases. The cells may be what fills the disk.
-        addComponent(() -> Files.deleteIfExists(config.dataDirectory().resolve(HubAggregateStore.CELL_FILE_NAME)));
         Settings settings = config.settings();
         long threadCount = settings.getLong(
                 "hub.threads",
                 Math.min(MAX_DEFAULT_THREADS, Runtime.getRuntime().availableProcessors()));
-        long memoryMib =
-                settings.getLong("hub.memory_mib", (Runtime.getRuntime().maxMemory() >> 20) * 3 / 2);
+        long memoryMib = settings.getLong(
+                "hub.memory_mib",
+                Math.max(MIN_DEFAULT_MEMORY_MIB, (Runtime.getRuntime().maxMemory() >> 20) / 2));
         Database database = openDatabase(1, memoryMib, config.dataDirectory().resolve("spill"));
         Database parallelDatabase =
                 openDatabase(threadCount, memoryMib / 2, config.dataDirectory().resolve("parallel-spill"));

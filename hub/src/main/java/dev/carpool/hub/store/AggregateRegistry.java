@@ -52,7 +52,7 @@ final class AggregateRegistry {
             return entry;
         }
 
-        /** Blocks while it drops an aggregate that is not retained. */
+        /** Drops an aggregate that is not retained. */
         @Override
         public void close() {
             synchronized (AggregateRegistry.this) {
@@ -114,6 +114,6 @@ final class AggregateRegistry {
 
     private void drop(Entry entry) {
         entry.dropDerivedTables();
-        store.workers.run(0, entry.aggregate.table::drop);
+        entry.aggregate.table.drop();
     }
 }

@@ -1,14 +1,13 @@
 package dev.carpool.hub.store;
 
-import dev.carpool.core.CarpoolException;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
-import dev.carpool.core.aggregate.Cells;
 import dev.carpool.core.aggregate.Measure;
 import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.expression.Expressions;
 import dev.carpool.hub.link.ReferenceStore.ReferenceSnapshot;
 import dev.carpool.hub.store.StoredAggregate.Pin;
+import dev.carpool.transport.codec.ColumnBatch;
 import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,7 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +43,7 @@ final class DerivedRollups {
     private final StoredAggregate cover;
     private final RollupAdvisor advisor;
     private final List<DerivedTable> tables = new ArrayList<>();
-    private boolean isBuilding;
+    private CompletableFuture<?> builds = CompletableFuture.completedFuture(true);
 
     /** Its owner's lock guards the mutable fields. */
     private static final class DerivedTable {
@@ -55,9 +54,6 @@ final class DerivedRollups {
 
         private final Map<Long, Segment> segments = new HashMap<>();
         private int readerCount;
-
-        /** Set while a build runs, and left set if it fails, since its rows may be in the table without being listed. */
-        private boolean hasUnlistedRows;
 
         private long usedNanos = System.nanoTime();
 
@@ -95,11 +91,8 @@ final class DerivedRollups {
         return findSmallestAncestor(scan).map(Ancestor::rowCount).orElseGet(scan::estimateRows);
     }
 
-    /** Passes executor the SELECT of a fragment's cells from its smallest ancestor. It runs on a worker thread. */
-    <T> T scan(FragmentScan scan, Function<String, T> executor) {
-        if (findSmallestAncestor(scan).isEmpty()) {
-            chargeScan(scan);
-        }
+    /** Returns a fragment's cells from its smallest ancestor. It runs on a worker thread. */
+    List<ColumnBatch> scan(FragmentScan scan) {
         Ancestor ancestor;
         synchronized (this) {
             ancestor = findSmallestAncestor(scan).orElse(null);
@@ -110,21 +103,28 @@ final class DerivedRollups {
         Metrics.counter("carpool.store.scanned.cells", "source", ancestor == null ? "cover" : "derived")
                 .increment((double) (ancestor == null ? scan.estimateRows() : ancestor.rowCount()));
         if (ancestor == null) {
-            return executor.apply(scan.toSql(store.catalog));
+            return scan.compute(store);
         }
         try {
-            String inputSql = CellSql.selectRows(ancestor.table().cells, ancestor.segments(), scan.dates());
-            return executor.apply(
-                    ancestor.rollup().toSql(inputSql, store.catalog, DefinitionInputs.getTableSql(scan.references())));
+            CellTable cells = ancestor.table().cells;
+            return new PreparedRollup(store, ancestor.rollup(), cells.layout, scan.references())
+                    .compute(cells.selectRows(ancestor.segments(), scan.dates()));
         } finally {
             release(ancestor.table());
         }
     }
 
-    synchronized long estimateBytes() {
-        return tables.stream()
-                .mapToLong(table -> table.cells.estimateBytes(Segment.countRows(table.segments.values())))
-                .sum();
+    synchronized List<CellTable> getTables() {
+        return tables.stream().map(table -> table.cells).toList();
+    }
+
+    /** Blocks until the builds that have started are finished. */
+    void awaitBuilds() {
+        CompletableFuture<?> current;
+        synchronized (this) {
+            current = builds;
+        }
+        current.exceptionally(_ -> null).join();
     }
 
     /** Drops the tables that are idle, beyond the limit, or mostly made of segments that the cover has replaced. */
@@ -133,6 +133,7 @@ final class DerivedRollups {
         cover.visitPartitions(
                 (_, newest) -> currentIds.add(newest.segments().getFirst().id()));
         drop(table -> System.nanoTime() - table.usedNanos > IDLE_TIMEOUT_NANOS
+                || table.cells.hasFailedBlock()
                 || tables.indexOf(table) < tables.size() - MAX_TABLES
                 || 2
                                 * table.segments.keySet().stream()
@@ -149,6 +150,9 @@ final class DerivedRollups {
     }
 
     private synchronized Optional<Ancestor> findSmallestAncestor(FragmentScan scan) {
+        if (tables.isEmpty()) {
+            return Optional.empty();
+        }
         List<Ancestor> ancestors = new ArrayList<>();
         Map<Map.Entry<String, String>, Long> readVersions = getChangeVersions(scan.rollup(), scan.references());
         for (DerivedTable table : tables) {
@@ -158,42 +162,47 @@ final class DerivedRollups {
             if (mirrors.size() == scan.segments().size() && table.agreesWith(readVersions)) {
                 Rollup.fromCells(table.cells.definition, scan.rollup().target(), store.catalog)
                         .ifPresent(rollup -> ancestors.add(
-                                new Ancestor(table, rollup, mirrors, cover.table.estimateRows(mirrors, scan.dates()))));
+                                new Ancestor(table, rollup, mirrors, table.cells.estimateRows(mirrors, scan.dates()))));
             }
         }
         return ancestors.stream().min(Comparator.comparingLong(Ancestor::rowCount));
     }
 
-    /** The scan that makes a build due runs it, so a burst's queued fragments find the table when their turn comes. */
-    private void chargeScan(FragmentScan scan) {
+    /** Records a scan of the cover, and starts the builds that it makes due. Queued scans find their tables later. */
+    void chargeScan(FragmentScan scan) {
         long rowCount = scan.estimateRows();
-        if (rowCount < store.settings.minRollupCells()
+        if (!store.settings.isRetaining()
+                || rowCount < store.settings.minRollupCells()
                 || !scan.segments().stream().allMatch(Segment::isBase)
-                || scan.rollup().terms().stream().anyMatch(DerivedRollups::readsNonAdditiveMeasure)) {
+                || scan.rollup().terms().stream().anyMatch(DerivedRollups::readsDistinctCount)
+                || findSmallestAncestor(scan).isPresent()) {
             return;
         }
         advisor.recordScan(scan.rollup(), rowCount);
-        try (Pin pin = cover.pinBaseSegments()) {
-            synchronized (this) {
-                if (isBuilding || pin.segments.isEmpty() || !advisor.isBuildDue(Segment.countRows(pin.segments))) {
-                    return;
-                }
-                isBuilding = true;
-            }
-            try {
-                build(pin.segments, scan.references());
-            } catch (CarpoolException e) {
-                LOG.warn("Cannot derive a roll-up, so fragments read the cover: table={}", cover.table.name, e);
-            } finally {
-                synchronized (this) {
-                    isBuilding = false;
-                }
+        synchronized (this) {
+            if (builds.isDone()) {
+                builds = CompletableFuture.runAsync(() -> buildWhileDue(scan.references()), store.executor);
             }
         }
     }
 
-    private static boolean readsNonAdditiveMeasure(Rollup.Term term) {
-        return term.partial() != null && term.kind() != Measure.Kind.SUM && term.kind() != Measure.Kind.COUNT;
+    private void buildWhileDue(@Nullable ReferenceSnapshot references) {
+        for (boolean isDue = true; isDue; ) {
+            try (Pin pin = cover.pinBaseSegments()) {
+                isDue = !pin.segments.isEmpty()
+                        && advisor.isBuildDue(Segment.countRows(pin.segments), references != null);
+                if (isDue) {
+                    build(pin.segments, references);
+                }
+            } catch (RuntimeException e) {
+                LOG.warn("Cannot derive a roll-up, so fragments read the cover: keys={}", cover.definition.keys(), e);
+                return;
+            }
+        }
+    }
+
+    private static boolean readsDistinctCount(Rollup.Term term) {
+        return term.partial() != null && term.kind() == Measure.Kind.COUNT_DISTINCT;
     }
 
     private void build(List<Segment> bases, @Nullable ReferenceSnapshot references) {
@@ -209,26 +218,19 @@ final class DerivedRollups {
         try {
             List<Segment> missing;
             synchronized (this) {
-                table.hasUnlistedRows = true;
                 missing = bases.stream()
                         .filter(segment -> !table.segments.containsKey(segment.id()))
                         .toList();
             }
-            Rollup bySegment = rollup.prependKeys(List.of(CellTable.SEGMENT, Cells.SITE));
-            // This thread is a worker already, so the parts run in the common pool.
-            Segment.splitBySite(missing, store.settings.getSplitCount(Segment.countRows(missing), Integer.MAX_VALUE))
-                    .parallelStream()
-                    .forEach(group -> table.cells.insert(
-                            bySegment.toSql(
-                                    CellSql.selectRows(cover.table, group, IntRanges.ALL),
-                                    store.catalog,
-                                    DefinitionInputs.getTableSql(references)),
-                            Segment.countRows(group)));
-            List<Segment> mirrors = table.cells.countRows(missing);
-            synchronized (this) {
-                mirrors.forEach(mirror -> table.segments.put(mirror.id(), mirror));
-                table.hasUnlistedRows = false;
-            }
+            PreparedRollup prepared = new PreparedRollup(store, rollup, cover.table.layout, references);
+            List<Segment> mirrors = store.workers.callEach(missing, segment -> {
+                Segment mirror = table.cells.addBatches(
+                        segment, prepared.compute(cover.table.selectRows(List.of(segment), IntRanges.ALL)));
+                synchronized (this) {
+                    table.segments.put(mirror.id(), mirror);
+                }
+                return mirror;
+            });
             LOG.info(
                     "Derived a roll-up: keys={}, coverCellCount={}, cellCount={}",
                     definition.keys().stream().map(Expressions::toSql).toList(),
@@ -244,19 +246,33 @@ final class DerivedRollups {
         Rollup rollup =
                 Rollup.fromCells(cover.definition, candidate, store.catalog).orElseThrow();
 
-        String sampleSql = "(FROM %s LIMIT %d)"
-                .formatted(CellSql.selectRows(cover.table, List.of(segment), IntRanges.ALL), SAMPLE_ROWS);
-        String cellsSql = rollup.toSql(sampleSql, store.catalog, DefinitionInputs.getTableSql(references));
-        return (double) store.database.queryLong("SELECT count(*) FROM (%s)".formatted(cellsSql))
-                / Math.min(SAMPLE_ROWS, segment.rowCount());
+        return store.workers.call(0, () -> {
+            IntRanges dates = chooseSampleDates(segment);
+            List<BlockRange> sample = cover.table.selectRows(List.of(segment), dates);
+            long rowCount = sample.stream()
+                    .mapToLong(range -> range.block().get().countRows(dates))
+                    .sum();
+            return (double) ColumnBatches.countRows(
+                            new PreparedRollup(store, rollup, cover.table.layout, references).compute(sample))
+                    / Math.max(1, rowCount);
+        });
+    }
+
+    /** Returns the newest dates of a segment that have about SAMPLE_ROWS rows together. */
+    private IntRanges chooseSampleDates(Segment segment) {
+        if (cover.table.dateKey == null) {
+            return IntRanges.ALL;
+        }
+        int[] dates = cover.table.getDates(List.of(segment)).stream().toArray();
+        int dateCount = Math.clamp((long) dates.length * SAMPLE_ROWS / segment.rowCount(), 1, dates.length);
+        return IntRanges.range(dates[dates.length - dateCount], Integer.MAX_VALUE);
     }
 
     private synchronized DerivedTable openTable(Rollup rollup, @Nullable ReferenceSnapshot references) {
         AggregateDefinition definition = rollup.target();
         Map<Map.Entry<String, String>, Long> changeVersions = getChangeVersions(rollup, references);
         DerivedTable table = tables.stream()
-                .filter(candidate -> !candidate.hasUnlistedRows
-                        && candidate.cells.definition.equals(definition)
+                .filter(candidate -> candidate.cells.definition.equals(definition)
                         && candidate.changeVersions.equals(changeVersions))
                 .findFirst()
                 .orElse(null);
@@ -301,6 +317,6 @@ final class DerivedRollups {
                     .toList();
             tables.removeAll(dropped);
         }
-        dropped.forEach(table -> store.workers.run(0, table.cells::drop));
+        dropped.forEach(table -> table.cells.drop());
     }
 }

@@ -4,22 +4,22 @@ import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
-import dev.carpool.core.aggregate.Cells;
 import dev.carpool.hub.store.ReferenceCorrections.AffectedCells;
-import dev.carpool.storage.ChunkIo;
-import dev.carpool.storage.ChunkScan;
 import dev.carpool.transport.codec.ChunkCodec;
+import dev.carpool.transport.codec.ColumnBatch;
 import io.micrometer.core.instrument.Metrics;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Computes the cells of fragments. Segments are immutable, so results are cached by segment ids and never go stale. A
- * large additive fragment is the cached roll-up of its base segments plus the roll-up of their patches, so a repeated
- * query costs only the recent changes.
+ * large fragment is the cached roll-up of its base segments, combined with the roll-up of their patches or of the
+ * patched dates, so a repeated query costs only the recent changes.
  */
 final class FragmentReader {
     private static final int ESTIMATED_KEY_BYTES = 1024;
@@ -78,17 +78,14 @@ final class FragmentReader {
     }
 
     private List<byte[]> compute(AggregateRegistry.Entry cover, FragmentScan scan, BooleanSupplier isCancelled) {
-        if (!scan.isLinear()
-                || !store.settings.isRetaining()
-                || scan.estimateRows() < store.settings.minRollupCells()) {
+        if (!store.settings.isRetaining() || scan.estimateRows() < store.settings.minRollupCells()) {
             return scanAncestor(cover, scan, isCancelled);
         }
         FragmentScan patches = scan.selectSegments(false);
         if (!patches.segments().isEmpty()) {
-            List<byte[]> baseCells = read(cover, scan.selectSegments(true), isCancelled);
-            return addCells(scan, baseCells, patches.toSql(store.catalog), patches.estimateRows(), isCancelled);
+            return computeFromBases(cover, scan, patches, isCancelled);
         }
-        FragmentScan baseline = cover.corrections.moveToBaseline(scan);
+        FragmentScan baseline = scan.isLinear() ? cover.corrections.moveToBaseline(scan) : scan;
         if (baseline.getReferenceVersion() == scan.getReferenceVersion()) {
             return scanAncestor(cover, baseline, isCancelled);
         }
@@ -97,75 +94,82 @@ final class FragmentReader {
                 return scanAncestor(cover, scan, isCancelled);
             }
             List<Segment> copies = affected.getCopies(scan.segments());
-            String correctionSql = "(%s) UNION ALL (%s)"
-                    .formatted(
-                            scan.withSegments(affected.table, copies).toSql(store.catalog),
-                            CellSql.negateCells(
-                                    scan.rollup().target(),
-                                    baseline.withSegments(affected.table, copies)
-                                            .toSql(store.catalog)));
             return addCells(
-                    scan, read(cover, baseline, isCancelled), correctionSql, Segment.countRows(copies), isCancelled);
+                    scan,
+                    read(cover, baseline, isCancelled),
+                    Segment.countRows(copies),
+                    isCancelled,
+                    () -> Stream.concat(
+                                    scan.withSegments(affected.table, copies).compute(store).stream(),
+                                    baseline.withSegments(affected.table, copies).compute(store).stream()
+                                            .map(cells -> CellMerges.negateCells(
+                                                    scan.rollup().target(), cells)))
+                            .toList());
         }
     }
 
-    /** A statement has one thread, so a large scan is divided by site among the workers that are idle. */
-    private List<byte[]> scanAncestor(AggregateRegistry.Entry cover, FragmentScan scan, BooleanSupplier isCancelled) {
-        AggregateDefinition fragment = scan.rollup().target();
-        long rowCount = cover.rollups.estimateRows(scan);
-        List<List<Segment>> groups = Segment.splitBySite(
-                scan.segments(),
-                fragment.isAdditive() ? store.settings.getSplitCount(rowCount, store.workers.getIdleCount()) : 1);
-        if (groups.size() <= 1) {
-            return SqlWorkers.await(submitScan(cover, scan, rowCount, isCancelled));
+    /** Signed patches add to the result of the bases. Otherwise that result serves the dates without a patch. */
+    private List<byte[]> computeFromBases(
+            AggregateRegistry.Entry cover, FragmentScan scan, FragmentScan patches, BooleanSupplier isCancelled) {
+        if (!scan.isLinear() && !scan.isSeparableByDate()) {
+            return scanAncestor(cover, scan, isCancelled);
         }
-        List<CompletableFuture<List<byte[]>>> parts = groups.stream()
-                .map(group -> submitScan(
-                        cover, scan.withSegments(scan.table(), group), rowCount / groups.size(), isCancelled))
+        FragmentScan recent = scan.isLinear()
+                ? patches
+                : scan.withDates(scan.table().getDates(patches.segments()).intersect(scan.dates()));
+        FragmentScan bases = scan.selectSegments(true)
+                .withDates(scan.isLinear() ? scan.dates() : scan.dates().subtract(recent.dates()));
+        return addCells(
+                scan, read(cover, bases, isCancelled), recent.estimateRows(), isCancelled, () -> recent.compute(store));
+    }
+
+    /** A large scan is divided by site, so that it uses the idle workers and delays no small one for long. */
+    private List<byte[]> scanAncestor(AggregateRegistry.Entry cover, FragmentScan scan, BooleanSupplier isCancelled) {
+        cover.rollups.chargeScan(scan);
+        long rowCount = cover.rollups.estimateRows(scan);
+        int splitCount = store.settings.getSplitCount(rowCount, store.workers.getIdleCount());
+        List<List<Segment>> groups = splitCount > 1 ? Segment.splitBySite(scan.segments(), splitCount) : List.of();
+        if (groups.size() <= 1) {
+            return SqlWorkers.await(
+                    submit(rowCount, isCancelled, () -> ColumnBatches.encode(cover.rollups.scan(scan))));
+        }
+        List<CompletableFuture<List<ColumnBatch>>> parts = groups.stream()
+                .map(group -> submit(
+                        rowCount / groups.size(),
+                        isCancelled,
+                        () -> cover.rollups.scan(scan.withSegments(scan.table(), group))))
                 .toList();
         // The segments stay pinned until every part has ended, even if one fails.
         SqlWorkers.await(CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new)));
-        List<byte[]> cells =
+        List<ColumnBatch> cells =
                 parts.stream().flatMap(part -> part.join().stream()).toList();
-        return sumCells(scan, cells, "", 0, isCancelled);
+        return addCells(scan, List.of(), ColumnBatches.countRows(cells), isCancelled, () -> cells);
     }
 
-    private CompletableFuture<List<byte[]>> submitScan(
-            AggregateRegistry.Entry cover, FragmentScan scan, long rowCount, BooleanSupplier isCancelled) {
-        return store.workers.submit(rowCount, () -> {
-            throwIfCancelled(isCancelled);
-            return cover.rollups.scan(scan, sql -> export(scan, sql));
-        });
-    }
-
+    /** Combines chunks with the cells that a worker computes from about inputRowCount rows. */
     private List<byte[]> addCells(
             FragmentScan scan,
-            List<byte[]> cells,
-            String signedCellsSql,
+            List<byte[]> chunks,
             long inputRowCount,
-            BooleanSupplier isCancelled) {
-        return sumCells(scan, cells, " UNION ALL (%s)".formatted(signedCellsSql), inputRowCount, isCancelled);
+            BooleanSupplier isCancelled,
+            Supplier<List<ColumnBatch>> computation) {
+        return SqlWorkers.await(submit(inputRowCount + ChunkCodec.getRowCount(chunks), isCancelled, () -> {
+            List<ColumnBatch> cells = computation.get();
+            return cells.isEmpty()
+                    ? chunks
+                    : ColumnBatches.encode(CellMerges.combineResults(
+                            store,
+                            scan.rollup().target(),
+                            Stream.concat(ColumnBatches.decode(chunks).stream(), cells.stream())
+                                    .toList()));
+        }));
     }
 
-    /** Adds up the cells, and the rows of the set operations in unionSql, which may be empty. */
-    private List<byte[]> sumCells(
-            FragmentScan scan, List<byte[]> cells, String unionSql, long inputRowCount, BooleanSupplier isCancelled) {
-        AggregateDefinition fragment = scan.rollup().target();
-        return store.workers.call(inputRowCount + ChunkCodec.getRowCount(cells), () -> {
+    private <T> CompletableFuture<T> submit(long inputRowCount, BooleanSupplier isCancelled, Supplier<T> work) {
+        return store.workers.submit(inputRowCount, () -> {
             throwIfCancelled(isCancelled);
-            try (ChunkScan chunks = ChunkScan.open(Cells.getColumns(fragment), cells)) {
-                return export(
-                        scan, CellSql.sumCells(fragment, "(FROM %s%s)".formatted(chunks.getRelationSql(), unionSql)));
-            }
+            return Objects.requireNonNull(Metrics.timer("carpool.store.rollups").record(work));
         });
-    }
-
-    private List<byte[]> export(FragmentScan scan, String cellsSql) {
-        return Objects.requireNonNull(Metrics.timer("carpool.store.rollups")
-                .record(() -> store.database.call(connection -> ChunkIo.export(
-                        connection,
-                        "FROM (%s) WHERE row_count > 0".formatted(cellsSql),
-                        Cells.getTypes(scan.rollup().target())))));
     }
 
     private static void throwIfCancelled(BooleanSupplier isCancelled) {

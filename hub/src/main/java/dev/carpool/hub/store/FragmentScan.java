@@ -1,9 +1,10 @@
 package dev.carpool.hub.store;
 
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.Measure;
 import dev.carpool.core.aggregate.Rollup;
-import dev.carpool.core.catalog.Catalog;
 import dev.carpool.hub.link.ReferenceStore.ReferenceSnapshot;
+import dev.carpool.transport.codec.ColumnBatch;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,10 @@ record FragmentScan(
         return new FragmentScan(otherTable, rollup, otherSegments, dates, version, references);
     }
 
+    FragmentScan withDates(IntRanges otherDates) {
+        return new FragmentScan(table, rollup, segments, otherDates, version, references);
+    }
+
     FragmentScan withReferences(long otherVersion, ReferenceSnapshot otherReferences) {
         return new FragmentScan(table, rollup, segments, dates, otherVersion, otherReferences);
     }
@@ -37,6 +42,13 @@ record FragmentScan(
     /** Returns whether signed rows roll up without consolidation, and the results of any split of them add up. */
     boolean isLinear() {
         return table.definition.isAdditive() && rollup.target().isAdditive();
+    }
+
+    /** Returns whether the results of disjoint dates combine. Those of disjoint sites always do. */
+    boolean isSeparableByDate() {
+        return table.dateKey != null
+                && rollup.terms().stream()
+                        .noneMatch(term -> term.kind() == Measure.Kind.COUNT_DISTINCT && term.partial() == null);
     }
 
     /** Returns the last change of the columns that the hub looks up. Segments reflect those that sites look up. */
@@ -49,10 +61,12 @@ record FragmentScan(
         return table.estimateRows(segments, dates);
     }
 
-    /** Returns a SELECT of the fragment's cells, which include empty ones. */
-    String toSql(Catalog catalog) {
-        String inputSql =
-                isLinear() ? CellSql.selectRows(table, segments, dates) : CellSql.selectCells(table, segments, dates);
-        return rollup.toSql(inputSql, catalog, DefinitionInputs.getTableSql(references));
+    /** Returns the fragment's cells. It belongs on a worker thread. */
+    List<ColumnBatch> compute(StoreContext store) {
+        return new PreparedRollup(store, rollup, table.layout, references)
+                .compute(
+                        isLinear()
+                                ? table.selectRows(segments, dates)
+                                : store.patchedCells.selectCells(table, segments, dates));
     }
 }

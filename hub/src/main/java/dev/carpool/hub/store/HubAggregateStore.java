@@ -31,10 +31,10 @@ import org.slf4j.LoggerFactory;
 
 /** The aggregate store of a hub. docs/retention.md describes how it works. */
 public final class HubAggregateStore implements AggregateStore, AutoCloseable {
-    public static final String CELL_FILE_NAME = "cells.duckdb";
 
     private static final Logger LOG = LoggerFactory.getLogger(HubAggregateStore.class);
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(5);
+    private static final Duration DECODE_INTERVAL = Duration.ofSeconds(1);
 
     /** Copies leave this share of the budget to a hub's own reads, so that it does not copy what it has evicted. */
     private static final double RESERVED_BUDGET_SHARE = 0.2;
@@ -49,7 +49,7 @@ public final class HubAggregateStore implements AggregateStore, AutoCloseable {
     private final ExecutorService background = Executors.newThreadPerTaskExecutor(
             Thread.ofVirtual().name("aggregate-store-background").factory());
 
-    /** Attaches a file for the cells, under the hub's data directory, to the database with the reference tables. */
+    /** {@code database} has the reference tables. Cells that exceed the memory limit spill to the data directory. */
     public HubAggregateStore(
             NodeConfig config,
             LiveTopology topology,
@@ -66,7 +66,9 @@ public final class HubAggregateStore implements AggregateStore, AutoCloseable {
                 gateway,
                 references));
         Metrics.gauge("carpool.store.held.bytes", maintenance, StoreMaintenance::getHeldBytes);
+        Metrics.gauge("carpool.store.heap.bytes", store.memory, BlockMemory::getHeapBytes);
         if (store.settings.isRetaining()) {
+            schedule(maintenance::decodeCopies, () -> DECODE_INTERVAL, () -> true);
 
             new StandbyService(store, registry).register(handlers.restrictTo(topology::isHub));
             topology.subscribe(current -> updateCopiers(findSharedSites(config.name(), current), peerHubs));

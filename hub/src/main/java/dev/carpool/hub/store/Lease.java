@@ -145,16 +145,25 @@ final class Lease implements AggregateStore.CoverLease {
                 if (confirmations.entrySet().stream()
                         .allMatch(entry -> store.getTimeline(entry.getKey()).getIncarnation()
                                 == entry.getValue().incarnation())) {
-                    aggregate.awaitLoaded(pin.segments);
-                    List<byte[]> chunks = reader.read(
-                            handle.getEntry(),
-                            new FragmentScan(
-                                    aggregate.table, rollup, pin.segments, fragment.dates(), version, references),
-                            closed::isDone);
+                    List<byte[]> chunks = readSegments(new FragmentScan(
+                            aggregate.table, rollup, pin.segments, fragment.dates(), version, references));
                     return new FragmentCells(
                             chunks, ChunkCodec.getRowCount(chunks), getFreshness(fragment, confirmations, references));
                 }
             }
+        }
+    }
+
+    /** After a failure to read stored cells, the scheduler's retry does not meet them again. */
+    private List<byte[]> readSegments(FragmentScan scan) {
+        try {
+            aggregate.table.awaitDecoded(scan.segments());
+            return reader.read(handle.getEntry(), scan, closed::isDone);
+        } catch (CarpoolException e) {
+            if (aggregate.discardLostRevisions() || e.getCode() == ErrorCode.DATA_CORRUPTED) {
+                handle.getEntry().dropDerivedTables();
+            }
+            throw e;
         }
     }
 

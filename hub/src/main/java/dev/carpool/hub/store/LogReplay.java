@@ -1,97 +1,130 @@
 package dev.carpool.hub.store;
 
-import dev.carpool.core.IntRanges;
-import dev.carpool.core.SqlText;
-import dev.carpool.core.aggregate.AggregateDefinition;
-import dev.carpool.core.aggregate.Cells;
-import dev.carpool.core.aggregate.DateRanges;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.carpool.core.aggregate.Rollup;
-import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.hub.store.ChangeHistory.LogPart;
-import dev.carpool.storage.ChunkScan;
+import dev.carpool.storage.columnar.BlockLayout;
+import dev.carpool.storage.columnar.ColumnBlock;
+import dev.carpool.transport.codec.ColumnBatch;
+import dev.carpool.transport.codec.ColumnVector;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
-/** Turns the sites' change logs into patches of an additive aggregate, with one statement for all sites. */
+/** Turns the sites' change logs into patches of additive aggregates. Each part of a log is decoded once for all. */
 final class LogReplay {
-    private static final Column SOURCE_VERSION = new Column("$source_version", SqlType.BIGINT);
-    private static final Column COMMIT_VERSION = new Column("$commit_version", SqlType.BIGINT);
     private static final Column WEIGHT = new Column("$weight", SqlType.BIGINT);
+    private static final int ENTRY_OVERHEAD_BYTES = 512;
 
-    private record ScanKey(List<String> columns, IntRanges dates) {}
+    /** A layout keeps its dictionaries alive, so it is replaced now and then. */
+    private static final Duration LAYOUT_LIFETIME = Duration.ofMinutes(10);
 
-    private LogReplay() {}
+    private final StoreContext store;
+    private final Cache<LayoutKey, BlockLayout> layouts = Caffeine.newBuilder()
+            .maximumSize(1024)
+            .expireAfterWrite(LAYOUT_LIFETIME)
+            .executor(Runnable::run)
+            .build();
+    private final Cache<PartKey, DecodedPart> decodedParts;
 
-    /** Inserts the patch that leads along each route to the context's version. Returns them with their row counts. */
-    static List<Segment> insertPatches(
-            StoreContext store,
-            CellTable table,
-            DefinitionInputs inputs,
-            ReadContext context,
-            Map<Segment, Route.Replay> routes) {
-        Map<ScanKey, List<ChunkScan.Part>> parts = new HashMap<>();
-        routes.forEach((segment, route) -> {
-            List<Long> labels = List.of(
-                    segment.id(), (long) segment.siteId(), route.source().version());
+    private record LayoutKey(String table, List<String> columns) {}
+
+    /** The chunks of a part compare by identity. */
+    private record PartKey(int siteId, String table, LogPart part) {}
+
+    private record DecodedPart(BlockLayout layout, List<ColumnBlock> blocks, long firstVersion, long lastVersion) {}
+
+    LogReplay(StoreContext store) {
+        this.store = store;
+        this.decodedParts = Caffeine.newBuilder()
+                .maximumWeight(store.settings.fragmentCacheBytes() / 4)
+                .<PartKey, DecodedPart>weigher((_, part) -> (int) Math.min(
+                        Integer.MAX_VALUE,
+                        ENTRY_OVERHEAD_BYTES
+                                + part.blocks().stream()
+                                        .mapToLong(ColumnBlock::getByteCount)
+                                        .sum()))
+                .expireAfterAccess(store.settings.subscriptionTimeout())
+                .executor(Runnable::run)
+                .build();
+    }
+
+    /** Returns the signed cells that lead along each update's route to the context's version. */
+    List<List<ColumnBatch>> computePatches(StoredAggregate aggregate, ReadContext context, List<Update> updates) {
+        String table = Objects.requireNonNull(aggregate.inputs.table());
+        Rollup rollup = Rollup.fromRows(aggregate.definition, WEIGHT);
+        Map<BlockLayout, PreparedRollup> rollups = new HashMap<>();
+        List<List<ColumnBatch>> patches = new ArrayList<>();
+        for (Update update : updates) {
+            Route.Replay route = (Route.Replay) update.route;
+            Map<BlockLayout, List<BlockRange>> ranges = new HashMap<>();
             for (LogPart part : route.log()) {
-
-                parts.computeIfAbsent(new ScanKey(part.columns(), segment.dates()), _ -> new ArrayList<>())
-                        .add(new ChunkScan.Part(labels, part.chunks()));
+                DecodedPart decoded = getSignedRows(
+                        new PartKey(update.partition.siteId, table, part),
+                        route.source().version(),
+                        context.version);
+                for (ColumnBlock block : decoded.blocks()) {
+                    ranges.computeIfAbsent(decoded.layout(), _ -> new ArrayList<>())
+                            .add(new BlockRange(block, route.changedDates()));
+                }
             }
-        });
-        TableSchema schema = store.catalog.getTable(Objects.requireNonNull(inputs.table()));
-        List<ChunkScan> scans = new ArrayList<>();
-        List<String> selects = new ArrayList<>();
-        try {
-            parts.forEach((key, scanParts) -> {
-                List<Column> columns =
-                        new ArrayList<>(List.of(CellTable.SEGMENT, Cells.SITE, SOURCE_VERSION, COMMIT_VERSION, WEIGHT));
-                key.columns()
-                        .forEach(name -> columns.add(
-                                new Column(name, schema.getColumn(name).type())));
-                scans.add(ChunkScan.openParts(columns, scanParts));
-                selects.add(selectSignedRows(scans.getLast(), inputs, key.dates(), context.version));
-            });
-            if (!selects.isEmpty()) {
-                table.insert(selectPatches(store.catalog, table.definition, context, selects), 0);
-            }
-        } finally {
-            scans.forEach(ChunkScan::close);
+            List<ColumnBatch> cells = new ArrayList<>();
+            ranges.forEach((layout, input) -> cells.addAll(
+                    rollups.computeIfAbsent(layout, _ -> new PreparedRollup(store, rollup, layout, context.references))
+                            .compute(input)));
+            patches.add(cells);
         }
-        return table.countRows(List.copyOf(routes.keySet()));
+        return patches;
     }
 
-    private static String selectSignedRows(ChunkScan scan, DefinitionInputs inputs, IntRanges dates, long version) {
-        Column dateColumn = inputs.dateColumn();
-        return """
-                SELECT "$segment", "$site", "$weight" * sign(%1$d - "$source_version") AS "$weight"%2$s FROM %3$s
-                WHERE "$commit_version" > least("$source_version", %1$d)
-                AND "$commit_version" <= greatest("$source_version", %1$d) AND %4$s""".formatted(
-                        version,
-                        Objects.requireNonNull(inputs.logColumns()).stream()
-                                .map(name -> ", " + SqlText.quoteIdentifier(name))
-                                .collect(Collectors.joining()),
-                        scan.getRelationSql(),
-                        dateColumn == null
-                                ? "true"
-                                : DateRanges.toPredicateSql(SqlText.quoteIdentifier(dateColumn.name()), dates));
+    private DecodedPart getSignedRows(PartKey key, long fromVersion, long toVersion) {
+        DecodedPart whole = decodedParts.get(key, _ -> decodePart(key, Long.MIN_VALUE, Long.MAX_VALUE));
+        return whole.firstVersion() > fromVersion && whole.lastVersion() <= toVersion
+                ? whole
+                : decodePart(key, fromVersion, toVersion);
     }
 
-    private static String selectPatches(
-            Catalog catalog, AggregateDefinition definition, ReadContext context, List<String> selects) {
-        String cellsSql = Rollup.fromRows(definition, WEIGHT)
-                .prependKeys(List.of(CellTable.SEGMENT, Cells.SITE))
-                .toSql(
-                        "(" + String.join(" UNION ALL ", selects) + ")",
-                        catalog,
-                        DefinitionInputs.getTableSql(context.references));
-        return "FROM (%s) WHERE %s".formatted(cellsSql, CellSql.toNonZeroSql(definition));
+    /** The rows outside the versions get the weight 0, and the others are negated if toVersion is the older one. */
+    private DecodedPart decodePart(PartKey key, long fromVersion, long toVersion) {
+        BlockLayout layout = layouts.get(new LayoutKey(key.table(), key.part().columns()), this::createLayout);
+        long low = Math.min(fromVersion, toVersion);
+        long high = Math.max(fromVersion, toVersion);
+        long sign = Long.compare(toVersion, fromVersion);
+        LongSummaryStatistics allVersions = new LongSummaryStatistics();
+        List<ColumnBlock> blocks = new ArrayList<>();
+        for (ColumnBatch batch : ColumnBatches.decode(key.part().chunks())) {
+            List<ColumnVector> columns = new ArrayList<>(batch.columns());
+            ColumnVector.Longs versions = (ColumnVector.Longs) columns.removeFirst();
+            ColumnVector.Longs weights = (ColumnVector.Longs) columns.getFirst();
+            IntStream.range(0, batch.rowCount()).mapToLong(versions::get).forEach(allVersions);
+            columns.set(
+                    0,
+                    ColumnVector.Longs.of(IntStream.range(0, batch.rowCount())
+                            .mapToLong(row ->
+                                    versions.get(row) > low && versions.get(row) <= high ? sign * weights.get(row) : 0)
+                            .toArray()));
+            blocks.add(layout.createBlock(key.siteId(), new ColumnBatch(batch.rowCount(), columns)));
+        }
+        return new DecodedPart(layout, blocks, allVersions.getMin(), allVersions.getMax());
+    }
+
+    private BlockLayout createLayout(LayoutKey key) {
+        TableSchema schema = store.catalog.getTable(key.table());
+        List<Column> columns = new ArrayList<>(List.of(WEIGHT));
+        key.columns()
+                .forEach(name ->
+                        columns.add(new Column(name, schema.getColumn(name).type())));
+        return store.layouts.createRowLayout(
+                columns, schema.findDateColumn().map(ColumnSchema::name).orElse(null));
     }
 }

@@ -7,11 +7,11 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * The chunks of small base segments, from their arrival until they are offered to the standby hub. Copying them needs
- * no SQL worker on either hub, so the standby keeps up while a burst occupies those.
+ * The chunks of small base segments, from their arrival until they are offered to the standby hub. They go with the offer,
+ * which saves the standby a round trip for each definition.
  */
 final class RecentTransfers {
-    /** A larger transfer is copied from its table, since the site links' format is slow to decode. */
+    /** A larger transfer is copied in pages, so that it does not delay the offers. */
     private static final int MAX_TRANSFER_BYTES = 256 << 10;
 
     /** This also bounds the size of one list of offers. */

@@ -4,8 +4,8 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.SqlText;
-import dev.carpool.core.aggregate.LookupJoins;
 import dev.carpool.core.catalog.ColumnSchema;
+import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Lookup;
@@ -24,6 +24,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +41,7 @@ final class ReferenceCorrections {
     private final StoreContext store;
     private final StoredAggregate cover;
 
-    /** Held during statements, so that concurrent fragments copy the affected cells once. */
+    /** Held during scans, so that concurrent fragments copy the affected cells once. */
     private final ReentrantLock lock = new ReentrantLock();
 
     private final Map<Difference, AffectedCells> affectedCells = new HashMap<>();
@@ -56,12 +57,12 @@ final class ReferenceCorrections {
         final CellTable table = new CellTable(store, cover.definition, cover.inputs.dateKey());
         private final Map<Long, Segment> segments = new ConcurrentHashMap<>();
         private final AtomicInteger readerCount = new AtomicInteger();
-        private final String inputSuffixSql;
+        private final Expression isAffected;
         private volatile long usedNanos = System.nanoTime();
         private boolean hasFailed;
 
-        private AffectedCells(String inputSuffixSql) {
-            this.inputSuffixSql = inputSuffixSql;
+        private AffectedCells(Expression isAffected) {
+            this.isAffected = isAffected;
         }
 
         /** Returns the copies of some of the cover's segments. */
@@ -116,17 +117,17 @@ final class ReferenceCorrections {
             }
             AffectedCells cells = affectedCells.get(difference);
             if (cells == null) {
-                String suffixSql = store.workers
-                        .call(0, () -> selectAffectedRows(difference, scan, baseline))
+                Expression isAffected = store.workers
+                        .call(0, () -> findAffectedCondition(difference, scan, baseline))
                         .orElse(null);
-                if (suffixSql == null) {
+                if (isAffected == null) {
                     baselineVersion = scan.version();
                     return null;
                 }
-                cells = new AffectedCells(suffixSql);
+                cells = new AffectedCells(isAffected);
                 affectedCells.put(difference, cells);
             }
-            if (cells.hasFailed || !copySegments(cells, scan)) {
+            if (cells.hasFailed || !copySegments(cells, scan, baseline)) {
                 baselineVersion = scan.version();
                 return null;
             }
@@ -138,7 +139,7 @@ final class ReferenceCorrections {
     }
 
     void dropIdle() {
-        drop(cells -> System.nanoTime() - cells.usedNanos > IDLE_TIMEOUT_NANOS);
+        drop(cells -> System.nanoTime() - cells.usedNanos > IDLE_TIMEOUT_NANOS || cells.table.hasFailedBlock());
     }
 
     void dropAll() {
@@ -164,37 +165,51 @@ final class ReferenceCorrections {
     }
 
     /**
-     * Returns the joins and the WHERE clause that follow an input with the alias i; nothing if too many keys changed.
-     * Keys are evaluated at the baseline: where no key there has changed, no nested lookup has either.
+     * Returns the condition that selects the affected cells; nothing if too many keys changed. The caller evaluates
+     * keys at the baseline: where no key there has changed, no nested lookup has either.
      */
-    private Optional<String> selectAffectedRows(Difference difference, FragmentScan scan, FragmentScan baseline) {
-        LookupJoins joins = new LookupJoins(store.catalog, DefinitionInputs.getTableSql(baseline.references()));
-        List<String> conditions = new ArrayList<>(List.of("false"));
+    private Optional<Expression> findAffectedCondition(
+            Difference difference, FragmentScan scan, FragmentScan baseline) {
+        List<Expression> conditions = new ArrayList<>();
         for (Join join : difference.changeVersions().keySet()) {
             // Selecting by the first column of a composite key takes a superset.
             TableSchema table = store.catalog.getTable(join.table());
             ColumnSchema keyColumn = table.getColumn(table.primaryKey().getFirst());
-            List<String> changedKeys = store.database.query(
+            List<Expression> changedKeys = store.database.query(
                     "SELECT DISTINCT CAST(%1$s AS VARCHAR) FROM ((FROM %2$s EXCEPT FROM %3$s) UNION ALL (FROM %3$s EXCEPT FROM %2$s)) LIMIT %4$d"
                             .formatted(
                                     SqlText.quoteIdentifier(keyColumn.name()),
                                     getRelationSql(scan, table),
                                     getRelationSql(baseline, table),
                                     MAX_CHANGED_KEYS + 1),
-                    row -> Expressions.toSql(new Expression.Literal(row.getString(1), keyColumn.type())));
+                    row -> new Expression.Literal(row.getString(1), keyColumn.type()));
             if (changedKeys.size() > MAX_CHANGED_KEYS) {
                 return Optional.empty();
             }
             if (!changedKeys.isEmpty()) {
-                conditions.add(
-                        "%s IN (%s)".formatted(joins.toSql(join.key().getFirst()), String.join(", ", changedKeys)));
+                List<Expression> arguments = new ArrayList<>(changedKeys);
+                arguments.addFirst(join.key().getFirst());
+                conditions.add(createCondition(
+                        "in", "({0} IN (%s))".formatted(joinPlaceholders(1, arguments.size(), ", ")), arguments));
             }
         }
-        return Optional.of(joins.getJoinsSql() + " WHERE " + String.join(" OR ", conditions));
+        return Optional.of(
+                conditions.isEmpty()
+                        ? new Expression.Literal("false", SqlType.BOOLEAN)
+                        : createCondition(
+                                "or", "(%s)".formatted(joinPlaceholders(0, conditions.size(), " OR ")), conditions));
+    }
+
+    private static Expression createCondition(String name, String template, List<Expression> arguments) {
+        return new Expression.Call(name, template, arguments, SqlType.BOOLEAN, false);
+    }
+
+    private static String joinPlaceholders(int start, int end, String separator) {
+        return IntStream.range(start, end).mapToObj(index -> "{" + index + "}").collect(Collectors.joining(separator));
     }
 
     /** Copies all base segments at once, since other fragments follow. Returns whether the copy is small enough. */
-    private boolean copySegments(AffectedCells cells, FragmentScan scan) {
+    private boolean copySegments(AffectedCells cells, FragmentScan scan, FragmentScan baseline) {
         if (cells.segments.keySet().containsAll(Segment.getIds(scan.segments()))) {
             return true;
         }
@@ -203,17 +218,18 @@ final class ReferenceCorrections {
                     .distinct()
                     .filter(segment -> !cells.segments.containsKey(segment.id()))
                     .toList();
+            PreparedRollup copy = new PreparedRollup(
+                    store,
+                    CellMerges.createRollup(cover.definition, List.of(cells.isAffected)),
+                    cover.table.layout,
+                    baseline.references());
             cells.hasFailed = true;
-            List<Segment> copies = store.workers.call(0, () -> {
-                cells.table.insert(
-                        "SELECT i.* FROM %s i%s"
-                                .formatted(
-                                        CellSql.selectRows(cover.table, missing, IntRanges.ALL), cells.inputSuffixSql),
-                        0);
-                return cells.table.countRows(missing);
-            });
+            List<Segment> copies = store.workers.callEach(
+                    missing,
+                    segment -> cells.table.addBatches(
+                            segment, copy.compute(cover.table.selectRows(List.of(segment), IntRanges.ALL))));
             cells.hasFailed = false;
-            copies.forEach(copy -> cells.segments.put(copy.id(), copy));
+            copies.forEach(segment -> cells.segments.put(segment.id(), segment));
             return Segment.countRows(copies) <= MAX_AFFECTED_SHARE * Segment.countRows(missing);
         }
     }
@@ -225,7 +241,7 @@ final class ReferenceCorrections {
                     Map.copyOf(affectedCells).entrySet()) {
                 if (entry.getValue().readerCount.get() == 0 && isObsolete.test(entry.getValue())) {
                     affectedCells.remove(entry.getKey());
-                    store.workers.run(0, entry.getValue().table::drop);
+                    entry.getValue().table.drop();
                 }
             }
         } finally {

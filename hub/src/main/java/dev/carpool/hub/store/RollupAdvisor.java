@@ -53,14 +53,15 @@ final class RollupAdvisor {
         }
     }
 
-    synchronized boolean isBuildDue(long coverRowCount) {
-        return scannedRowsByKeys.values().stream().mapToLong(rows -> rows).sum()
+    /** Without canLookUp, only the candidates that need no reference table count. */
+    synchronized boolean isBuildDue(long coverRowCount, boolean canLookUp) {
+        return streamCandidates(canLookUp).mapToLong(Map.Entry::getValue).sum()
                 >= BUILD_COST_IN_SCANS * Math.max(1, coverRowCount);
     }
 
     /**
      * Returns the roll-up that would have saved the most, widened by other candidates while it stays small; null if it
-     * is nearly as large as the cover, or needs lookups that the caller cannot make.
+     * is nearly as large as the cover. A build must be due.
      *
      * @param canLookUp whether the reference tables are at hand
      * @param sizeRatio estimates the cells of a roll-up for each cell of the cover
@@ -69,14 +70,11 @@ final class RollupAdvisor {
     AggregateDefinition chooseRollup(boolean canLookUp, ToDoubleFunction<AggregateDefinition> sizeRatio) {
         List<Set<Expression>> candidates;
         synchronized (this) {
-            candidates = scannedRowsByKeys.entrySet().stream()
+            candidates = streamCandidates(canLookUp)
                     .sorted(Map.Entry.<Set<Expression>, Long>comparingByValue().reversed())
                     .map(Map.Entry::getKey)
                     .limit(1 + MAX_WIDENING_TRIALS)
                     .toList();
-            if (!canLookUp && needsLookups(candidates.getFirst())) {
-                return null;
-            }
             scannedRowsByKeys.remove(candidates.getFirst());
         }
         Set<Expression> keys = candidates.getFirst();
@@ -90,9 +88,7 @@ final class RollupAdvisor {
         double maxRatio = Math.clamp(2 * ratio, NEGLIGIBLE_SIZE_RATIO, MAX_SIZE_RATIO);
         for (Set<Expression> candidate : candidates) {
             Set<Expression> union = new HashSet<>(keys);
-            if (union.addAll(candidate)
-                    && (canLookUp || !needsLookups(union))
-                    && sizeRatio.applyAsDouble(define(union)) <= maxRatio) {
+            if (union.addAll(candidate) && sizeRatio.applyAsDouble(define(union)) <= maxRatio) {
                 keys = union;
             }
         }
@@ -100,6 +96,10 @@ final class RollupAdvisor {
             scannedRowsByKeys.keySet().removeIf(keys::containsAll);
         }
         return define(keys);
+    }
+
+    private Stream<Map.Entry<Set<Expression>, Long>> streamCandidates(boolean canLookUp) {
+        return scannedRowsByKeys.entrySet().stream().filter(entry -> canLookUp || !needsLookups(entry.getKey()));
     }
 
     private boolean needsLookups(Set<Expression> keys) {
@@ -113,7 +113,9 @@ final class RollupAdvisor {
                 cover.source(),
                 cover.predicate(),
                 List.copyOf(keys),
-                cover.measures().stream().filter(Measure::isAdditive).toList());
+                cover.measures().stream()
+                        .filter(measure -> measure.kind() != Measure.Kind.COUNT_DISTINCT)
+                        .toList());
     }
 
     /** Adds the coarsest values that an expression needs. Those that the site and the date determine are free. */

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  * An immutable set of rows of a {@link CellTable}, all of one site. A base segment holds the cells of a partition at
  * some version. A patch holds signed differences if the definition is additive, and otherwise replacement cells.
  *
- * @param id the label of the rows in this hub's table
+ * @param id the key of its blocks in this hub's table
  * @param globalId the same in the copies that other hubs hold
  * @param dates a superset of the dates of the rows
  */

@@ -2,20 +2,22 @@ package dev.carpool.hub.store;
 
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
- * Runs the store's DuckDB statements on a bounded pool, cheap work first. A task is ordered by its submission time plus
+ * Runs the store's decoding and scans on a bounded pool, cheap work first. A task is ordered by its submission time plus
  * a delay that grows with its cost, so expensive work cannot starve. Each queued task has a blocked caller, so
  * admission bounds the queue.
  */
 final class SqlWorkers implements AutoCloseable {
-    private static final long DELAY_NANOS_PER_ROW = 2_000;
+    private static final long DELAY_NANOS_PER_ROW = 500;
     private static final long MAX_DELAY_NANOS = Duration.ofSeconds(60).toNanos();
 
     private final long startNanos = System.nanoTime();
@@ -43,11 +45,12 @@ final class SqlWorkers implements AutoCloseable {
         return await(submit(inputRowCount, work));
     }
 
-    void run(long inputRowCount, Runnable work) {
-        call(inputRowCount, () -> {
-            work.run();
-            return true;
-        });
+    /** Runs a task for each input, ahead of scans, and blocks until all have ended, even if one fails. */
+    <T, R> List<R> callEach(List<T> inputs, Function<T, R> work) {
+        List<CompletableFuture<R>> results =
+                inputs.stream().map(input -> submit(0, () -> work.apply(input))).toList();
+        await(CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new)));
+        return results.stream().map(CompletableFuture::join).toList();
     }
 
     /** Returns how many more tasks would start at once. */

@@ -12,17 +12,17 @@ import dev.carpool.hub.store.StandbyProtocol.OfferList;
 import dev.carpool.hub.store.StandbyProtocol.OfferRequest;
 import dev.carpool.hub.store.StandbyProtocol.PartitionOffer;
 import dev.carpool.hub.store.StoredAggregate.Pin;
-import dev.carpool.storage.ChunkScan;
 import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.rpc.RpcCaller;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
@@ -43,7 +43,6 @@ final class StandbyCopier {
     private static final Duration ACTIVE_DELAY = Duration.ofMillis(20);
     private static final Duration ACTIVE_PERIOD = Duration.ofSeconds(2);
     private static final Duration PAGE_TIMEOUT = Duration.ofMinutes(2);
-    private static final int PAGE_ROWS = 2_000_000;
 
     private final StoreContext store;
     private final AggregateRegistry registry;
@@ -144,7 +143,7 @@ final class StandbyCopier {
         });
     }
 
-    /** Returns whether the offer has its chunks, and was adopted. They load like a transfer from the site. */
+    /** Returns whether the offer has its chunks, and was adopted. */
     private boolean adoptChunks(AggregateDefinition definition, PartitionOffer offer) {
         List<byte[]> chunks = offer.chunks();
         if (chunks == null) {
@@ -158,9 +157,7 @@ final class StandbyCopier {
                 return false;
             }
             aggregate.register(segments);
-            if (Segment.countRows(segments) > 0) {
-                aggregate.loader.add(segments.getFirst(), chunks);
-            }
+            aggregate.table.addCopy(segments.getFirst(), chunks);
             adoptSegments(aggregate, offer, segments);
             return true;
         }
@@ -199,7 +196,7 @@ final class StandbyCopier {
             }
             pins.add(aggregate.pin(List.copyOf(missing.values())));
             aggregate.register(List.copyOf(missing.values()));
-            copySegments(aggregate.table, missing);
+            copySegments(aggregate.table, List.copyOf(missing.values()));
             copies.forEach((offer, segments) -> adoptSegments(aggregate, offer, segments));
         } finally {
             pins.forEach(Pin::close);
@@ -215,45 +212,31 @@ final class StandbyCopier {
                 .orElseGet(() -> missing.computeIfAbsent(remote, _ -> remote.withId(store.sequence.incrementAndGet())));
     }
 
-    private void copySegments(CellTable table, Map<Segment, Segment> localByRemote) {
-        Map<Segment, Segment> batch = new HashMap<>();
-        for (Map.Entry<Segment, Segment> entry : localByRemote.entrySet()) {
-            if (Segment.countRows(batch.keySet()) + entry.getKey().rowCount() > PAGE_ROWS) {
-                copyBatch(table, batch);
-                batch.clear();
+    private void copySegments(CellTable table, List<Segment> segments) {
+        Deque<Segment> remaining = segments.stream()
+                .filter(segment -> segment.rowCount() > 0)
+                .collect(Collectors.toCollection(ArrayDeque::new));
+        List<byte[]> chunks = new ArrayList<>();
+        while (!remaining.isEmpty()) {
+            CellRequest request = new CellRequest(
+                    table.definition, remaining.stream().map(Segment::globalId).toList(), chunks.size());
+            for (List<byte[]> added : SqlWorkers.await(
+                            peer.get().call(StandbyProtocol.READ_CELLS, request, PAGE_TIMEOUT))
+                    .chunksBySegment()) {
+                added.forEach(ChunkCodec::verifyChecksum);
+                chunks.addAll(added);
+                if (ChunkCodec.getRowCount(chunks) == remaining.getFirst().rowCount()) {
+                    table.addCopy(remaining.removeFirst(), List.copyOf(chunks));
+                    chunks.clear();
+                } else if (added.isEmpty()) {
+                    throw new CarpoolException(
+                            ErrorCode.DATA_CORRUPTED,
+                            "The peer's chunks do not match its offer: rowCount=%d, expectedRowCount=%d"
+                                    .formatted(
+                                            ChunkCodec.getRowCount(chunks),
+                                            remaining.getFirst().rowCount()));
+                }
             }
-            batch.put(entry.getKey(), entry.getValue());
-        }
-        copyBatch(table, batch);
-    }
-
-    private void copyBatch(CellTable table, Map<Segment, Segment> localByRemote) {
-        long rowCount = Segment.countRows(localByRemote.keySet());
-        if (rowCount == 0) {
-            return;
-        }
-        Set<Long> globalIds =
-                localByRemote.keySet().stream().map(Segment::globalId).collect(Collectors.toSet());
-        String mapping = localByRemote.entrySet().stream()
-                .map(entry -> "(%d, %d)"
-                        .formatted(entry.getKey().id(), entry.getValue().id()))
-                .collect(Collectors.joining(", "));
-        int pageCount = Math.toIntExact(Math.ceilDiv(rowCount, PAGE_ROWS));
-        for (int pageIndex = 0; pageIndex < pageCount; pageIndex++) {
-            CellRequest request = new CellRequest(table.definition, globalIds, pageIndex, pageCount);
-            List<byte[]> chunks = SqlWorkers.await(peer.get().call(StandbyProtocol.READ_CELLS, request, PAGE_TIMEOUT))
-                    .chunks();
-            try (ChunkScan scan = ChunkScan.open(table.getColumns(), chunks)) {
-                String selectSql =
-                        "SELECT local_id, page.* EXCLUDE (%1$s) FROM %2$s page JOIN (VALUES %3$s) ids(remote_id, local_id) ON %1$s = remote_id"
-                                .formatted(CellTable.SEGMENT_SQL, scan.getRelationSql(), mapping);
-                store.workers.run(rowCount / pageCount, () -> table.insert(selectSql, ChunkCodec.getRowCount(chunks)));
-            }
-        }
-        List<Segment> expected = List.copyOf(localByRemote.values());
-        if (!store.workers.call(0, () -> table.countRows(expected)).equals(expected)) {
-            throw new CarpoolException(
-                    ErrorCode.SNAPSHOT_TOO_OLD, "The peer no longer has the offered segments: globalIds=" + globalIds);
         }
     }
 }

@@ -15,7 +15,7 @@ final class StandbyProtocol {
     static final RpcMethod<OfferRequest, OfferList> LIST_OFFERS =
             new RpcMethod<>(96, "store.list_offers", OfferRequest.class, OfferList.class, Priority.DELTA);
     static final RpcMethod<CellRequest, CellPage> READ_CELLS =
-            new RpcMethod<>(97, "store.read_cells", CellRequest.class, CellPage.class, Priority.BULK);
+            new RpcMethod<>(98, "store.read_chunks", CellRequest.class, CellPage.class, Priority.BULK);
 
     private StandbyProtocol() {}
 
@@ -67,9 +67,9 @@ final class StandbyProtocol {
         }
     }
 
-    /** Selects the rows of some segments whose hash modulo pageCount is pageIndex. */
-    record CellRequest(AggregateDefinition definition, Set<Long> globalIds, int pageIndex, int pageCount) {}
+    /** Asks for the chunks of some segments, in order, after the first skippedChunkCount of the first segment. */
+    record CellRequest(AggregateDefinition definition, List<Long> globalIds, int skippedChunkCount) {}
 
-    /** The columns of the cell table, with the offering hub's segment ids. Segments that are gone have no rows. */
-    record CellPage(List<byte[]> chunks) {}
+    /** The chunks of a prefix of the requested segments. The last segment may be incomplete. */
+    record CellPage(List<List<byte[]>> chunksBySegment) {}
 }

@@ -1,9 +1,7 @@
 package dev.carpool.hub.store;
 
-import dev.carpool.core.IntRanges;
-import dev.carpool.core.SqlText;
-import dev.carpool.core.catalog.SqlType;
-import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
 import dev.carpool.hub.store.StandbyProtocol.AggregateOffer;
 import dev.carpool.hub.store.StandbyProtocol.CellPage;
 import dev.carpool.hub.store.StandbyProtocol.CellRequest;
@@ -12,15 +10,18 @@ import dev.carpool.hub.store.StandbyProtocol.OfferList;
 import dev.carpool.hub.store.StandbyProtocol.OfferRequest;
 import dev.carpool.hub.store.StandbyProtocol.PartitionOffer;
 import dev.carpool.hub.store.StoredAggregate.Pin;
-import dev.carpool.storage.ChunkIo;
 import dev.carpool.transport.rpc.RpcHandlers;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.Collectors;
 
 /** Serves this hub's partitions to the {@link StandbyCopier} of another hub. */
 final class StandbyService {
+    private static final int PAGE_BYTES = 8 << 20;
+
     private final long epoch = ThreadLocalRandom.current().nextLong();
     private final StoreContext store;
     private final AggregateRegistry registry;
@@ -72,28 +73,33 @@ final class StandbyService {
                         .toList());
     }
 
+    /** Throws SNAPSHOT_TOO_OLD if a segment is gone. Recent transfers go out as they arrived, without a worker. */
     private CellPage readCells(CellRequest request) {
         try (AggregateRegistry.Handle handle = registry.open(request.definition(), 0);
-                Pin pin = handle.getAggregate().pinByGlobalId(request.globalIds())) {
-            if (pin.segments.isEmpty()) {
-                return new CellPage(List.of());
+                Pin pin = handle.getAggregate().pinByGlobalId(Set.copyOf(request.globalIds()))) {
+            Map<Long, Segment> segments = new HashMap<>();
+            pin.segments.forEach(segment -> segments.put(segment.globalId(), segment));
+            List<List<byte[]>> page = new ArrayList<>();
+            long byteCount = 0;
+            for (int index = 0; index < request.globalIds().size() && byteCount < PAGE_BYTES; index++) {
+                Segment segment = segments.get(request.globalIds().get(index));
+                if (segment == null) {
+                    throw new CarpoolException(
+                            ErrorCode.SNAPSHOT_TOO_OLD,
+                            "The hub no longer has an offered segment: globalId="
+                                    + request.globalIds().get(index));
+                }
+                List<StoredBlock> blocks = handle.getAggregate().table.getBlocks(segment);
+                List<byte[]> chunks = new ArrayList<>();
+                for (int block = index == 0 ? request.skippedChunkCount() : 0;
+                        block < blocks.size() && byteCount < PAGE_BYTES;
+                        block++) {
+                    chunks.add(blocks.get(block).toChunk(store.workers));
+                    byteCount += chunks.getLast().length;
+                }
+                page.add(chunks);
             }
-            handle.getAggregate().awaitLoaded(pin.segments);
-            CellTable table = handle.getAggregate().table;
-            String hashedColumns = table.getColumns().stream()
-                    .limit(2L + request.definition().keys().size())
-                    .map(column -> SqlText.quoteIdentifier(column.name()))
-                    .collect(Collectors.joining(", "));
-            String sql = "FROM %s WHERE hash(%s) %% %d = %d"
-                    .formatted(
-                            CellSql.selectRows(table, pin.segments, IntRanges.ALL),
-                            hashedColumns,
-                            request.pageCount(),
-                            request.pageIndex());
-            List<SqlType> types = table.getColumns().stream().map(Column::type).toList();
-            return new CellPage(store.workers.call(
-                    Segment.countRows(pin.segments) / request.pageCount(),
-                    () -> store.database.call(connection -> ChunkIo.export(connection, sql, types))));
+            return new CellPage(page);
         }
     }
 }

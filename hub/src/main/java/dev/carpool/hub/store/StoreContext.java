@@ -1,14 +1,10 @@
 package dev.carpool.hub.store;
 
-import dev.carpool.core.CarpoolException;
-import dev.carpool.core.ErrorCode;
-import dev.carpool.core.SqlText;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.hub.link.ReferenceStore;
 import dev.carpool.hub.link.SiteGateway;
 import dev.carpool.storage.Database;
-import java.io.IOException;
-import java.nio.file.Files;
+import dev.carpool.storage.columnar.ColumnAggregator;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,8 +13,11 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** The services that all aggregates of a hub share. */
 final class StoreContext implements AutoCloseable {
-    /** The attached database that holds the cells. */
-    static final String SCHEMA = "\"$cells\"";
+    /** The directory of spilled cells, under the hub's data directory. */
+    static final String SPILL_DIRECTORY_NAME = "cells";
+
+    /** Earlier releases kept the cells in this file, and left it behind after a crash. */
+    private static final String OBSOLETE_FILE_NAME = "cells.duckdb";
 
     final Catalog catalog;
     final StoreSettings settings;
@@ -26,17 +25,21 @@ final class StoreContext implements AutoCloseable {
     final SiteGateway gateway;
     final ReferenceStore references;
     final SqlWorkers workers;
+    final BlockMemory memory;
+    final ColumnAggregator aggregator;
+    final PatchedCells patchedCells;
+    final BlockLayouts layouts = new BlockLayouts();
     final RecentTransfers recentTransfers = new RecentTransfers();
 
     /** Runs each task on a new virtual thread, which may block. */
     final Executor executor = task -> Thread.ofVirtual().name("aggregate-store").start(task);
 
-    /** Names tables and segments, and orders the offers to other hubs. */
+    /** Names segments, and orders the offers to other hubs. */
     final AtomicLong sequence = new AtomicLong();
 
     private final Map<Integer, SiteTimeline> timelines = new ConcurrentHashMap<>();
 
-    /** Cells can be recomputed, so their file in {@code directory} has no write-ahead log, and starts empty. */
+    /** {@code database} has the reference tables. Cells can be recomputed, so the store starts empty. */
     StoreContext(
             Catalog catalog,
             StoreSettings settings,
@@ -49,17 +52,11 @@ final class StoreContext implements AutoCloseable {
         this.database = database;
         this.gateway = gateway;
         this.references = references;
-        Path file = directory.resolve(HubAggregateStore.CELL_FILE_NAME);
-        try {
-            Files.createDirectories(directory);
-            Files.deleteIfExists(file);
-        } catch (IOException e) {
-            throw new CarpoolException(ErrorCode.IO_ERROR, "Cannot replace %s: %s".formatted(file, e), e);
-        }
-        database.execute("ATTACH %s AS %s (RECOVERY_MODE 'no_wal_writes', STORAGE_VERSION 'v1.5.0')"
-                .formatted(SqlText.quoteLiteral(file.toString()), SCHEMA));
-        // Otherwise a large insert runs a checkpoint as it commits, for which all other writers wait.
-        database.execute("SET checkpoint_threshold = '1TB'");
+        BlockMemory.deleteFile(directory.resolve(OBSOLETE_FILE_NAME));
+        this.memory = new BlockMemory(directory.resolve(SPILL_DIRECTORY_NAME), settings.memoryBytes());
+        this.aggregator = new ColumnAggregator(
+                database, catalog, settings.fragmentCacheBytes() / 2, settings.getMaxAggregationBytes());
+        this.patchedCells = new PatchedCells(this);
         this.workers = new SqlWorkers(settings.workerCount());
     }
 
@@ -70,5 +67,6 @@ final class StoreContext implements AutoCloseable {
     @Override
     public void close() {
         workers.close();
+        memory.close();
     }
 }

@@ -8,25 +8,33 @@ import java.time.Duration;
  * The limits of a hub's aggregate store. docs/configuration.md describes the settings.
  *
  * @param isRetaining whether aggregates outlive their leases
- * @param budgetBytes the limit on the estimated size of retained cells and derived roll-ups
+ * @param budgetBytes the limit on the size of retained cells and derived roll-ups
+ * @param memoryBytes the part of them that stays on the heap
  * @param history how long a site's change log is kept
  * @param subscriptionTimeout how long a column stays in the change log after a read last needed it
  * @param minRollupCells the smallest scan whose result is worth keeping apart from recent changes
- * @param checkpointGrowthBytes the growth of the cells, in memory or on disk, that makes a checkpoint due
  */
 record StoreSettings(
         boolean isRetaining,
         int workerCount,
         long budgetBytes,
+        long memoryBytes,
         long fragmentCacheBytes,
         Duration history,
         Duration subscriptionTimeout,
-        long minRollupCells,
-        Duration checkpointInterval,
-        long checkpointGrowthBytes) {
-    /** Returns the number of statements, at most maxCount, among which to divide a scan of rowCount cells. */
-    int getSplitCount(long rowCount, int maxCount) {
-        return Math.clamp(rowCount / (3 * minRollupCells), 1, Math.max(1, maxCount));
+        long minRollupCells) {
+    /** A task of this size takes tens of milliseconds, which bounds the wait of a small one behind it. */
+    private static final int MAX_TASK_ROWS = 16_000_000;
+
+    /** Returns the number of tasks among which to divide a scan of rowCount cells. */
+    int getSplitCount(long rowCount, int idleWorkerCount) {
+        return (int) Math.max(
+                Math.ceilDiv(rowCount, MAX_TASK_ROWS), Math.min(rowCount / (10 * minRollupCells), idleWorkerCount));
+    }
+
+    /** Returns the size of one worker's groups above which it leaves a roll-up to DuckDB, which can spill. */
+    long getMaxAggregationBytes() {
+        return memoryBytes / 2 / workerCount;
     }
 
     static StoreSettings from(Settings settings) {
@@ -36,14 +44,13 @@ record StoreSettings(
                         "retention.worker_count",
                         Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 16))),
                 settings.getLong("retention.budget_mib", 32_768) << 20,
+                settings.getLong("retention.memory_mib", (Runtime.getRuntime().maxMemory() / 2) >> 20) << 20,
                 settings.getLong(
                                 "retention.fragment_cache_mib",
-                                (Runtime.getRuntime().maxMemory() / 8) >> 20)
+                                (Runtime.getRuntime().maxMemory() / 16) >> 20)
                         << 20,
                 Duration.ofSeconds(settings.getLong("retention.history_s", 3600)),
                 Duration.ofSeconds(settings.getLong("retention.subscription_timeout_s", 600)),
-                settings.getLong("retention.min_rollup_cells", 200_000),
-                Duration.ofMinutes(1),
-                256L << 20);
+                settings.getLong("retention.min_rollup_cells", 200_000));
     }
 }

@@ -6,7 +6,6 @@ import dev.carpool.core.aggregate.Slice;
 import dev.carpool.hub.store.Partition.Revision;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,7 +14,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +27,6 @@ final class StoredAggregate {
     final AggregateDefinition definition;
     final DefinitionInputs inputs;
     final CellTable table;
-    final SegmentLoader loader;
 
     private final StoreContext store;
     private final Map<Integer, List<Partition>> partitionsBySite = new HashMap<>();
@@ -66,7 +63,6 @@ final class StoredAggregate {
         this.definition = definition;
         this.inputs = DefinitionInputs.of(definition, store.catalog);
         this.table = new CellTable(store, definition, inputs.dateKey());
-        this.loader = new SegmentLoader(table, store.workers);
     }
 
     /** Starts to fetch the sites and dates that are neither held nor in flight, and attaches to those in flight. */
@@ -152,14 +148,21 @@ final class StoredAggregate {
         segments.forEach(segment -> storedSegments.put(segment.id(), segment));
     }
 
-    /** Blocks until segments are in the table. If one failed to load, its revisions are forgotten and this throws. */
-    void awaitLoaded(List<Segment> segments) {
-        try {
-            loader.awaitLoaded(segments);
-        } catch (RuntimeException e) {
-            segments.stream().filter(loader::hasFailed).forEach(this::discard);
-            throw e;
+    /**
+     * Forgets the revisions that have lost rows, so that the next read fetches them. One unreadable spill file casts
+     * doubt on the others, so their revisions go too. Returns whether any rows were lost.
+     */
+    synchronized boolean discardLostRevisions() {
+        if (!table.hasFailedBlock()) {
+            return false;
         }
+        visitPartitions((partition, _) -> partition
+                .revisions
+                .values()
+                .removeIf(revision -> revision.segments().stream()
+                        .flatMap(segment -> table.getBlocks(segment).stream())
+                        .anyMatch(block -> block.hasFailed() || block.isSpilled())));
+        return true;
     }
 
     /** Substitutes a merged segment for its inputs in each revision that has them all. */
@@ -177,14 +180,6 @@ final class StoredAggregate {
         });
     }
 
-    private synchronized void discard(Segment segment) {
-        getPartitions(segment.siteId())
-                .forEach(partition -> partition
-                        .revisions
-                        .values()
-                        .removeIf(revision -> revision.segments().contains(segment)));
-    }
-
     /** Returns an open pin. The segments are in a revision or another pin, so they are still stored. */
     synchronized Pin pin(List<Segment> segments) {
         Pin pin = new Pin(segments);
@@ -192,12 +187,12 @@ final class StoredAggregate {
         return pin;
     }
 
-    /** Pins the base segments of the newest revisions that have rows and are loaded. */
+    /** Pins the base segments of the newest revisions that have rows, and are decoded and in use. */
     synchronized Pin pinBaseSegments() {
         List<Segment> bases = new ArrayList<>();
         visitPartitions((_, newest) -> bases.add(newest.segments().getFirst()));
         return pin(bases.stream()
-                .filter(base -> base.rowCount() > 0 && loader.isLoaded(base))
+                .filter(base -> base.rowCount() > 0 && table.isActive(base))
                 .toList());
     }
 
@@ -246,8 +241,8 @@ final class StoredAggregate {
         });
     }
 
-    /** Removes and returns the segments that nothing refers to, if isWorthRemoving accepts them. */
-    synchronized List<Segment> takeGarbage(Predicate<Collection<Segment>> isWorthRemoving) {
+    /** Removes and returns the segments that nothing refers to. */
+    synchronized List<Segment> takeGarbage() {
         Map<Long, Segment> garbage = new HashMap<>(storedSegments);
         Stream<List<Segment>> revisions = partitionsBySite.values().stream()
                 .flatMap(List::stream)
@@ -258,15 +253,8 @@ final class StoredAggregate {
         Stream.concat(revisions, pins.stream().map(pin -> pin.segments))
                 .flatMap(List::stream)
                 .forEach(segment -> garbage.remove(segment.id()));
-        if (garbage.isEmpty() || !isWorthRemoving.test(garbage.values())) {
-            return List.of();
-        }
         storedSegments.keySet().removeAll(garbage.keySet());
         return List.copyOf(garbage.values());
-    }
-
-    synchronized long getStoredRowCount() {
-        return Segment.countRows(storedSegments.values());
     }
 
     synchronized boolean isEmpty() {

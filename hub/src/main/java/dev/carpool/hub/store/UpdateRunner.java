@@ -5,20 +5,21 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.hub.link.SiteGateway.Transfer;
 import dev.carpool.transport.codec.ChunkCodec;
+import dev.carpool.transport.codec.ColumnBatch;
 import io.micrometer.core.instrument.Metrics;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 
 /** Runs the updates of aggregates: transfers from sites, and replays of their change logs. */
 final class UpdateRunner {
 
     private final StoreContext store;
+    private final LogReplay logReplay;
 
     UpdateRunner(StoreContext store) {
         this.store = store;
+        this.logReplay = new LogReplay(store);
     }
 
     /** Starts updates that share a context, and returns at once. */
@@ -90,7 +91,7 @@ final class UpdateRunner {
                 source.isEmpty(),
                 ChunkCodec.getRowCount(transfer.chunks()));
         if (segment.rowCount() > 0) {
-            aggregate.loader.add(segment, transfer.chunks());
+            aggregate.table.addTransfer(segment, transfer.chunks());
         }
         if (segment.isBase()) {
             update.partition.transferBytes = countBytes(transfer);
@@ -102,24 +103,16 @@ final class UpdateRunner {
     }
 
     private void replay(StoredAggregate aggregate, List<Update> updates) {
-        Map<Segment, Route.Replay> routes = new LinkedHashMap<>();
-        for (Update update : updates) {
-            Route.Replay route = (Route.Replay) update.route;
-            routes.put(
-                    Segment.create(
-                            store.sequence.incrementAndGet(), update.partition.siteId, route.changedDates(), false, 0),
-                    route);
-        }
-        List<Segment> patches = store.workers.call(
-                0,
-                () -> LogReplay.insertPatches(
-                        store, aggregate.table, aggregate.inputs, updates.getFirst().context, routes));
+        List<List<ColumnBatch>> patches =
+                store.workers.call(0, () -> logReplay.computePatches(aggregate, updates.getFirst().context, updates));
         for (int index = 0; index < updates.size(); index++) {
             Update update = updates.get(index);
-            aggregate.publish(
-                    update,
-                    update.incarnation,
-                    append(((Route.Replay) update.route).source().segments(), patches.get(index)));
+            Route.Replay route = (Route.Replay) update.route;
+            Segment patch = aggregate.table.addBatches(
+                    Segment.create(
+                            store.sequence.incrementAndGet(), update.partition.siteId, route.changedDates(), false, 0),
+                    patches.get(index));
+            aggregate.publish(update, update.incarnation, append(route.source().segments(), patch));
         }
     }
 

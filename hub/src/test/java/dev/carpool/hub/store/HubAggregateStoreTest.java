@@ -238,7 +238,7 @@ class HubAggregateStoreTest {
     }
 
     @Test
-    void sumBeyondEighteenDigitsWidensTheTable() {
+    void sumBeyondEighteenDigitsIsExact() {
         startHub(TestingHub.RETAINING);
         for (int siteId = 1; siteId <= 3; siteId++) {
             hub.verifyRead(
@@ -254,6 +254,7 @@ class HubAggregateStoreTest {
         IntStream.range(0, 1500).forEach(index -> sources.insert(1 + index % 3, index / 3 % TestingSources.DAY_COUNT));
         for (int end = 6; end < 12; end++) {
             hub.verifyRead(FINE_SLICE, new Slice(DAILY_CATEGORY, SITES, IntRanges.range(0, end)), sources.getVersion());
+            hub.store.getRegistry().getEntries().forEach(entry -> entry.rollups.awaitBuilds());
         }
         SimpleMeterRegistry meters = new SimpleMeterRegistry();
         Metrics.addRegistry(meters);

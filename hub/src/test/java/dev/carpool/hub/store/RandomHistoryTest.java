@@ -26,13 +26,19 @@ class RandomHistoryTest {
             Slice cover, Slice fragment, long version, CoverLease lease, CompletableFuture<FragmentCells> cells) {}
 
     @ParameterizedTest
-    @CsvSource({"1, true, 1000, 3600", "2, true, 1000, 3600", "3, true, 4, 3600", "4, true, 1000, 0", "5, false, 0, 0"})
+    @CsvSource({
+        "1, true, 99999, 3600",
+        "2, true, 99999, 3600",
+        "3, true, 100, 3600",
+        "4, true, 99999, 0",
+        "5, false, 0, 0"
+    })
     void everyReadEqualsRecomputation(
-            long seed, boolean isRetaining, long budgetMib, int historySeconds, @TempDir Path directory) {
+            long seed, boolean isRetaining, long budgetKib, int historySeconds, @TempDir Path directory) {
         Random random = new Random(seed);
         TestingSources sources = new TestingSources(seed, TestingHub.SITES, 600);
         StoreSettings settings =
-                TestingHub.createSettings(isRetaining, budgetMib << 20, Duration.ofSeconds(historySeconds));
+                TestingHub.createSettings(isRetaining, budgetKib << 10, Duration.ofSeconds(historySeconds));
         int answerCount = 0;
         try (TestingHub hub = new TestingHub(sources, settings, directory)) {
             for (int round = 0; round < ROUND_COUNT; round++) {
@@ -45,6 +51,9 @@ class RandomHistoryTest {
                         .limit(5)
                         .toList();
                 hub.store.getMaintenance().run();
+                if (round % 3 == 0) {
+                    hub.context.memory.spillUntil(0);
+                }
                 for (Read read : reads) {
                     answerCount += verifyRead(hub, read) ? 1 : 0;
                 }

@@ -39,7 +39,7 @@ final class TestingHub implements AutoCloseable {
     }
 
     static StoreSettings createSettings(boolean isRetaining, long budgetBytes, Duration timeout) {
-        return new StoreSettings(isRetaining, 3, budgetBytes, 1 << 20, timeout, timeout, 1, Duration.ofMillis(100), 0);
+        return new StoreSettings(isRetaining, 3, budgetBytes, 64 << 20, 1 << 20, timeout, timeout, 1);
     }
 
     CoverLease acquire(Slice cover, long version) {

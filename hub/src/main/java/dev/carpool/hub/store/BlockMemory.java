@@ -1,0 +1,165 @@
+package dev.carpool.hub.store;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps the heap that stored blocks occupy within a limit, by moving the least recently read ones to files. */
+final class BlockMemory implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(BlockMemory.class);
+
+    /** Each round frees some slack, so that the blocks are not sorted again for every load. */
+    private static final double SPILL_TARGET_SHARE = 0.97;
+
+    private final Path directory;
+    private final long maxBytes;
+    private final AtomicLong heapBytes = new AtomicLong();
+    private final AtomicLong fileCount = new AtomicLong();
+    private final Set<StoredBlock> spillableBlocks = ConcurrentHashMap.newKeySet();
+    private final ReentrantLock spillLock = new ReentrantLock();
+    private volatile long dictionaryBytes;
+
+    /** A block's bytes on disk. */
+    record SpillFile(Path path, int checksum) {
+        /** Throws DATA_CORRUPTED if the file is unreadable or has changed. */
+        ByteBuffer read() {
+            try {
+                ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(path));
+                if (computeChecksum(bytes) != checksum) {
+                    throw new IOException("Checksum mismatch");
+                }
+                return bytes;
+            } catch (IOException e) {
+                throw new CarpoolException(
+                        ErrorCode.DATA_CORRUPTED, "Cannot read spilled cells: path=%s, cause=%s".formatted(path, e), e);
+            }
+        }
+
+        void delete() {
+            deleteFile(path);
+        }
+    }
+
+    /** The files refer to dictionaries on the heap, so those of an earlier process are deleted. */
+    BlockMemory(Path directory, long maxBytes) {
+        this.directory = directory;
+        this.maxBytes = maxBytes;
+        deleteFiles();
+    }
+
+    long getHeapBytes() {
+        return heapBytes.get() + dictionaryBytes;
+    }
+
+    /** Returns the limit on dictionaries, small blocks and chunks that are not decoded yet. */
+    long getUnspillableLimit() {
+        return maxBytes / 2;
+    }
+
+    boolean isOverLimit() {
+        return getHeapBytes() > maxBytes;
+    }
+
+    void setDictionaryBytes(long byteCount) {
+        dictionaryBytes = byteCount;
+    }
+
+    void addHeapBytes(long byteCount) {
+        heapBytes.addAndGet(byteCount);
+    }
+
+    void setSpillable(StoredBlock block, boolean isSpillable) {
+        if (isSpillable) {
+            spillableBlocks.add(block);
+        } else {
+            spillableBlocks.remove(block);
+        }
+    }
+
+    /** Spills blocks if the heap is over the limit. Throws if a file cannot be written. The caller holds no block's lock. */
+    void enforceLimit() {
+        if (isOverLimit()) {
+            spillUntil((long) (SPILL_TARGET_SHARE * maxBytes));
+        }
+    }
+
+    /** Spills blocks until at most targetBytes are on the heap, or none is left to spill. */
+    void spillUntil(long targetBytes) {
+        spillLock.lock();
+        try {
+            List<Map.Entry<StoredBlock, Long>> candidates = spillableBlocks.stream()
+                    .map(block -> Map.entry(block, block.getUsedNanos()))
+                    .sorted(Comparator.comparingLong(Map.Entry::getValue))
+                    .toList();
+            for (int index = 0; index < candidates.size() && getHeapBytes() > targetBytes; index++) {
+                candidates.get(index).getKey().spill();
+            }
+        } finally {
+            spillLock.unlock();
+        }
+    }
+
+    SpillFile writeFile(ByteBuffer bytes) {
+        SpillFile file =
+                new SpillFile(directory.resolve(fileCount.incrementAndGet() + ".block"), computeChecksum(bytes));
+        try {
+            Files.createDirectories(directory);
+            try (FileChannel channel =
+                    FileChannel.open(file.path(), StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+                while (bytes.hasRemaining()) {
+                    channel.write(bytes);
+                }
+            }
+            return file;
+        } catch (IOException e) {
+            file.delete();
+            throw new CarpoolException(
+                    ErrorCode.IO_ERROR, "Cannot spill cells: path=%s, cause=%s".formatted(file.path(), e), e);
+        }
+    }
+
+    @Override
+    public void close() {
+        deleteFiles();
+    }
+
+    static void deleteFile(Path path) {
+        try {
+            Files.deleteIfExists(path);
+        } catch (IOException e) {
+            LOG.warn("Cannot delete a file of cells: path={}", path, e);
+        }
+    }
+
+    private void deleteFiles() {
+        if (Files.isDirectory(directory)) {
+            try (Stream<Path> paths = Files.list(directory)) {
+                paths.forEach(BlockMemory::deleteFile);
+            } catch (IOException e) {
+                LOG.warn("Cannot list the spilled cells: directory={}", directory, e);
+            }
+        }
+    }
+
+    private static int computeChecksum(ByteBuffer bytes) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes.duplicate());
+        return (int) checksum.getValue();
+    }
+}

@@ -1,0 +1,87 @@
+package dev.carpool.hub.store;
+
+import dev.carpool.transport.codec.ChunkCodec;
+import dev.carpool.transport.codec.ColumnBatch;
+import dev.carpool.transport.codec.ColumnVector;
+import dev.carpool.transport.codec.Compression;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Operations on lists of batches with the same columns. */
+final class ColumnBatches {
+    private static final int MAX_COALESCED_ROWS = 131_072;
+
+    private ColumnBatches() {}
+
+    static long countRows(List<ColumnBatch> batches) {
+        return batches.stream().mapToLong(ColumnBatch::rowCount).sum();
+    }
+
+    static List<byte[]> encode(List<ColumnBatch> batches) {
+        return batches.stream()
+                .map(batch -> ChunkCodec.encode(batch, Compression.FAST))
+                .toList();
+    }
+
+    static List<ColumnBatch> decode(List<byte[]> chunks) {
+        return chunks.stream().map(ChunkCodec::decode).toList();
+    }
+
+    /** Concatenates consecutive small batches, so that repeated merges do not accumulate them. */
+    static List<ColumnBatch> coalesce(List<ColumnBatch> batches) {
+        List<List<ColumnBatch>> groups = new ArrayList<>();
+        for (ColumnBatch batch : batches) {
+            if (groups.isEmpty() || countRows(groups.getLast()) + batch.rowCount() > MAX_COALESCED_ROWS) {
+                groups.add(new ArrayList<>());
+            }
+            groups.getLast().add(batch);
+        }
+        return groups.stream().map(ColumnBatches::concatenate).toList();
+    }
+
+    /** Returns a text, or the digits of an unscaled decimal. */
+    static @Nullable String getText(ColumnVector vector, int row) {
+        return switch (vector) {
+            case ColumnVector.Texts texts -> texts.get(row);
+            case ColumnVector.Longs longs -> longs.isNull(row) ? null : Long.toString(longs.get(row));
+        };
+    }
+
+    private static ColumnBatch concatenate(List<ColumnBatch> batches) {
+        if (batches.size() == 1) {
+            return batches.getFirst();
+        }
+        int rowCount = (int) countRows(batches);
+        return new ColumnBatch(
+                rowCount,
+                IntStream.range(0, batches.getFirst().columns().size())
+                        .mapToObj(index -> concatenateVectors(
+                                batches.stream()
+                                        .map(batch -> batch.columns().get(index))
+                                        .toList(),
+                                rowCount))
+                        .toList());
+    }
+
+    private static ColumnVector concatenateVectors(List<ColumnVector> vectors, int rowCount) {
+        if (vectors.stream().anyMatch(ColumnVector.Texts.class::isInstance)) {
+            List<@Nullable String> texts = new ArrayList<>();
+            vectors.forEach(
+                    vector -> IntStream.range(0, vector.size()).forEach(row -> texts.add(getText(vector, row))));
+            return new ColumnVector.Texts(texts);
+        }
+        long[] values = new long[rowCount];
+        BitSet nulls = new BitSet();
+        int outputRow = 0;
+        for (ColumnVector vector : vectors) {
+            for (int row = 0; row < vector.size(); row++) {
+                values[outputRow] = ((ColumnVector.Longs) vector).get(row);
+                nulls.set(outputRow++, vector.isNull(row));
+            }
+        }
+        return new ColumnVector.Longs(values, nulls);
+    }
+}
