@@ -104,7 +104,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     add_cluster_arguments(parser)
     cluster = LocalCluster(parser.parse_args())
-    with cluster.run_nodes({"raft.snapshot_entries": 100, "hub.memory_mib": 128, "retention.fragment_cache_mib": 1}):
+    with cluster.run_nodes({"raft.snapshot_entries": 100, "hub.memory_mib": 128, "retention.memory_mib": 32}):
         cluster.run_cluster_command("down")
         for name in ("hub-1", "site-1", "coordinator-1"):
             move_to_tmpfs(cluster, name)
@@ -115,7 +115,7 @@ def main() -> int:
         run_case(cluster, "site-1", None)
         run_case(cluster, "coordinator-1", None)
         run_case(cluster, "site-1", "spool/*")
-        run_case(cluster, "hub-1", "cells.duckdb")
+        run_case(cluster, "hub-1", "cells/*")
         run_case(cluster, "hub-1", "results/*")
         exit_code = replay.wait()
         corrupt_site_database(cluster)

@@ -68,7 +68,7 @@ final class CellTable {
 
     /** Blocks until the segments are decoded, on all workers, and throws if one is unreadable. */
     void awaitDecoded(List<Segment> segments) {
-        List<CompletableFuture<Boolean>> decodings = new ArrayList<>();
+        List<CompletableFuture<?>> decodings = new ArrayList<>();
         for (Segment segment : segments) {
             standbyIds.remove(segment.id());
             for (StoredBlock block : getBlocks(segment)) {

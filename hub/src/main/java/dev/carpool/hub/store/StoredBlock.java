@@ -11,7 +11,6 @@ import dev.carpool.transport.codec.Compression;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,8 +30,11 @@ final class StoredBlock {
     private final BlockMemory memory;
     private final BlockLayout layout;
     private final long createdNanos = System.nanoTime();
-    private final AtomicReference<@Nullable CompletableFuture<Boolean>> decoding = new AtomicReference<>();
 
+    /** Guards decoding. This object's own lock is held while a worker decodes. */
+    private final Object decodingLock = new Object();
+
+    private @Nullable CompletableFuture<Integer> decoding;
     private volatile byte @Nullable [] chunk;
     private volatile @Nullable ColumnBlock block;
     private volatile BlockMemory.@Nullable SpillFile file;
@@ -76,17 +78,14 @@ final class StoredBlock {
     }
 
     /** Starts to decode the chunk on a worker, unless that has started. A failure to allocate memory is not final. */
-    CompletableFuture<Boolean> startDecoding(SqlWorkers workers) {
-        CompletableFuture<Boolean> started = new CompletableFuture<>();
-        CompletableFuture<Boolean> current = Objects.requireNonNull(decoding.updateAndGet(
-                existing -> existing == null || existing.isCompletedExceptionally() ? started : existing));
-        if (current.equals(started)) {
-            // Many reads can wait for one chunk, so it goes ahead of roll-ups of the same size.
-            var _ = workers.submit(rowCount / 16, this::getBlock)
-                    .handle((_, error) ->
-                            error == null ? started.complete(true) : started.completeExceptionally(error));
+    CompletableFuture<?> startDecoding(SqlWorkers workers) {
+        synchronized (decodingLock) {
+            if (decoding == null || decoding.isCompletedExceptionally()) {
+                // Many reads can wait for one chunk, so it goes ahead of roll-ups of the same size.
+                decoding = workers.submit(rowCount / 16, () -> getBlock().getRowCount());
+            }
+            return decoding;
         }
-        return current;
     }
 
     /** Returns the rows as a chunk, which is the one that arrived if that is still held. */

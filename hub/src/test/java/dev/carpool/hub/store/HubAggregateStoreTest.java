@@ -16,8 +16,12 @@ import dev.carpool.hub.link.SitesUnavailableException;
 import dev.carpool.hub.store.AggregateStore.CoverLease;
 import dev.carpool.hub.store.AggregateStore.FragmentCells;
 import dev.carpool.hub.store.TestingGateway.Fetch;
+import dev.carpool.transport.codec.ChunkCodec;
+import dev.carpool.transport.codec.ColumnBatch;
 import io.micrometer.core.instrument.Metrics;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -26,6 +30,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -246,6 +251,45 @@ class HubAggregateStoreTest {
                     sources.insert(new TestingSources.Row(
                             siteId, List.of(1L, 1L, 1L, 1L, 600_000_000_000_000_000L * siteId))));
         }
+    }
+
+    @Test
+    void sumBeyond64BitsIsExact() {
+        startHub(TestingHub.RETAINING);
+        Slice total = new Slice(TestingDefinitions.TOTAL, SITES, IntRanges.of(20));
+        for (int siteId = 1; siteId <= 3; siteId++) {
+            sources.insert(new TestingSources.Row(siteId, List.of(20L, 1L, 1L, 1L, 9_000_000_000_000_000_000L)));
+        }
+        try (CoverLease lease = hub.acquire(FINE_SLICE, sources.getVersion())) {
+            ColumnBatch cells = ChunkCodec.decode(
+                    SqlWorkers.await(lease.read(total)).chunks().getFirst());
+            assertThat(cells.rowCount()).isOne();
+            assertThat(ColumnBatches.getText(cells.columns().getLast(), 0)).isEqualTo("27000000000000000000");
+        }
+    }
+
+    @Test
+    void corruptSpillFileFailsOneReadAndIsFetchedAgain() throws IOException {
+        startHub(TestingHub.RETAINING);
+        IntStream.range(0, 1500).forEach(index -> sources.insert(1 + index % 3, index / 3 % TestingSources.DAY_COUNT));
+        hub.verifyRead(FINE_SLICE, sources.getVersion());
+        hub.store.getRegistry().getEntries().forEach(entry -> entry.rollups.awaitBuilds());
+        hub.context.memory.spillUntil(0);
+        try (Stream<Path> files = Files.list(directory.resolve(StoreContext.SPILL_DIRECTORY_NAME))) {
+            for (Path file : files.toList()) {
+                byte[] bytes = Files.readAllBytes(file);
+                bytes[bytes.length - 1] ^= 1;
+                Files.write(file, bytes);
+            }
+        }
+        Slice categories = new Slice(BY_CATEGORY, SITES, IntRanges.ALL);
+        assertThatThrownBy(() -> hub.verifyRead(FINE_SLICE, categories, sources.getVersion()))
+                .isInstanceOfSatisfying(
+                        CarpoolException.class,
+                        error -> assertThat(error.getCode()).isEqualTo(ErrorCode.DATA_CORRUPTED));
+        hub.gateway.fetches.clear();
+        hub.verifyRead(FINE_SLICE, categories, sources.getVersion());
+        assertThat(hub.gateway.fetches).hasSize(3).noneMatch(Fetch::isDiff);
     }
 
     @Test
