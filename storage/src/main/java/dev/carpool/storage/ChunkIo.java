@@ -4,6 +4,7 @@ import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Cells;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.transport.codec.CellOrder;
 import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.Compression;
@@ -13,12 +14,11 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.duckdb.DuckDBChunkedResult;
@@ -36,8 +36,6 @@ public final class ChunkIo {
     /** Each chunk that is being encoded holds about 20 MB. */
     private static final int MAX_PARALLEL_CHUNKS =
             Math.min(4, Runtime.getRuntime().availableProcessors());
-
-    private static final String UNSORTED_CELLS = "\"$unsorted_cells\"";
 
     private ChunkIo() {}
 
@@ -93,23 +91,35 @@ public final class ChunkIo {
             throws SQLException {
         List<SqlType> types = Cells.getTypes(definition);
         int keyCount = definition.keys().size();
-        if (keyCount < 2) {
+        IntPredicate isDate = key -> types.get(key).equals(SqlType.DATE);
+        Queue<ColumnBatch> lastBatch = new ArrayDeque<>();
+        List<byte[]> unsorted = new ArrayList<>();
+        long rowCount = exportBatches(connection, selectSql, types, batch -> {
+            if (!lastBatch.isEmpty()) {
+                unsorted.add(ChunkCodec.encode(lastBatch.remove(), Compression.FAST));
+            }
+            lastBatch.add(batch);
+        });
+        if (unsorted.isEmpty()) {
+            // Most transfers are one batch, which sorts in less time than DuckDB takes to plan a statement.
+            lastBatch.forEach(batch ->
+                    consumer.accept(ChunkCodec.encode(CellOrder.sortCells(batch, keyCount, isDate), compression)));
+            return rowCount;
+        }
+        unsorted.add(ChunkCodec.encode(lastBatch.remove(), Compression.FAST));
+        List<Column> columns = Cells.getColumns(definition);
+        String order =
+                CellOrder.chooseKeyOrder(countDistinctKeys(connection, columns, keyCount, unsorted), isDate).stream()
+                        .map(index -> toSortKeySql(types, index))
+                        .collect(Collectors.joining(", "));
+        try (ChunkScan scan = ChunkScan.open(columns, unsorted)) {
             return export(
                     connection,
-                    "FROM (%s) ORDER BY %s".formatted(selectSql, toSortKeySql(types, 0)),
+                    "FROM %s ORDER BY %s".formatted(scan.getRelationSql(), order),
                     types,
                     compression,
                     consumer);
         }
-        Database.execute(
-                connection, "CREATE OR REPLACE TEMPORARY TABLE %s AS FROM (%s)".formatted(UNSORTED_CELLS, selectSql));
-        String order = chooseKeyOrder(connection, types.subList(0, keyCount)).stream()
-                .map(index -> toSortKeySql(types, index))
-                .collect(Collectors.joining(", "));
-        long rowCount = export(
-                connection, "FROM %s ORDER BY %s".formatted(UNSORTED_CELLS, order), types, compression, consumer);
-        Database.execute(connection, "DROP TABLE " + UNSORTED_CELLS);
-        return rowCount;
     }
 
     /** Passes the rows of a query, in their order and cast to types, to consumer. Returns the row count. */
@@ -179,23 +189,17 @@ public final class ChunkIo {
         }
     }
 
-    /**
-     * Puts the key with the most values first, unless it is a date, so that the history of one product or customer is a run
-     * of rows from which the codec learns its prices and its rate.
-     */
-    private static List<Integer> chooseKeyOrder(Connection connection, List<SqlType> keyTypes) throws SQLException {
-        String sql = IntStream.rangeClosed(1, keyTypes.size())
-                .mapToObj("approx_count_distinct(#%d)"::formatted)
-                .collect(Collectors.joining(", ", "SELECT unnest([", "]) FROM " + UNSORTED_CELLS));
-        List<Long> distinctCounts = Database.query(connection, sql, row -> row.getLong(1));
-        List<Integer> order = IntStream.range(0, keyTypes.size())
-                .boxed()
-                .sorted(Comparator.<Integer, Long>comparing(distinctCounts::get).reversed())
-                .collect(Collectors.toCollection(ArrayList::new));
-        if (keyTypes.get(order.getFirst()).equals(SqlType.DATE)) {
-            Collections.swap(order, 0, 1);
+    private static List<Long> countDistinctKeys(
+            Connection connection, List<Column> columns, int keyCount, List<byte[]> chunks) throws SQLException {
+        if (keyCount == 1) {
+            return List.of(ChunkCodec.getRowCount(chunks));
         }
-        return order;
+        try (ChunkScan scan = ChunkScan.open(columns, chunks)) {
+            String sql = IntStream.rangeClosed(1, keyCount)
+                    .mapToObj("approx_count_distinct(#%d)"::formatted)
+                    .collect(Collectors.joining(", ", "SELECT unnest([", "]) FROM " + scan.getRelationSql()));
+            return Database.query(connection, sql, row -> row.getLong(1));
+        }
     }
 
     private static String toSortKeySql(List<SqlType> types, int index) {

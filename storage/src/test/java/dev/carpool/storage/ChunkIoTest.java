@@ -3,6 +3,8 @@ package dev.carpool.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.SqlType.Kind;
 import dev.carpool.core.expression.Expression.Column;
@@ -18,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -113,6 +116,31 @@ class ChunkIoTest {
         }
         assertThat(batches).hasSizeGreaterThan(4);
         assertThat(nextValue).isEqualTo(rowCount).isEqualTo(700_000);
+    }
+
+    @Test
+    void cellsOfOneBatchAndOfSeveralAreSortedAlike() throws SQLException {
+        AggregateDefinition definition = new AggregateDefinition(
+                new Source.Table("t"),
+                List.of(),
+                List.of(new Column("a", SqlType.INTEGER), new Column("b", SqlType.INTEGER)),
+                List.of(),
+                List.of());
+        for (int rowCount : new int[] {900, 300_000}) {
+            List<Long> rowNumbers = new ArrayList<>();
+            ChunkIo.exportCells(
+                    connection,
+                    "SELECT i %% 3, i // 3, i FROM range(%d) r(i) ORDER BY hash(i)".formatted(rowCount),
+                    definition,
+                    Compression.COMPACT,
+                    chunk -> {
+                        var column = (ColumnVector.Longs)
+                                ChunkCodec.decode(chunk).columns().getLast();
+                        IntStream.range(0, column.size()).forEach(row -> rowNumbers.add(column.get(row)));
+                    });
+            assertThat(rowNumbers)
+                    .isEqualTo(LongStream.range(0, rowCount).boxed().toList());
+        }
     }
 
     @Test

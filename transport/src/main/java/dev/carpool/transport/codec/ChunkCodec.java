@@ -14,50 +14,56 @@ import java.util.zip.CRC32C;
  */
 public final class ChunkCodec {
     private static final byte PLANE_FORMAT = 1;
-    private static final byte PREDICTIVE_FORMAT = 3;
 
-    /** Below this, an adaptive model may cost more to learn than it saves. */
-    private static final int MIN_ADAPTIVE_ROWS = 256;
+    /** Only site links carry this format, so it can change with their protocol version. */
+    private static final byte PREDICTIVE_FORMAT = 4;
 
     private ChunkCodec() {}
 
     public static byte[] encode(ColumnBatch batch, Compression compression) {
-        List<IntegerColumn> columns =
-                batch.columns().stream().map(IntegerColumn::from).toList();
-        if (compression == Compression.FAST || !PredictiveFormat.canWrite(columns)) {
-            return encode(PLANE_FORMAT, batch.rowCount(), columns);
-        }
-        byte[] predictive = encode(PREDICTIVE_FORMAT, batch.rowCount(), columns);
-        byte[] planes =
-                batch.rowCount() < MIN_ADAPTIVE_ROWS ? encode(PLANE_FORMAT, batch.rowCount(), columns) : predictive;
-        return planes.length < predictive.length ? planes : predictive;
+        return encode(batch, compression, List.of());
     }
 
-    private static byte[] encode(byte format, int rowCount, List<IntegerColumn> columns) {
+    /**
+     * Encodes a batch for a reader that has {@code givenColumns}, which are further columns of the same rows. They
+     * predict the batch's columns, and the reader must pass exactly the same ones to {@link #decode(byte[], List)}.
+     */
+    public static byte[] encode(ColumnBatch batch, Compression compression, List<ColumnVector> givenColumns) {
+        List<IntegerColumn> columns = toIntegerColumns(batch.columns());
+        List<IntegerColumn> given = toIntegerColumns(givenColumns);
+        byte format = compression == Compression.COMPACT && PredictiveFormat.canWrite(columns)
+                ? PREDICTIVE_FORMAT
+                : PLANE_FORMAT;
         ByteArrayOutputStream output = new ByteArrayOutputStream();
         output.write(format);
-        Varints.write(output, rowCount);
+        Varints.write(output, batch.rowCount());
         Varints.write(output, columns.size());
         if (format == PLANE_FORMAT) {
             PlaneFormat.write(output, columns);
         } else {
-            PredictiveFormat.write(output, columns);
+            PredictiveFormat.write(output, columns, given);
         }
         byte[] chunk = Arrays.copyOf(output.toByteArray(), output.size() + Integer.BYTES);
-        ByteBuffer.wrap(chunk).putInt(output.size(), computeChecksum(chunk, output.size()));
+        ByteBuffer.wrap(chunk).putInt(output.size(), computeChecksum(chunk, output.size(), given));
         return chunk;
     }
 
     /** Throws DATA_CORRUPTED if the checksum does not match or the format is unknown. */
     public static ColumnBatch decode(byte[] chunk) {
-        verifyChecksum(chunk);
+        return decode(chunk, List.of());
+    }
+
+    /** Decodes a chunk that was encoded with {@code givenColumns}, which its checksum covers too. */
+    public static ColumnBatch decode(byte[] chunk, List<ColumnVector> givenColumns) {
+        List<IntegerColumn> given = toIntegerColumns(givenColumns);
+        verifyChecksum(chunk, given);
         ByteBuffer input = ByteBuffer.wrap(chunk, 0, chunk.length - Integer.BYTES);
         byte format = input.get();
         int rowCount = Varints.readInt(input);
         int columnCount = Varints.readInt(input);
         List<IntegerColumn> columns = switch (format) {
             case PLANE_FORMAT -> PlaneFormat.read(input, rowCount, columnCount);
-            case PREDICTIVE_FORMAT -> PredictiveFormat.read(input, rowCount, columnCount);
+            case PREDICTIVE_FORMAT -> PredictiveFormat.read(input, rowCount, columnCount, given);
             default -> throw new CarpoolException(ErrorCode.DATA_CORRUPTED, "Unknown chunk format: format=" + format);
         };
         return new ColumnBatch(
@@ -80,15 +86,29 @@ public final class ChunkCodec {
 
     /** Throws DATA_CORRUPTED if the checksum does not match. */
     public static void verifyChecksum(byte[] chunk) {
+        verifyChecksum(chunk, List.of());
+    }
+
+    private static void verifyChecksum(byte[] chunk, List<IntegerColumn> given) {
         int length = chunk.length - Integer.BYTES;
-        if (length <= 0 || ByteBuffer.wrap(chunk).getInt(length) != computeChecksum(chunk, length)) {
+        if (length <= 0 || ByteBuffer.wrap(chunk).getInt(length) != computeChecksum(chunk, length, given)) {
             throw new CarpoolException(ErrorCode.DATA_CORRUPTED, "Chunk checksum mismatch: length=" + chunk.length);
         }
     }
 
-    private static int computeChecksum(byte[] bytes, int length) {
+    private static List<IntegerColumn> toIntegerColumns(List<ColumnVector> vectors) {
+        return vectors.stream().map(IntegerColumn::from).toList();
+    }
+
+    private static int computeChecksum(byte[] bytes, int length, List<IntegerColumn> given) {
         CRC32C checksum = new CRC32C();
         checksum.update(bytes, 0, length);
+        for (IntegerColumn column : given) {
+            ByteBuffer values = ByteBuffer.allocate(Long.BYTES * column.values.length);
+            values.asLongBuffer().put(column.values);
+            checksum.update(values);
+            checksum.update(column.nulls.toByteArray());
+        }
         return (int) checksum.getValue();
     }
 }

@@ -1,10 +1,20 @@
 package dev.carpool.transport.codec;
 
 /**
- * How one column of a predictive chunk is coded.
+ * How one column of a predictive chunk is coded. The logarithm of a residual is expected near {@code intercept}, plus
+ * {@code slopeQuarters / 4} times the logarithm of the predictor's size.
  *
- * @param origin the value that is predicted when nothing else is known
- * @param unit a power of ten that divides many residuals, or 1
- * @param contextColumn the column whose value says most about the residual's distribution, or {@link Predictor#NONE}
+ * @param hasDigit whether the last decimal digit is coded by itself, as suits prices
+ * @param hasSmallResiduals whether enough values are near their predictions to repay a {@link SymbolTable}
  */
-record ColumnPlan(int column, Predictor predictor, long origin, long unit, int contextColumn) {}
+record ColumnPlan(
+        int column,
+        Predictor predictor,
+        boolean hasDigit,
+        boolean hasSmallResiduals,
+        int slopeQuarters,
+        int intercept) {
+    static final int MAX_SLOPE_QUARTERS = 4;
+    static final int MAX_INTERCEPT = 63;
+    static final int MIN_INTERCEPT = -16;
+}

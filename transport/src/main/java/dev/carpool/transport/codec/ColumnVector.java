@@ -1,5 +1,6 @@
 package dev.carpool.transport.codec;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +10,9 @@ public sealed interface ColumnVector {
     int size();
 
     boolean isNull(int row);
+
+    /** Returns the values of some rows, in their order. */
+    ColumnVector selectRows(int[] rows);
 
     /** Fixed-width values: integers, unscaled decimals, days, microseconds, or the bits of floating-point numbers. */
     final class Longs implements ColumnVector {
@@ -35,6 +39,20 @@ public sealed interface ColumnVector {
         }
 
         @Override
+        public Longs selectRows(int[] rows) {
+            long[] selected = new long[rows.length];
+            BitSet selectedNulls = new BitSet();
+            boolean hasNulls = !nulls.isEmpty();
+            for (int index = 0; index < rows.length; index++) {
+                selected[index] = values[rows[index]];
+                if (hasNulls && nulls.get(rows[index])) {
+                    selectedNulls.set(index);
+                }
+            }
+            return new Longs(selected, selectedNulls);
+        }
+
+        @Override
         public int size() {
             return values.length;
         }
@@ -55,6 +73,15 @@ public sealed interface ColumnVector {
 
         public @Nullable String get(int row) {
             return values.get(row);
+        }
+
+        @Override
+        public Texts selectRows(int[] rows) {
+            List<@Nullable String> selected = new ArrayList<>(rows.length);
+            for (int row : rows) {
+                selected.add(values.get(row));
+            }
+            return new Texts(selected);
         }
 
         @Override

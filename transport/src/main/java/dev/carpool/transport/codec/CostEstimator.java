@@ -1,106 +1,194 @@
 package dev.carpool.transport.codec;
 
+import dev.carpool.transport.codec.CodingTable.Column;
 import java.util.Arrays;
-import java.util.List;
-import java.util.stream.IntStream;
 
-/** Estimates, on a sample of a chunk's rows, the bits that a column costs under a plan. */
+/** Estimates, on a sample of a table's rows, the bits that a column costs with a predictor, and completes its plan. */
 final class CostEstimator {
-    private static final int STRIP_COUNT = 16;
-    private static final int STRIP_ROWS = 128;
-    private static final int SYMBOL_COUNT = 160;
-    private static final int CONTEXT_COUNT = 256;
-    private static final int MAX_SAMPLE_ROWS = STRIP_COUNT * STRIP_ROWS;
+    private static final int MIN_SAMPLE_ROWS = 96;
+    private static final int MAX_SAMPLE_ROWS = 1024;
+    private static final int ROWS_PER_SAMPLED_ROW = 24;
+    private static final double BITS_PER_INPUT = 4;
+    private static final double MAX_LARGE_SHARE = 0.4;
+    private static final double INPUT_PENALTY = 0.015;
+    private static final double DIGIT_LEARNING_BITS = 16;
 
-    /** The bits that an adaptive coder spends on a sequence: log2 of a factorial, with a prior of 1/4 per symbol. */
-    private static final float[] SYMBOL_BITS = new float[MAX_SAMPLE_ROWS];
+    /** The entropy of a number whose logarithm is normal is its mean logarithm plus log2 of this times the deviation. */
+    private static final double SPREAD_FACTOR = 2.86;
 
-    private static final float[] CONTEXT_BITS = new float[MAX_SAMPLE_ROWS];
+    private final CodingTable table;
+    private final int[] rows;
+    private final double sampledShare;
+    private final int[] digitCounts = new int[ValueCoder.DIGIT_COUNT];
+    private short[] hashedCounts = {};
 
-    static {
-        for (int count = 0; count < MAX_SAMPLE_ROWS; count++) {
-            SYMBOL_BITS[count] = (float) (Math.log(count + 0.125) / Math.log(2));
-            CONTEXT_BITS[count] = (float) (Math.log(count + 2.0) / Math.log(2));
+    /** A plan, and the estimated bits of the sampled rows. */
+    record Estimate(ColumnPlan plan, double bits) {}
+
+    /** A linear regression of the logarithms of residuals on those of their sizes. */
+    private static final class Regression {
+        int count;
+        double sumX;
+        double sumY;
+        double sumXx;
+        double sumXy;
+        double sumYy;
+
+        void addPoint(double x, double y) {
+            count++;
+            sumX += x;
+            sumY += y;
+            sumXx += x * x;
+            sumXy += x * y;
+            sumYy += y * y;
+        }
+
+        /** Returns the sum of the squared errors around the best intercept. */
+        double getError(double slope) {
+            double sum = sumY - slope * sumX;
+            return count == 0 ? 0 : Math.max(0, sumYy - 2 * slope * sumXy + slope * slope * sumXx - sum * sum / count);
+        }
+
+        double getSpreadBits(double slope) {
+            return count
+                    * Math.log(SPREAD_FACTOR * Math.sqrt((getError(slope) + 1) / (count + 0.01) + 0.12))
+                    / Math.log(2);
         }
     }
 
-    private final long[][] sample;
-    private final int[] changedKeys;
-    private final List<Integer> keys;
-    private final short[] symbolCounts = new short[CONTEXT_COUNT * SYMBOL_COUNT];
-    private final short[] contextCounts = new short[CONTEXT_COUNT];
-    private final int[] usedCells;
-
-    CostEstimator(long[][] columns, List<Integer> keys) {
-        int rowCount = columns[0].length;
-        int[] rows = IntStream.range(0, Math.min(rowCount, MAX_SAMPLE_ROWS))
-                .map(index -> rowCount <= MAX_SAMPLE_ROWS
-                        ? index
-                        : index / STRIP_ROWS * (rowCount / STRIP_COUNT) + index % STRIP_ROWS)
-                .toArray();
-        this.keys = keys;
-        this.sample = Arrays.stream(columns)
-                .map(values -> Arrays.stream(rows).mapToLong(row -> values[row]).toArray())
-                .toArray(long[][]::new);
-        this.usedCells = new int[rows.length];
-        this.changedKeys = new int[rows.length];
-        for (int row = 1; row < rows.length; row++) {
-            while (changedKeys[row] < keys.size()
-                    && sample[keys.get(changedKeys[row])][row] == sample[keys.get(changedKeys[row])][row - 1]) {
-                changedKeys[row]++;
-            }
-        }
+    CostEstimator(CodingTable table, int sampleFactor) {
+        this.table = table;
+        this.rows = Sample.chooseRows(
+                table.getRowCount(),
+                sampleFactor
+                        * Math.clamp(table.getRowCount() / ROWS_PER_SAMPLED_ROW, MIN_SAMPLE_ROWS, MAX_SAMPLE_ROWS));
+        this.sampledShare = (double) rows.length / table.getRowCount();
     }
 
-    /** Returns the power of ten that saves the most bits by dividing a column's values. */
-    long findUnit(int column) {
-        long bestUnit = 1;
-        double bestSaving = sample[column].length / 4.0;
-        long divisibleCount = 1;
-        for (long unit = 10; unit <= 1_000_000 && divisibleCount > 0; unit *= 10) {
-            long divisor = unit;
-            divisibleCount = Arrays.stream(sample[column])
-                    .filter(value -> value != 0 && value % divisor == 0)
-                    .count();
-            double saving = (divisibleCount - 2.0 * sample[column].length / unit) * IntegerModel.getLength(unit);
-            if (saving > bestSaving) {
-                bestSaving = saving;
-                bestUnit = unit;
-            }
-        }
-        return bestUnit;
-    }
-
-    /** Codes the sign and length of each residual in one context, and counts its other bits as incompressible. */
-    double estimateBits(ColumnPlan plan) {
-        PredictorState predictor = new PredictorState(plan, sample);
-        long[] values = sample[plan.column()];
-        int position = keys.indexOf(plan.column());
-        boolean isRepeat = plan.predictor().kind() == Predictor.Kind.REPEAT;
+    Estimate estimateCost(int columnIndex, Predictor predictor) {
+        Column column = table.getColumn(columnIndex);
+        boolean isCategorical = predictor.kind().isCategorical();
+        Trial trial = new Trial(table, columnIndex, predictor, rows.length);
+        Regression regular = new Regression();
+        Regression irregular = new Regression();
+        int matchCount = 0;
+        int alternativeCount = 0;
+        int roundedCount = 0;
+        int missCount = 0;
+        int unitCount = 0;
+        int dividedCount = 0;
+        int negativeCount = 0;
+        int largeCount = 0;
         double bits = 0;
-        int lastLength = 0;
-        for (int row = 0; row < values.length; row++) {
-            boolean isRestart = changedKeys[row] < position;
-            long residual = values[row] - predictor.predict(row, isRestart);
-            long unit = predictor.getUnit();
-            predictor.update(row);
-            residual = isRepeat && residual != 0 ? values[row] - plan.origin() + 1 : residual;
-            boolean isDivisible = unit > 1 && residual != 0 && residual % unit == 0;
-            int length = IntegerModel.getLength(Math.abs(isDivisible ? residual / unit : residual));
-            int symbol = 2 * (isDivisible ? 65 + Math.min(length, 14) : length) + (residual < 0 ? 1 : 0);
-            int context = plan.contextColumn() != Predictor.NONE
-                    ? RowCoder.toValueBucket(sample[plan.contextColumn()][row])
-                    : isRestart || predictor.isNewGroup() ? CONTEXT_COUNT - 1 : lastLength / 2;
-            usedCells[row] = context * SYMBOL_COUNT + symbol;
-            bits += CONTEXT_BITS[contextCounts[context]++]
-                    - SYMBOL_BITS[symbolCounts[usedCells[row]]++]
-                    + Math.max(0, length - 1);
-            lastLength = length;
+        Arrays.fill(digitCounts, 0);
+        if (isCategorical) {
+            hashedCounts = new short[Integer.highestOneBit(rows.length) * 32];
         }
-        Arrays.fill(contextCounts, (short) 0);
-        for (int cell : usedCells) {
-            symbolCounts[cell] = 0;
+        for (int row : rows) {
+            Trial.Outcome outcome = trial.runRow(row);
+            matchCount += outcome == Trial.Outcome.MATCH ? 1 : 0;
+            alternativeCount += outcome == Trial.Outcome.ALTERNATIVE ? 1 : 0;
+            roundedCount += outcome == Trial.Outcome.ROUNDING_ERROR ? 1 : 0;
+            missCount += outcome == Trial.Outcome.MISS ? 1 : 0;
+            if (outcome == Trial.Outcome.MISS && isCategorical) {
+                bits += estimateCategory(column, row, predictor, trial.groupHash, missCount - 1);
+            } else if (outcome == Trial.Outcome.MISS) {
+                (trial.isIrregular ? irregular : regular).addPoint(trial.sizeLog, trial.magnitudeLog + trial.stepLog);
+                bits += trial.magnitudeLog;
+                unitCount += trial.hasUnit ? 1 : 0;
+                dividedCount += trial.hasUnit && !trial.isIrregular ? 1 : 0;
+                negativeCount += trial.isNegative ? 1 : 0;
+                digitCounts[trial.digit] += trial.isIrregular ? 0 : 1;
+                largeCount += !trial.isIrregular && trial.magnitudeLog > 3 ? 1 : 0;
+            }
         }
-        return bits;
+        int unmatchedCount = missCount + roundedCount + alternativeCount;
+        int slopeQuarters = findSlopeQuarters(regular, irregular);
+        double slope = slopeQuarters / 4.0;
+        double digitSaving = 2 * largeCount > regular.count ? estimateDigitSaving(regular.count) : 0;
+        bits += Logarithms.getEntropyBits(unmatchedCount, unmatchedCount + matchCount)
+                + Logarithms.getEntropyBits(missCount, unmatchedCount)
+                + Logarithms.getEntropyBits(roundedCount, unmatchedCount - missCount)
+                + roundedCount
+                + Logarithms.getEntropyBits(dividedCount, unitCount)
+                + Logarithms.getEntropyBits(negativeCount, missCount)
+                + regular.getSpreadBits(slope)
+                + irregular.getSpreadBits(slope)
+                - digitSaving
+                + sampledShare * estimateHeaderBits(column, predictor);
+        for (int input : predictor.getInputs()) {
+            bits *= input == Predictor.NONE ? 1 : 1 + INPUT_PENALTY / 4;
+        }
+        bits *= predictor.secondGroup() == Predictor.NONE ? 1 : 1 + INPUT_PENALTY;
+        double intercept =
+                (regular.sumY + irregular.sumY - slope * (regular.sumX + irregular.sumX)) / Math.max(1, missCount);
+        return new Estimate(
+                new ColumnPlan(
+                        columnIndex,
+                        predictor,
+                        digitSaving > 0,
+                        largeCount + irregular.count < rows.length * MAX_LARGE_SHARE,
+                        slopeQuarters,
+                        Math.clamp(Math.round(intercept), ColumnPlan.MIN_INTERCEPT, ColumnPlan.MAX_INTERCEPT)),
+                bits);
+    }
+
+    private static int findSlopeQuarters(Regression regular, Regression irregular) {
+        int best = 0;
+        double bestError = Double.MAX_VALUE;
+        for (int quarters = 0; quarters <= ColumnPlan.MAX_SLOPE_QUARTERS; quarters++) {
+            double error = regular.getError(quarters / 4.0) + irregular.getError(quarters / 4.0);
+            if (error < bestError - 1e-3) {
+                bestError = error;
+                best = quarters;
+            }
+        }
+        return best;
+    }
+
+    private double estimateDigitSaving(int count) {
+        double bits = DIGIT_LEARNING_BITS;
+        for (int digitCount : digitCounts) {
+            bits += digitCount == 0 ? 0 : digitCount * Logarithms.log2((float) count / digitCount);
+        }
+        return Math.max(0, count * (Logarithms.log2(ValueCoder.DIGIT_COUNT) - 0.15) - bits);
+    }
+
+    /** Returns the bits of a value under the counts so far in its group, which fall back on those of all groups. */
+    private double estimateCategory(Column column, int row, Predictor predictor, long groupHash, int count) {
+        long value = column.values[row];
+        float range = (float) column.maximum - (float) column.minimum;
+        float valueCount = Math.max(range, (float) (column.maximum - column.minimum)) + 1;
+        float prior = Math.min(valueCount / 2, 4 + count / 4f);
+        float probability = (incrementCount(2 * value + 1) + prior / valueCount) / (count + prior);
+        if (predictor.firstGroup() != Predictor.NONE) {
+            probability =
+                    (incrementCount(groupHash + 2 * value + 2) + 2 * probability) / (incrementCount(~groupHash) + 2);
+        }
+        return Math.max(0, -Logarithms.log2(probability));
+    }
+
+    /** Returns the count before the increment. A slot has a tag, since a collision would make a rare value look cheap. */
+    private int incrementCount(long key) {
+        long hash = (key ^ key >>> 29) * 0x9e3779b97f4a7c15L;
+        int slot = (int) (hash >>> 40) & (hashedCounts.length - 2);
+        short tag = (short) (hash >>> 24);
+        if (hashedCounts[slot] != tag) {
+            hashedCounts[slot] = tag;
+            hashedCounts[slot + 1] = 0;
+        }
+        return hashedCounts[slot + 1]++;
+    }
+
+    private static double estimateHeaderBits(Column column, Predictor predictor) {
+        double bits = predictor.kind().isCategorical() ? 0 : 9;
+        for (int input : predictor.getInputs()) {
+            bits += input == Predictor.NONE ? 0 : BITS_PER_INPUT;
+        }
+        return bits
+                + (PredictorState.hasOrigin(predictor, column) ? 7 + Logarithms.log2Magnitude(column.minimum) : 0)
+                + (PredictorState.hasMaximum(predictor)
+                        ? 7 + Logarithms.log2Magnitude(column.maximum - column.minimum)
+                        : 0);
     }
 }

@@ -17,15 +17,19 @@ import org.jspecify.annotations.Nullable;
  * common divisor, or indexes into a dictionary of texts.
  */
 final class IntegerColumn {
+    private static final int MIN_ROWS_FOR_STRIDE = 8;
+
     final long[] values;
     final BitSet nulls;
     final long divisor;
+    final long remainder;
     final @Nullable List<String> dictionary;
 
-    IntegerColumn(long[] values, BitSet nulls, long divisor, @Nullable List<String> dictionary) {
+    IntegerColumn(long[] values, BitSet nulls, long divisor, long remainder, @Nullable List<String> dictionary) {
         this.values = values;
         this.nulls = nulls;
         this.divisor = divisor;
+        this.remainder = remainder;
         this.dictionary = dictionary;
     }
 
@@ -46,9 +50,31 @@ final class IntegerColumn {
             return new ColumnVector.Texts(texts);
         }
         for (int row = 0; divisor != 1 && row < values.length; row++) {
-            values[row] *= divisor;
+            values[row] = values[row] * divisor + remainder;
+        }
+        for (int row = nulls.nextSetBit(0); remainder != 0 && row >= 0; row = nulls.nextSetBit(row + 1)) {
+            values[row] = 0;
         }
         return new ColumnVector.Longs(values, nulls);
+    }
+
+    /** Also divides by a common divisor of the differences, such as 7 for the first days of weeks. */
+    IntegerColumn divideDifferences() {
+        int first = nulls.nextClearBit(0);
+        long stride = 0;
+        for (int row = first; row < values.length && stride != 1; row = nulls.nextClearBit(row + 1)) {
+            boolean isSmall = values[row] == (int) values[row];
+            stride = isSmall ? findCommonDivisor(stride, values[row] - values[first]) : 1;
+        }
+        if (stride <= 1 || values.length < MIN_ROWS_FOR_STRIDE || divisor > Long.MAX_VALUE / stride) {
+            return this;
+        }
+        long[] quotients = new long[values.length];
+        for (int row = 0; row < quotients.length; row++) {
+            quotients[row] = Math.floorDiv(values[row], stride);
+        }
+        return new IntegerColumn(
+                quotients, nulls, divisor * stride, divisor * Math.floorMod(values[first], stride), dictionary);
     }
 
     /** Writes each text as the length of the prefix that it shares with the previous one, and its other bytes. */
@@ -97,13 +123,13 @@ final class IntegerColumn {
             divisor = findCommonDivisor(divisor, longs.values[row]);
         }
         if (divisor <= 1 || longs.size() == 1) {
-            return new IntegerColumn(longs.values, longs.nulls, 1, null);
+            return new IntegerColumn(longs.values, longs.nulls, 1, 0, null);
         }
         long[] quotients = new long[longs.size()];
         for (int row = 0; row < quotients.length; row++) {
             quotients[row] = longs.values[row] / divisor;
         }
-        return new IntegerColumn(quotients, longs.nulls, divisor, null);
+        return new IntegerColumn(quotients, longs.nulls, divisor, 0, null);
     }
 
     /** The dictionary is sorted, so sorted texts have sorted indexes, and neighbours share prefixes. */
@@ -125,6 +151,6 @@ final class IntegerColumn {
                 nulls.set(row);
             }
         }
-        return new IntegerColumn(values, nulls, 1, dictionary);
+        return new IntegerColumn(values, nulls, 1, 0, dictionary);
     }
 }

@@ -1,179 +1,195 @@
 package dev.carpool.transport.codec;
 
+import dev.carpool.transport.codec.CostEstimator.Estimate;
 import dev.carpool.transport.codec.Predictor.Kind;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.function.Consumer;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
-/** Chooses the predictor of each column, and the order in which the columns are coded, from the data alone. */
+/**
+ * Chooses the predictor of each column, and the order in which the columns are coded, from the data alone. It tries each
+ * kind of predictor with each base, and refines only the best. Its loops avoid streams, since a site runs them for
+ * hundreds of small chunks before they are compiled.
+ */
 final class PlanSearch {
     private static final int NONE = Predictor.NONE;
-    private static final int MIN_ROWS_FOR_RATIOS = 8;
+    private static final int MIN_ROWS_FOR_RATIOS = 4;
+    private static final int MIN_ROWS_FOR_GROUPS = 12;
     private static final int MAX_INPUT_COLUMNS = 10;
     private static final int MAX_GROUP_COLUMNS = 4;
-    private static final int BASES_WITH_OFFSETS = 2;
-    private static final int BITS_PER_INPUT = 8;
+    private static final int MAX_CATEGORY_GROUP_COLUMNS = 12;
+    private static final int REFINED_COUNT = 3;
 
-    private final long[][] columns;
-    private final List<Integer> varyingColumns;
-    private final List<Integer> keys;
+    private final CodingTable table;
     private final CostEstimator estimator;
 
-    /** For each column, its candidates from the cheapest. */
-    private final Map<Integer, List<Candidate>> candidates = new HashMap<>();
+    /** The columns that are coded before the search's: the sort keys first. */
+    private final List<Integer> knownColumns;
 
-    private record Candidate(ColumnPlan plan, double bits) {}
-
-    PlanSearch(long[][] columns, List<Integer> varyingColumns) {
-        this.columns = columns;
-        this.varyingColumns = varyingColumns;
-        this.keys = findSortKeys();
-        this.estimator = new CostEstimator(columns, keys);
+    PlanSearch(CodingTable table, List<Integer> knownColumns, int sampleFactor) {
+        this.table = table;
+        this.knownColumns = knownColumns;
+        this.estimator = new CostEstimator(table, sampleFactor);
     }
 
-    int getKeyCount() {
-        return keys.size();
+    /** Returns the plan of a sort key. {@code countColumn} holds the number of values that remain in each run. */
+    ColumnPlan findKeyPlan(int column, int countColumn) {
+        List<Estimate> found = new ArrayList<>();
+        addEstimate(found, column, Predictor.of(Kind.ASCENDING, countColumn));
+        if (!knownColumns.isEmpty() && table.getRowCount() >= MIN_ROWS_FOR_GROUPS) {
+            addCategories(found, column, knownColumns);
+        }
+        return found.getFirst().plan();
     }
 
-    /** Returns a plan for each varying column, in coding order: the sort keys, then the others. */
-    List<ColumnPlan> findPlans() {
-        List<Integer> others =
-                varyingColumns.stream().filter(column -> !keys.contains(column)).toList();
-        varyingColumns.forEach(column -> candidates.put(column, listCandidates(column, others)));
-        List<Integer> order =
-                improveOrder(Stream.concat(keys.stream(), others.stream()).toList());
-        return IntStream.range(0, order.size())
-                .mapToObj(position -> chooseContext(findBest(order, position).plan(), order.subList(0, position)))
-                .toList();
+    /** Returns a plan for each of some columns, in coding order. */
+    List<ColumnPlan> findPlans(List<Integer> columns) {
+        List<List<Estimate>> candidates = new ArrayList<>();
+        for (int column : columns) {
+            candidates.add(listCandidates(column, columns.subList(0, Math.min(columns.size(), MAX_INPUT_COLUMNS))));
+        }
+        List<ColumnPlan> plans = new ArrayList<>();
+        sumBits(improveOrder(candidates), plans);
+        return plans;
     }
 
-    /** Returns the columns by which the rows are sorted, most significant first, until they identify each row. */
-    private List<Integer> findSortKeys() {
-        List<Integer> sortKeys = new ArrayList<>();
-        int[] tiedRows = IntStream.range(1, columns[0].length).toArray();
-        for (int index = 0; index < varyingColumns.size() && tiedRows.length > 0; index++) {
-            int column = varyingColumns.get(index);
-            long[] values = columns[column];
-            if (!sortKeys.contains(column)
-                    && Arrays.stream(tiedRows).allMatch(row -> values[row] >= values[row - 1])
-                    && Arrays.stream(tiedRows).anyMatch(row -> values[row] > values[row - 1])) {
-                sortKeys.add(column);
-                tiedRows = Arrays.stream(tiedRows)
-                        .filter(row -> values[row] == values[row - 1])
-                        .toArray();
-                index = -1;
+    /** Returns the estimates of a column, from the cheapest. */
+    private List<Estimate> listCandidates(int column, List<Integer> inputs) {
+        List<Estimate> found = new ArrayList<>();
+        for (Kind kind : new Kind[] {Kind.ORIGIN, Kind.DELTA, Kind.MEAN_RATIO, Kind.CATEGORY}) {
+            addEstimate(found, column, Predictor.of(kind, NONE));
+        }
+        if (table.getRowCount() < MIN_ROWS_FOR_RATIOS) {
+            return found;
+        }
+        // Without enough sort keys, the leading columns are the likeliest identifiers.
+        List<Integer> groups = new ArrayList<>(knownColumns);
+        for (int input : inputs) {
+            if (input < column && groups.size() < MAX_GROUP_COLUMNS - 1) {
+                groups.add(input);
             }
         }
-        return sortKeys;
-    }
-
-    private List<Candidate> listCandidates(int column, List<Integer> others) {
-        long minimum = Arrays.stream(columns[column]).min().orElseThrow();
-        long unit = estimator.findUnit(column);
-        // An origin costs as much as one value, and would break divisibility by the unit.
-        long origin = unit == 1 && (minimum > 1 || keys.contains(column)) ? minimum : 0;
-        List<Candidate> found = new ArrayList<>();
-        Consumer<Predictor> trial = predictor -> {
-            ColumnPlan plan = new ColumnPlan(column, predictor, origin, unit, NONE);
-            found.add(new Candidate(
-                    plan,
-                    estimator.estimateBits(plan)
-                            + BITS_PER_INPUT * predictor.streamInputs().count()));
-        };
-        trial.accept(Predictor.of(Kind.ORIGIN));
-        if (columns[column].length < MIN_ROWS_FOR_RATIOS) {
-            trial.accept(Predictor.of(Kind.DELTA));
-        } else {
-            List<Integer> inputs = others.stream()
-                    .filter(other -> other != column && !keys.contains(column))
-                    .limit(MAX_INPUT_COLUMNS)
-                    .toList();
-            List<Predictor> groups = listGroups(column, inputs);
-            for (Predictor group : groups) {
-                Stream.of(Kind.DELTA, Kind.REPEAT, Kind.MEAN_RATIO)
-                        .forEach(kind -> trial.accept(combine(kind, NONE, NONE, 0, group)));
+        groups.removeIf(group -> !hasRepeats(group));
+        int sortGroup = groups.contains(table.sortColumn()) ? table.sortColumn() : NONE;
+        addCategories(found, column, groups);
+        for (int base : inputs) {
+            if (base != column) {
+                addRatios(found, column, base, sortGroup);
             }
-            for (int base : inputs) {
-                trial.accept(combine(Kind.SCALED, base, NONE, 0, groups.getFirst()));
-                trial.accept(
-                        new Predictor(Kind.MULTIPLE, base, NONE, 0, keys.isEmpty() ? NONE : keys.getFirst(), NONE));
-                for (Predictor group : groups) {
-                    Stream.of(Kind.RATIO, Kind.MEAN_RATIO)
-                            .forEach(kind -> trial.accept(combine(kind, base, NONE, 0, group)));
-                }
-            }
-            found.sort(Comparator.comparingDouble(Candidate::bits));
-            tryOffsets(
-                    found.stream()
-                            .map(candidate -> candidate.plan().predictor())
-                            .toList(),
-                    inputs,
-                    trial);
         }
-        found.sort(Comparator.comparingDouble(Candidate::bits));
+        List<Estimate> ranked = new ArrayList<>(found);
+        ranked.removeIf(estimate -> estimate.plan().predictor().kind().isCategorical());
+        for (Estimate estimate : ranked.subList(0, REFINED_COUNT)) {
+            refinePredictor(found, estimate, inputs, groups);
+        }
+        for (int group : groups.subList(0, Math.min(groups.size(), 2))) {
+            addEstimate(found, column, Predictor.of(Kind.DELTA, NONE).withGroups(group, NONE));
+            addEstimate(found, column, Predictor.of(Kind.MEAN_RATIO, NONE).withGroups(group, NONE));
+        }
         return found;
     }
 
-    /** Tries {@code ratio * base +- offset}, such as a net amount from a quantity and a discount, on the best bases. */
-    private void tryOffsets(List<Predictor> ranked, List<Integer> inputs, Consumer<Predictor> trial) {
-        List<Integer> bases = ranked.stream()
-                .filter(predictor -> predictor.kind() == Kind.RATIO)
-                .map(Predictor::base)
-                .distinct()
-                .limit(BASES_WITH_OFFSETS)
-                .toList();
-        int group = keys.isEmpty() ? NONE : keys.getFirst();
-        for (int base : bases) {
+    private void addCategories(List<Estimate> found, int column, List<Integer> groups) {
+        addEstimate(found, column, Predictor.of(Kind.REPEAT, NONE));
+        for (int group : groups.subList(0, Math.min(groups.size(), MAX_CATEGORY_GROUP_COLUMNS))) {
+            addEstimate(found, column, Predictor.of(Kind.REPEAT, NONE).withGroups(group, NONE));
+            addEstimate(found, column, Predictor.of(Kind.CATEGORY, NONE).withGroups(group, NONE));
+        }
+    }
+
+    private void addRatios(List<Estimate> found, int column, int base, int sortGroup) {
+        addEstimate(
+                found,
+                column,
+                Predictor.of(Kind.ORIGIN, base).withFactor(table.getColumn(column).unit == 1 ? base : NONE));
+        addEstimate(found, column, Predictor.of(Kind.MEAN_RATIO, base));
+        addEstimate(found, column, Predictor.of(Kind.SCALED, base));
+        addEstimate(found, column, Predictor.of(Kind.RATIO, base).withGroups(sortGroup, NONE));
+        if (sortGroup != NONE) {
+            addEstimate(found, column, Predictor.of(Kind.MEAN_RATIO, base).withGroups(sortGroup, NONE));
+            addEstimate(found, column, Predictor.of(Kind.MULTIPLE, base).withGroups(sortGroup, NONE));
+        }
+    }
+
+    /** Tries an offset such as a discount, then other groups, then a factor, each with the best of the steps before. */
+    private void refinePredictor(List<Estimate> found, Estimate initial, List<Integer> inputs, List<Integer> groups) {
+        int column = initial.plan().column();
+        Predictor predictor = initial.plan().predictor();
+        Kind kind = predictor.kind();
+        if (predictor.base() == NONE) {
+            return;
+        }
+        List<Estimate> refined = new ArrayList<>(List.of(initial));
+        if (kind == Kind.RATIO || kind == Kind.ORIGIN) {
             for (int offset : inputs) {
-                if (offset != base) {
-                    IntStream.of(-1, 1)
-                            .forEach(sign -> trial.accept(new Predictor(Kind.RATIO, base, offset, sign, group, NONE)));
+                if (offset != column && offset != predictor.base()) {
+                    addEstimate(refined, column, predictor.withOffset(offset, -1));
+                    addEstimate(refined, column, predictor.withOffset(offset, 1));
                 }
             }
         }
-    }
-
-    /** Returns the groupings to learn by, as predictors: all rows, one column, and the first sort key with another. */
-    private List<Predictor> listGroups(int column, List<Integer> inputs) {
-        // Without enough sort keys, the leading columns are the likeliest identifiers.
-        List<Integer> groupColumns = keys.contains(column)
-                ? keys.subList(0, keys.indexOf(column))
-                : Stream.concat(keys.stream(), inputs.stream().filter(input -> input < column))
-                        .limit(Math.max(keys.size(), MAX_GROUP_COLUMNS - 1))
-                        .toList();
-        List<Predictor> groups = new ArrayList<>(List.of(Predictor.of(Kind.ORIGIN)));
-        for (int groupColumn : groupColumns.stream().limit(MAX_GROUP_COLUMNS).toList()) {
-            groups.add(new Predictor(Kind.ORIGIN, NONE, NONE, 0, groupColumn, NONE));
-            if (keys.indexOf(groupColumn) > 0) {
-                groups.add(new Predictor(Kind.ORIGIN, NONE, NONE, 0, keys.getFirst(), groupColumn));
+        if (kind == Kind.RATIO || kind == Kind.MEAN_RATIO) {
+            predictor = refined.getFirst().plan().predictor();
+            for (int group : groups.subList(0, Math.min(groups.size(), MAX_GROUP_COLUMNS))) {
+                if (group != table.sortColumn()) {
+                    addEstimate(refined, column, predictor.withGroups(group, NONE));
+                    if (predictor.firstGroup() != NONE) {
+                        addEstimate(refined, column, predictor.withGroups(predictor.firstGroup(), group));
+                    }
+                }
             }
         }
-        return groups;
+        if (kind != Kind.MULTIPLE && kind != Kind.SCALED) {
+            predictor = refined.getFirst().plan().predictor();
+            for (int factor : inputs) {
+                if (factor != column
+                        && factor != predictor.factor()
+                        && (kind != Kind.RATIO || factor == predictor.base())) {
+                    addEstimate(refined, column, predictor.withFactor(factor));
+                }
+            }
+        }
+        for (Estimate estimate : refined) {
+            insertEstimate(found, estimate);
+        }
     }
 
-    private static Predictor combine(Kind kind, int base, int offset, int offsetSign, Predictor group) {
-        return new Predictor(kind, base, offset, offsetSign, group.firstGroup(), group.secondGroup());
+    /** Returns whether a column can form groups, which a sort key with a new value in nearly every row cannot. */
+    private boolean hasRepeats(int column) {
+        if (table.getRowCount() < MIN_ROWS_FOR_GROUPS || column != table.sortColumn()) {
+            return table.getRowCount() >= MIN_ROWS_FOR_GROUPS;
+        }
+        long[] values = table.getColumn(column).values;
+        int repeatCount = 0;
+        for (int row = 1; row < values.length && repeatCount <= values.length / 16; row++) {
+            repeatCount += values[row] == values[row - 1] ? 1 : 0;
+        }
+        return repeatCount > values.length / 16;
+    }
+
+    private void addEstimate(List<Estimate> ranked, int column, Predictor predictor) {
+        insertEstimate(ranked, estimator.estimateCost(column, predictor));
+    }
+
+    private static void insertEstimate(List<Estimate> ranked, Estimate estimate) {
+        int index = ranked.size();
+        while (index > 0 && ranked.get(index - 1).bits() > estimate.bits()) {
+            index--;
+        }
+        ranked.add(index, estimate);
     }
 
     /** Moves one column at a time while that lowers the total, since a column can only use those before it. */
-    private List<Integer> improveOrder(List<Integer> initialOrder) {
-        List<Integer> order = initialOrder;
-        double bits = sumBits(order);
-        int end = Math.min(order.size(), keys.size() + MAX_INPUT_COLUMNS);
+    private List<List<Estimate>> improveOrder(List<List<Estimate>> initialOrder) {
+        List<List<Estimate>> order = initialOrder;
+        double bits = sumBits(order, new ArrayList<>());
+        int end = table.getRowCount() < MIN_ROWS_FOR_RATIOS ? 0 : Math.min(order.size(), MAX_INPUT_COLUMNS);
         for (boolean isImproved = true; isImproved; ) {
             isImproved = false;
-            for (int from = keys.size(); from < end; from++) {
-                for (int to = keys.size(); to < end; to++) {
-                    List<Integer> moved = new ArrayList<>(order);
+            for (int from = 0; from < end; from++) {
+                for (int to = 0; to < end; to++) {
+                    List<List<Estimate>> moved = new ArrayList<>(order);
                     moved.add(to, moved.remove(/* index */ from));
-                    double movedBits = sumBits(moved);
+                    double movedBits = to == from || to == from - 1 ? bits : sumBits(moved, new ArrayList<>());
                     if (movedBits < bits - 1) {
                         order = moved;
                         bits = movedBits;
@@ -185,27 +201,31 @@ final class PlanSearch {
         return order;
     }
 
-    private double sumBits(List<Integer> order) {
-        return IntStream.range(0, order.size())
-                .mapToDouble(position -> findBest(order, position).bits())
-                .sum();
+    /** Adds each column's cheapest plan that reads only earlier columns to {@code plans}, and returns their bits. */
+    private double sumBits(List<List<Estimate>> order, List<ColumnPlan> plans) {
+        boolean[] isPending = new boolean[table.columns().size()];
+        for (List<Estimate> candidates : order) {
+            isPending[candidates.getFirst().plan().column()] = true;
+        }
+        double bits = 0;
+        for (List<Estimate> candidates : order) {
+            int index = 0;
+            while (hasPendingInput(candidates.get(index).plan().predictor(), isPending)) {
+                index++;
+            }
+            bits += candidates.get(index).bits();
+            plans.add(candidates.get(index).plan());
+            isPending[plans.getLast().column()] = false;
+        }
+        return bits;
     }
 
-    private Candidate findBest(List<Integer> order, int position) {
-        List<Integer> earlier = order.subList(0, position);
-        return Objects.requireNonNull(candidates.get(order.get(position))).stream()
-                .filter(candidate -> candidate.plan().predictor().streamInputs().allMatch(earlier::contains))
-                .findFirst()
-                .orElseThrow();
-    }
-
-    private ColumnPlan chooseContext(ColumnPlan plan, List<Integer> earlier) {
-        return earlier.stream()
-                .limit(columns[0].length < MIN_ROWS_FOR_RATIOS ? 0 : MAX_INPUT_COLUMNS)
-                .map(context -> new ColumnPlan(plan.column(), plan.predictor(), plan.origin(), plan.unit(), context))
-                .map(candidate -> new Candidate(candidate, estimator.estimateBits(candidate)))
-                .min(Comparator.comparingDouble(Candidate::bits))
-                .map(Candidate::plan)
-                .orElse(plan);
+    private static boolean hasPendingInput(Predictor predictor, boolean[] isPending) {
+        for (int input : predictor.getInputs()) {
+            if (input != NONE && isPending[input]) {
+                return true;
+            }
+        }
+        return false;
     }
 }

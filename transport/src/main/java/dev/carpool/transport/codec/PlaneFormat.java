@@ -116,6 +116,6 @@ final class PlaneFormat {
                 values[row] += base;
             }
         }
-        return new IntegerColumn(values, BitSet.valueOf(nulls), divisor, dictionary);
+        return new IntegerColumn(values, BitSet.valueOf(nulls), divisor, 0, dictionary);
     }
 }

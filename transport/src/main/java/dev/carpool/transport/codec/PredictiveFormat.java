@@ -1,195 +1,139 @@
 package dev.carpool.transport.codec;
 
+import dev.carpool.transport.codec.CodingTable.Column;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.stream.IntStream;
 
 /**
- * The body of a {@link Compression#COMPACT} chunk: the text dictionaries, then one arithmetic code with the columns'
- * headers, their plans, and the rows. NULL is a value just below a column's others.
+ * The body of a {@link Compression#COMPACT} chunk: one arithmetic code with the columns' headers, the text dictionaries
+ * and the rows. NULL is a value just below a column's others.
  */
 final class PredictiveFormat {
-    private static final int DICTIONARY_LEVEL = 12;
-    private static final int HAS_DICTIONARY = 1;
-    private static final int HAS_NULLS = 2;
-    private static final int IS_CONSTANT = 4;
-    private static final int HEADER_VALUES_PER_COLUMN = 8;
+    private static final int QUARTER = 1 << (RangeCoder.PROBABILITY_BITS - 2);
 
-    /** The header's fields, each with its own statistics. */
-    private enum Field {
-        FLAGS,
-        DIVISOR,
-        VALUE,
-        KEY_COUNT,
-        COLUMN,
-        KIND,
-        BASE,
-        OFFSET,
-        OFFSET_SIGN,
-        FIRST_GROUP,
-        SECOND_GROUP,
-        UNIT,
-        CONTEXT
-    }
-
-    private final IntegerModel header;
-
-    private PredictiveFormat(BitCoder coder, int columnCount) {
-        header = new IntegerModel(coder, HEADER_VALUES_PER_COLUMN * columnCount);
-    }
+    private PredictiveFormat() {}
 
     /** Returns false if there are no values, or a column has NULLs and no value is left to stand for them. */
     static boolean canWrite(List<IntegerColumn> columns) {
-        return !columns.isEmpty()
-                && columns.getFirst().values.length > 0
-                && columns.stream().allMatch(column -> column.nulls.isEmpty() || findMinimum(column) != Long.MIN_VALUE);
-    }
-
-    static void write(ByteArrayOutputStream output, List<IntegerColumn> columns) {
-        ByteArrayOutputStream dictionaries = new ByteArrayOutputStream();
-        columns.forEach(column -> Optional.ofNullable(column.dictionary)
-                .ifPresent(texts -> IntegerColumn.writeDictionary(dictionaries, texts)));
-        PlaneFormat.writeCompressed(output, dictionaries.toByteArray(), DICTIONARY_LEVEL);
-        BitCoder.Encoder coder = new BitCoder.Encoder(output);
-        PredictiveFormat format = new PredictiveFormat(coder, columns.size());
-        long[][] values = new long[columns.size()][];
-        List<Integer> varyingColumns = new ArrayList<>();
-        for (int index = 0; index < values.length; index++) {
-            values[index] = format.writeColumnHeader(columns.get(index));
-            if (!isConstant(values[index])) {
-                varyingColumns.add(index);
+        for (IntegerColumn column : columns) {
+            if (column.values.length == 0 || (!column.nulls.isEmpty() && findMinimum(column) == Long.MIN_VALUE)) {
+                return false;
             }
         }
-        if (!varyingColumns.isEmpty()) {
-            PlanSearch search = new PlanSearch(values, varyingColumns);
-            format.codeRows(coder, values, search.findPlans(), search.getKeyCount());
-        }
-        coder.finish();
+        return !columns.isEmpty();
     }
 
-    static List<IntegerColumn> read(ByteBuffer input, int rowCount, int columnCount) {
-        ByteBuffer dictionaries = PlaneFormat.readCompressed(input);
-        BitCoder coder = new BitCoder.Decoder(input);
-        PredictiveFormat format = new PredictiveFormat(coder, columnCount);
+    /** The reader has {@code givenColumns} already, so they only predict the others. */
+    static void write(ByteArrayOutputStream output, List<IntegerColumn> columns, List<IntegerColumn> givenColumns) {
+        RangeCoder coder = RangeCoder.createEncoder();
+        List<Column> table = new ArrayList<>();
+        List<Integer> varyingIndexes = new ArrayList<>();
+        for (IntegerColumn original : columns) {
+            IntegerColumn column = original.divideDifferences();
+            Column values = replaceNulls(column);
+            values.measureValues();
+            boolean hasNulls = coder.codeBit(!column.nulls.isEmpty(), QUARTER);
+            boolean isConstant = coder.codeBit(values.minimum == values.maximum, QUARTER);
+            if (coder.codeBit(column.dictionary != null, QUARTER) && column.dictionary != null) {
+                DictionaryCoder.codeDictionary(coder, column.dictionary);
+            } else {
+                coder.codeNumber(column.divisor - 1);
+                codeRemainder(coder, column.remainder, column.divisor);
+            }
+            if (hasNulls || isConstant) {
+                coder.codeNumber(values.minimum);
+            }
+            if (!isConstant) {
+                varyingIndexes.add(table.size());
+            }
+            table.add(values);
+        }
+        codeRows(coder, table, varyingIndexes, givenColumns);
+        coder.finish(output);
+    }
+
+    static List<IntegerColumn> read(ByteBuffer input, int rowCount, int columnCount, List<IntegerColumn> givenColumns) {
+        RangeCoder coder = RangeCoder.createDecoder(input);
         List<IntegerColumn> columns = new ArrayList<>();
-        Map<IntegerColumn, Long> nullValues = new HashMap<>();
-        int varyingCount = 0;
+        List<Column> table = new ArrayList<>();
+        List<Integer> varyingIndexes = new ArrayList<>();
+        long[] nullValues = new long[columnCount];
+        BitSet nullableIndexes = new BitSet();
         for (int index = 0; index < columnCount; index++) {
-            int flags = format.codeInt(Field.FLAGS, 0);
-            long divisor = format.code(Field.DIVISOR, 0) + 1;
-            IntegerColumn column = new IntegerColumn(
-                    new long[rowCount],
-                    new BitSet(),
-                    divisor,
-                    (flags & HAS_DICTIONARY) != 0 ? IntegerColumn.readDictionary(dictionaries) : null);
+            nullableIndexes.set(index, coder.codeBit(false, QUARTER));
+            boolean isConstant = coder.codeBit(false, QUARTER);
+            List<String> dictionary =
+                    coder.codeBit(false, QUARTER) ? DictionaryCoder.codeDictionary(coder, List.of()) : null;
+            long divisor = dictionary == null ? coder.codeNumber(0) + 1 : 1;
+            long remainder = codeRemainder(coder, 0, divisor);
+            long[] values = new long[rowCount];
             // A constant column with NULLs has nothing else, so one value serves both flags.
-            long value = (flags & (HAS_NULLS | IS_CONSTANT)) != 0 ? format.code(Field.VALUE, 0) : 0;
-            Arrays.fill(column.values, value);
-            if ((flags & HAS_NULLS) != 0) {
-                nullValues.put(column, value);
+            nullValues[index] = nullableIndexes.get(index) || isConstant ? coder.codeNumber(0) : 0;
+            if (isConstant) {
+                Arrays.fill(values, nullValues[index]);
+            } else {
+                varyingIndexes.add(index);
             }
-            varyingCount += (flags & IS_CONSTANT) == 0 ? 1 : 0;
-            columns.add(column);
+            columns.add(new IntegerColumn(values, new BitSet(), divisor, remainder, dictionary));
+            table.add(new Column(values));
         }
-        if (varyingCount > 0) {
-            ColumnPlan unknown = new ColumnPlan(0, Predictor.of(Predictor.Kind.ORIGIN), 0, 1, Predictor.NONE);
-            format.codeRows(
-                    coder,
-                    columns.stream().map(column -> column.values).toArray(long[][]::new),
-                    Collections.nCopies(varyingCount, unknown),
-                    0);
+        codeRows(coder, table, varyingIndexes, givenColumns);
+        for (int index = nullableIndexes.nextSetBit(0); index >= 0; index = nullableIndexes.nextSetBit(index + 1)) {
+            restoreNulls(columns.get(index), nullValues[index]);
         }
-        nullValues.forEach(PredictiveFormat::restoreNulls);
         return columns;
     }
 
-    /** Returns the column's values with NULLs replaced. */
-    private long[] writeColumnHeader(IntegerColumn column) {
-        boolean hasNulls = !column.nulls.isEmpty();
-        long[] values = hasNulls ? column.values.clone() : column.values;
-        long nullValue = hasNulls ? findMinimum(column) - 1 : 0;
-        column.nulls.stream().forEach(row -> values[row] = nullValue);
-        int flags = (column.dictionary != null ? HAS_DICTIONARY : 0)
-                | (hasNulls ? HAS_NULLS : 0)
-                | (isConstant(values) ? IS_CONSTANT : 0);
-        code(Field.FLAGS, flags);
-        code(Field.DIVISOR, column.divisor - 1);
-        if ((flags & (HAS_NULLS | IS_CONSTANT)) != 0) {
-            code(Field.VALUE, hasNulls ? nullValue : values[0]);
+    private static long codeRemainder(RangeCoder coder, long remainder, long divisor) {
+        return divisor == 1 ? 0 : coder.codeNumber(remainder);
+    }
+
+    private static void codeRows(
+            RangeCoder coder, List<Column> table, List<Integer> varyingIndexes, List<IntegerColumn> givenColumns) {
+        List<Integer> givenIndexes = new ArrayList<>();
+        for (IntegerColumn given : givenColumns) {
+            givenIndexes.add(table.size());
+            table.add(replaceNulls(given));
         }
-        return values;
-    }
-
-    /** The decoder passes placeholders for {@code plans} and {@code keyCount}. */
-    private void codeRows(BitCoder coder, long[][] values, List<ColumnPlan> plans, int keyCount) {
-        int codedKeyCount = codeInt(Field.KEY_COUNT, keyCount);
-        List<ColumnPlan> codedPlans = new ArrayList<>();
-        for (ColumnPlan plan : plans) {
-            int nextColumn = codedPlans.isEmpty() ? 0 : codedPlans.getLast().column() + 1;
-            codedPlans.add(new ColumnPlan(
-                    nextColumn + codeInt(Field.COLUMN, plan.column() - nextColumn),
-                    codePredictor(plan.predictor()),
-                    code(Field.VALUE, plan.origin()),
-                    code(Field.UNIT, plan.unit() - 1) + 1,
-                    codeColumn(Field.CONTEXT, plan.contextColumn())));
+        if (!varyingIndexes.isEmpty()) {
+            TableCoder.codeTable(coder, table, varyingIndexes, givenIndexes);
         }
-        new RowCoder(coder, values, codedPlans, codedKeyCount).codeRows(values[0].length);
     }
 
-    private Predictor codePredictor(Predictor predictor) {
-        List<Predictor.Kind> kinds = List.of(Predictor.Kind.values());
-        Predictor.Kind kind = kinds.get(codeInt(Field.KIND, kinds.indexOf(predictor.kind())));
-        return kind == Predictor.Kind.ORIGIN
-                ? Predictor.of(kind)
-                : new Predictor(
-                        kind,
-                        codeColumn(Field.BASE, predictor.base()),
-                        codeColumn(Field.OFFSET, predictor.offset()),
-                        codeInt(Field.OFFSET_SIGN, predictor.offsetSign()),
-                        codeColumn(Field.FIRST_GROUP, predictor.firstGroup()),
-                        codeColumn(Field.SECOND_GROUP, predictor.secondGroup()));
-    }
-
-    private int codeColumn(Field field, int column) {
-        return codeInt(field, column - Predictor.NONE) + Predictor.NONE;
-    }
-
-    private int codeInt(Field field, int value) {
-        return Math.toIntExact(code(field, value));
-    }
-
-    private long code(Field field, long value) {
-        int context = field.name().hashCode();
-        header.setContexts(context, context, context, context);
-        return header.codeValue(value, 1);
+    private static Column replaceNulls(IntegerColumn column) {
+        if (column.nulls.isEmpty()) {
+            return new Column(column.values);
+        }
+        long[] values = column.values.clone();
+        long nullValue = findMinimum(column) - 1;
+        for (int row = column.nulls.nextSetBit(0); row >= 0; row = column.nulls.nextSetBit(row + 1)) {
+            values[row] = nullValue;
+        }
+        return new Column(values);
     }
 
     private static void restoreNulls(IntegerColumn column, long nullValue) {
+        long[] words = new long[Math.ceilDiv(column.values.length, Long.SIZE)];
         for (int row = 0; row < column.values.length; row++) {
             if (column.values[row] == nullValue) {
-                column.nulls.set(row);
+                words[row / Long.SIZE] |= 1L << row;
                 column.values[row] = 0;
             }
         }
+        column.nulls.or(BitSet.valueOf(words));
     }
 
+    /** Returns the least value that is not NULL, or 1 if there is none. */
     private static long findMinimum(IntegerColumn column) {
-        return IntStream.range(0, column.values.length)
-                .filter(row -> !column.nulls.get(row))
-                .mapToLong(row -> column.values[row])
-                .min()
-                .orElse(1);
-    }
-
-    private static boolean isConstant(long[] values) {
-        return Arrays.stream(values).allMatch(value -> value == values[0]);
+        int first = column.nulls.nextClearBit(0);
+        long minimum = first < column.values.length ? column.values[first] : 1;
+        for (int row = first; row < column.values.length; row = column.nulls.nextClearBit(row + 1)) {
+            minimum = Math.min(minimum, column.values[row]);
+        }
+        return minimum;
     }
 }

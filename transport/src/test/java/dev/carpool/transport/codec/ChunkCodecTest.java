@@ -7,7 +7,9 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.config.Settings;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -25,19 +27,66 @@ class ChunkCodecTest {
     void randomBatchesSurviveARoundTrip(Compression compression) {
         Random random = new Random(1);
         for (int round = 0; round < 1000; round++) {
-            int rowCount = random.nextInt(1 << random.nextInt(13));
+            int rowCount = round % 25 == 0 ? 5000 + random.nextInt(20_000) : random.nextInt(1 << random.nextInt(11));
             List<ColumnVector> columns = new ArrayList<>();
             for (int remaining = random.nextInt(8); remaining > 0; remaining--) {
                 columns.add(createColumn(random, rowCount, columns));
             }
-            ColumnBatch batch = new ColumnBatch(rowCount, columns);
+            ColumnBatch unsorted = new ColumnBatch(rowCount, columns);
+            ColumnBatch batch = CellOrder.sortCells(unsorted, random.nextInt(columns.size() + 1), key -> key == 0);
+            List<ColumnVector> given =
+                    random.nextInt(4) > 0 ? List.of() : List.of(createColumn(random, rowCount, batch.columns()));
             List<List<Object>> expected = toLists(batch);
 
-            byte[] chunk = ChunkCodec.encode(batch, compression);
+            byte[] chunk = ChunkCodec.encode(batch, compression, given);
 
             assertThat(ChunkCodec.getRowCount(chunk)).isEqualTo(rowCount);
-            assertThat(toLists(ChunkCodec.decode(chunk))).as("round %d", round).isEqualTo(expected);
+            assertThat(toLists(ChunkCodec.decode(chunk, given)))
+                    .as("round %d", round)
+                    .isEqualTo(expected);
         }
+    }
+
+    @Test
+    void cellsAreSortedByTheLargestKeyThatIsNotADate() {
+        BitSet nulls = new BitSet();
+        nulls.set(2);
+        ColumnBatch cells = new ColumnBatch(
+                4,
+                List.of(
+                        ColumnVector.Longs.of(13, 12, 11, 10),
+                        new ColumnVector.Longs(new long[] {-5, -5, 0, 7}, nulls),
+                        new ColumnVector.Texts(List.of("a", "b", "c", "d"))));
+
+        assertThat(toLists(CellOrder.sortCells(cells, 2, key -> key == 0)).getLast())
+                .containsExactly("c", "b", "a", "d");
+        assertThat(toLists(CellOrder.sortCells(cells, 2, _ -> false)).getLast()).containsExactly("d", "c", "b", "a");
+    }
+
+    @Test
+    void columnThatAGivenColumnDeterminesCostsOnlyItsMapping() {
+        long[] subcategories = new Random(1).longs(20_000, 0, 300).toArray();
+        ColumnBatch categories = new ColumnBatch(
+                subcategories.length,
+                List.of(ColumnVector.Longs.of(
+                        Arrays.stream(subcategories).map(id -> id * id % 61).toArray())));
+        List<ColumnVector> given = List.of(ColumnVector.Longs.of(subcategories));
+
+        byte[] chunk = ChunkCodec.encode(categories, Compression.COMPACT, given);
+
+        assertThat(chunk.length).isLessThan(600);
+        assertThat(toLists(ChunkCodec.decode(chunk, given))).isEqualTo(toLists(categories));
+        subcategories[9]++;
+        assertThatThrownBy(() -> ChunkCodec.decode(chunk, given)).hasMessageContaining("checksum");
+    }
+
+    /** Stored results hold FAST chunks, so these bytes of the first release must stay readable. */
+    @Test
+    void releasedFastChunkOpens() {
+        byte[] chunk = HexFormat.of().parseHex("0103022a140ab3015b6100130200026162010163020000000146542cad");
+
+        assertThat(toLists(ChunkCodec.decode(chunk)))
+                .isEqualTo(List.of(List.of(10L, 70L, -900L), Arrays.asList("ab", null, "ac")));
     }
 
     @Test
@@ -95,7 +144,7 @@ class ChunkCodecTest {
     private static ColumnVector createColumn(Random random, int rowCount, List<ColumnVector> earlier) {
         int runLength = 1 + random.nextInt(50);
         long factor = random.nextLong() >> random.nextInt(64);
-        IntToLongFunction value = switch (random.nextInt(7)) {
+        IntToLongFunction value = switch (random.nextInt(9)) {
             case 0 -> _ -> factor;
             case 1 -> row -> row / runLength;
             case 2 -> row -> row % runLength * factor;
@@ -105,6 +154,8 @@ class ChunkCodecTest {
                 row -> !earlier.isEmpty() && earlier.getLast() instanceof ColumnVector.Longs last
                         ? last.get(row) * runLength + row % 2
                         : 0;
+            case 6 -> _ -> 7L * random.nextInt(runLength * runLength) - 3;
+            case 7 -> _ -> 10L * random.nextInt(500) + 9;
             default -> _ -> random.nextLong() >> random.nextInt(64);
         };
         double nullShare = List.of(0.0, 0.0, 0.0, 0.3, 1.0).get(random.nextInt(5));
