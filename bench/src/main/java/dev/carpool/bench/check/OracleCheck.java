@@ -100,8 +100,11 @@ final class OracleCheck {
         Map<String, Submission> queriesByKey = new HashMap<>();
         queries.forEach(query -> queriesByKey.put(query.key(), query));
         HistoryEvent.FILE_FORMAT.read(historyFile, event -> {
-            if (event instanceof Answer answer && queriesByKey.remove(answer.key()) instanceof Submission query) {
-                sample.addAnswer(query, answer);
+            if (event instanceof Answer answer) {
+                Submission query = queriesByKey.remove(answer.key());
+                if (query != null) {
+                    sample.addAnswer(query, answer);
+                }
             }
         });
         try (Oracle oracle = new Oracle(BodegaSchema.SQL, dataDirectory, scratchDirectory)) {

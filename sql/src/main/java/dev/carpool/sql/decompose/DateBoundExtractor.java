@@ -115,7 +115,7 @@ final class DateBoundExtractor {
     private static Optional<Column> findDateColumn(Expression value) {
         Expression operand = value instanceof Call call
                         && call.name().equals("cast")
-                        && DateRanges.isNativeCast(call)
+                        && DatePredicateSolver.isNativeCast(call)
                         && (call.type().equals(SqlType.TIMESTAMP) || call.type().kind() == SqlType.Kind.TIMESTAMPTZ)
                 ? call.arguments().getFirst()
                 : value;

@@ -145,7 +145,7 @@ final class FragmentBuilder {
             case DOUBLE ->
                 source.isExactNumber() && Types.getIntegerDigits(source) + source.scale() <= MAX_DOUBLE_DIGITS;
             case TIMESTAMP -> source.equals(SqlType.DATE);
-            case TIMESTAMPTZ -> DateRanges.isNativeCast(call);
+            case TIMESTAMPTZ -> DatePredicateSolver.isNativeCast(call);
             case DATE -> input instanceof Call truncation && WHOLE_DAY_TRUNCATIONS.contains(truncation.name());
             default -> false;
         };

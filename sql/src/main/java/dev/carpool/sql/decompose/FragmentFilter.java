@@ -37,7 +37,7 @@ record FragmentFilter(
         if (dateColumn == null) {
             return new FragmentFilter(predicate, siteFilter, IntRanges.ALL, List.of());
         }
-        DateRanges ranges = new DateRanges(dateColumn);
+        DatePredicateSolver ranges = new DatePredicateSolver(dateColumn);
         Predicate<Expression> isRange = term -> ranges.findDates(term).isPresent();
         IntRanges dates = ranges.findDates(ExpressionFactory.and(Predicates.findImplied(all, isRange)))
                 .orElseThrow();

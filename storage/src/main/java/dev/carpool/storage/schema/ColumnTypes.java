@@ -32,7 +32,7 @@ final class ColumnTypes {
         if (type == null || TypeName.isIntervalField(tokens.peek())) {
             throw tokens.createError(
                     ErrorCode.FEATURE_NOT_SUPPORTED,
-                    ("column \"%s\" has the unsupported type %s%s. The supported types are boolean, smallint, integer, bigint,"
+                    ("column \"%s\" has the unsupported type %s. The supported types are boolean, smallint, integer, bigint,"
                                     + " numeric up to 38 digits, real, double precision, text, varchar, char, date, time,"
                                     + " timestamp, timestamptz, interval and uuid; times have microsecond precision.")
                             .formatted(columnName, writtenName));

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * Converts comparisons between a literal and a non-decreasing function of a NOT NULL date column into ranges of days.
  * A binary search finds the bounds, so each function is only ever evaluated forwards.
  */
-record DateRanges(Column dateColumn) {
+record DatePredicateSolver(Column dateColumn) {
     private static final int MIN_DAY = (int) LocalDate.of(2, 1, 1).toEpochDay();
     private static final int MAX_DAY = (int) LocalDate.of(99_999, 12, 31).toEpochDay();
     private static final long SECONDS_PER_DAY = 86_400;
