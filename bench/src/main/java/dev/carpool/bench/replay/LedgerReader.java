@@ -19,7 +19,7 @@ final class LedgerReader {
 
     private final ApiClient client;
     private final Map<Integer, URI> sites;
-    private final Map<Integer, LinkBytes> latestTotals = new ConcurrentHashMap<>();
+    private final Map<Integer, LedgerTotals> latestTotals = new ConcurrentHashMap<>();
     private final Set<Integer> unreadSiteIds = ConcurrentHashMap.newKeySet();
 
     LedgerReader(ApiClient client, Map<Integer, URI> sites) {
@@ -28,18 +28,18 @@ final class LedgerReader {
     }
 
     /** Returns the sum over the sites. A site that does not respond counts with its previous totals. */
-    LinkBytes readTotals() throws InterruptedException {
+    LedgerTotals readTotals() throws InterruptedException {
         unreadSiteIds.clear();
         readAllSites(
                 "/v1/bytes",
                 TOTALS_TIMEOUT,
                 (siteId, body) -> latestTotals.put(
                         siteId,
-                        new LinkBytes(
+                        new LedgerTotals(
                                 body.path("transfer_bytes_sent").asLong(),
                                 body.path("control_bytes_sent").asLong(),
                                 body.path("bytes_received").asLong())));
-        return latestTotals.values().stream().reduce(LinkBytes.ZERO, LinkBytes::plus);
+        return latestTotals.values().stream().reduce(LedgerTotals.ZERO, LedgerTotals::plus);
     }
 
     /** Returns the transfer bytes by query id, summed over the sites. */

@@ -22,8 +22,8 @@ public record ReplayReport(
         Map<String, Percentiles> waitsMs,
         Percentiles snapshotAgeMs,
         Map<String, Failures> failureCounts,
-        LinkBytes bytes,
-        LinkBytes bytesBeforeStart,
+        LedgerTotals bytes,
+        LedgerTotals bytesBeforeStart,
         List<ByteSample> byteSamples,
         List<TemplateUsage> templates,
         List<Integer> unreadSiteIds) {
@@ -38,7 +38,7 @@ public record ReplayReport(
     public record Failures(int count, String firstMessage, String firstSql) {}
 
     /** The cumulative bytes at a time of the trace. */
-    public record ByteSample(long traceTimeMs, LinkBytes bytes) {}
+    public record ByteSample(long traceTimeMs, LedgerTotals bytes) {}
 
     /** The transfer bytes that the ledgers attribute to a template's queries. */
     public record TemplateUsage(String template, int queryCount, long transferBytes, Percentiles waitMs) {}
@@ -90,7 +90,7 @@ public record ReplayReport(
         return "  %-22s %,9d %,9d %,9d %,9d".formatted(label, values.count(), values.p50(), values.p99(), values.max());
     }
 
-    private static String formatBytes(String label, LinkBytes bytes) {
+    private static String formatBytes(String label, LedgerTotals bytes) {
         return "  %-22s %,15d %,15d %,15d %,15d"
                 .formatted(
                         label,

@@ -34,15 +34,15 @@ final class ReplayStatistics {
     private final Histogram snapshotAgesMs = createHistogram();
     private final Map<String, TemplateStatistics> templates = new TreeMap<>();
     private final Map<String, Failures> failures = new TreeMap<>();
-    private final List<ByteSample> byteSamples = new ArrayList<>(List.of(new ByteSample(0, LinkBytes.ZERO)));
-    private final LinkBytes bytesBeforeStart;
+    private final List<ByteSample> byteSamples = new ArrayList<>(List.of(new ByteSample(0, LedgerTotals.ZERO)));
+    private final LedgerTotals bytesBeforeStart;
     private int queryCount;
     private int answerCount;
     private int refusedCount;
     private int staleCount;
     private int commitCount;
 
-    ReplayStatistics(LinkBytes bytesBeforeStart) {
+    ReplayStatistics(LedgerTotals bytesBeforeStart) {
         this.bytesBeforeStart = bytesBeforeStart;
     }
 
@@ -69,7 +69,7 @@ final class ReplayStatistics {
         }
     }
 
-    synchronized void addByteSample(long traceTimeMs, LinkBytes totals) {
+    synchronized void addByteSample(long traceTimeMs, LedgerTotals totals) {
         byteSamples.add(new ByteSample(traceTimeMs, totals.minus(bytesBeforeStart)));
     }
 

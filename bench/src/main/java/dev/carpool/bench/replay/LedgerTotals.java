@@ -1,23 +1,23 @@
 package dev.carpool.bench.replay;
 
 /** Bytes on site links, as the sites' ledgers count them. */
-public record LinkBytes(long transferBytesSent, long controlBytesSent, long bytesReceived) {
-    static final LinkBytes ZERO = new LinkBytes(0, 0, 0);
+public record LedgerTotals(long transferBytesSent, long controlBytesSent, long bytesReceived) {
+    static final LedgerTotals ZERO = new LedgerTotals(0, 0, 0);
 
     /** Both directions. */
     public long getTotal() {
         return transferBytesSent + controlBytesSent + bytesReceived;
     }
 
-    LinkBytes plus(LinkBytes other) {
-        return new LinkBytes(
+    LedgerTotals plus(LedgerTotals other) {
+        return new LedgerTotals(
                 transferBytesSent + other.transferBytesSent,
                 controlBytesSent + other.controlBytesSent,
                 bytesReceived + other.bytesReceived);
     }
 
-    LinkBytes minus(LinkBytes other) {
-        return new LinkBytes(
+    LedgerTotals minus(LedgerTotals other) {
+        return new LedgerTotals(
                 transferBytesSent - other.transferBytesSent,
                 controlBytesSent - other.controlBytesSent,
                 bytesReceived - other.bytesReceived);
