@@ -2,7 +2,7 @@ package dev.carpool.bench.baseline;
 
 import dev.carpool.bench.Parallel;
 import dev.carpool.bench.data.BodegaSchema;
-import dev.carpool.bench.history.Change;
+import dev.carpool.bench.history.RecordedChange;
 import dev.carpool.bench.writer.WriteSource;
 import dev.carpool.core.SqlText;
 import dev.carpool.core.catalog.ColumnSchema;
@@ -159,7 +159,7 @@ final class CentralCopy {
 
     /** Draws the live writer's transactions without a cluster. A batch keeps the last change of each key. */
     private List<ByteCurve.Point> encodeChanges() throws InterruptedException {
-        Map<BatchKey, Map<List<@Nullable String>, Change>> batches = new LinkedHashMap<>();
+        Map<BatchKey, Map<List<@Nullable String>, RecordedChange>> batches = new LinkedHashMap<>();
         SplittableRandom random = new SplittableRandom(spec.replay().seed());
         for (WriteSource source : WriteSource.createAll(spec.chain(), System.currentTimeMillis())) {
             double meanGapMs =
@@ -193,12 +193,13 @@ final class CentralCopy {
                         .toList());
     }
 
-    private long encodeBatch(CopiedTable table, Collection<Change> changes) {
+    private long encodeBatch(CopiedTable table, Collection<RecordedChange> changes) {
         long bytes = 0;
         for (var entry : changes.stream()
-                .collect(Collectors.groupingBy(Change::operation))
+                .collect(Collectors.groupingBy(RecordedChange::operation))
                 .entrySet()) {
-            List<ColumnSchema> columns = entry.getKey().equals(Change.DELETE) ? table.getKeyColumns() : table.columns();
+            List<ColumnSchema> columns =
+                    entry.getKey().equals(RecordedChange.DELETE) ? table.getKeyColumns() : table.columns();
             if (!columns.isEmpty()) {
                 bytes += encodeRows(
                         entry.getValue().stream()
@@ -225,7 +226,7 @@ final class CentralCopy {
         return Objects.requireNonNull(tables.get(name), name);
     }
 
-    private static String toRowSql(Change change, List<ColumnSchema> columns) {
+    private static String toRowSql(RecordedChange change, List<ColumnSchema> columns) {
         return columns.stream()
                 .map(column -> {
                     String value = change.row().get(column.name());

@@ -1,9 +1,9 @@
 package dev.carpool.bench.check;
 
 import dev.carpool.bench.Arguments;
-import dev.carpool.bench.history.Change;
 import dev.carpool.bench.history.HistoryEvent.Commit;
 import dev.carpool.bench.history.HistoryEvent.Write;
+import dev.carpool.bench.history.RecordedChange;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -19,7 +19,7 @@ import java.util.stream.Collectors;
 final class CommitHistory {
     private final Map<String, Write> writes;
     private final List<Commit> commits;
-    private final NavigableMap<Long, List<Change>> changesByVersion = new TreeMap<>();
+    private final NavigableMap<Long, List<RecordedChange>> changesByVersion = new TreeMap<>();
     /** For each version, the earliest acknowledgement of a commit at or above it. */
     private final NavigableMap<Long, Long> earliestAcknowledgements = new TreeMap<>();
 
@@ -41,7 +41,7 @@ final class CommitHistory {
     }
 
     /** Returns the changes with a version in (fromVersion, toVersion], oldest first. */
-    List<Change> getChanges(long fromVersion, long toVersion) {
+    List<RecordedChange> getChanges(long fromVersion, long toVersion) {
         return changesByVersion.subMap(fromVersion, false, toVersion, true).values().stream()
                 .flatMap(List::stream)
                 .toList();
@@ -88,7 +88,7 @@ final class CommitHistory {
         return violations;
     }
 
-    private static Set<String> getShipmentIds(List<Change> changes, String table) {
+    private static Set<String> getShipmentIds(List<RecordedChange> changes, String table) {
         return changes.stream()
                 .filter(change -> change.table().equals(table))
                 .map(change -> String.valueOf(change.row().get("shipment_id")))

@@ -40,7 +40,7 @@ public sealed interface HistoryEvent {
             implements HistoryEvent {}
 
     /** A transaction that is about to be sent for the first time. */
-    record Write(String key, int siteId, long minVersion, List<Change> changes, long submittedAtMs)
+    record Write(String key, int siteId, long minVersion, List<RecordedChange> changes, long submittedAtMs)
             implements HistoryEvent {}
 
     record Commit(String key, long version, long receivedAtMs) implements HistoryEvent {}

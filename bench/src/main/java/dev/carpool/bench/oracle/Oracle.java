@@ -3,7 +3,7 @@ package dev.carpool.bench.oracle;
 import dev.carpool.bench.Directories;
 import dev.carpool.bench.Parallel;
 import dev.carpool.bench.TableDefinition;
-import dev.carpool.bench.history.Change;
+import dev.carpool.bench.history.RecordedChange;
 import dev.carpool.core.SqlText;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -69,9 +69,9 @@ public final class Oracle implements AutoCloseable {
     }
 
     /** Applies the changes as if one by one, in list order. */
-    public void applyChanges(List<Change> changes) throws SQLException {
-        Map<TableDefinition, Map<List<@Nullable String>, Change>> lastChanges = new LinkedHashMap<>();
-        for (Change change : changes) {
+    public void applyChanges(List<RecordedChange> changes) throws SQLException {
+        Map<TableDefinition, Map<List<@Nullable String>, RecordedChange>> lastChanges = new LinkedHashMap<>();
+        for (RecordedChange change : changes) {
             TableDefinition table = Objects.requireNonNull(tables.get(change.table()), change.table());
             List<@Nullable String> key = new ArrayList<>();
             table.primaryKey().forEach(column -> key.add(change.row().get(column)));
@@ -85,7 +85,7 @@ public final class Oracle implements AutoCloseable {
     }
 
     /** Inserts the row of each upsert, and keeps the earlier rows with its key. */
-    void addRowVersions(List<Change> changes) throws SQLException {
+    void addRowVersions(List<RecordedChange> changes) throws SQLException {
         for (TableDefinition table : tables.values()) {
             stageChanges(
                     table,
@@ -173,12 +173,12 @@ public final class Oracle implements AutoCloseable {
         execute("SET enable_external_access = false");
     }
 
-    private void stageChanges(TableDefinition table, Collection<Change> changes) throws SQLException {
+    private void stageChanges(TableDefinition table, Collection<RecordedChange> changes) throws SQLException {
         execute(table.columnNames().stream()
                 .map(column -> SqlText.quoteIdentifier(column) + " VARCHAR")
                 .collect(Collectors.joining(", ", "CREATE TEMP TABLE changes (", ", change_operation VARCHAR)")));
         try (DuckDBAppender appender = connection.createAppender("temp", "main", "changes")) {
-            for (Change change : changes) {
+            for (RecordedChange change : changes) {
                 appender.beginRow();
                 for (String column : table.columnNames()) {
                     appender.append(change.row().get(column));
@@ -188,7 +188,7 @@ public final class Oracle implements AutoCloseable {
         }
     }
 
-    private void applyTableChanges(TableDefinition table, Collection<Change> changes) throws SQLException {
+    private void applyTableChanges(TableDefinition table, Collection<RecordedChange> changes) throws SQLException {
         stageChanges(table, changes);
         String keyMatch = table.primaryKey().stream()
                 .map(column -> "t.%1$s = CAST(c.%1$s AS %2$s)"
@@ -202,7 +202,7 @@ public final class Oracle implements AutoCloseable {
 
     private void insertStagedRows(TableDefinition table) throws SQLException {
         execute("INSERT INTO %s SELECT * EXCLUDE (change_operation) FROM changes WHERE change_operation = '%s'"
-                .formatted(SqlText.quoteIdentifier(table.name()), Change.UPSERT));
+                .formatted(SqlText.quoteIdentifier(table.name()), RecordedChange.UPSERT));
         execute("DROP TABLE changes");
     }
 

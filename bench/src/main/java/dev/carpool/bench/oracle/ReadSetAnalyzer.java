@@ -6,7 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.carpool.bench.data.BodegaSchema;
 import dev.carpool.bench.data.ChainSpec;
 import dev.carpool.bench.data.DataSubset.Slice;
-import dev.carpool.bench.history.Change;
+import dev.carpool.bench.history.RecordedChange;
 import dev.carpool.core.Json;
 import dev.carpool.core.SqlText;
 import java.io.IOException;
@@ -50,7 +50,7 @@ public final class ReadSetAnalyzer implements AutoCloseable {
      * Loads the reference tables from referenceDirectory. Every row that the changes write is added to them, so that a
      * read set holds at every version.
      */
-    public ReadSetAnalyzer(ChainSpec spec, Path referenceDirectory, List<Change> changes)
+    public ReadSetAnalyzer(ChainSpec spec, Path referenceDirectory, List<RecordedChange> changes)
             throws IOException, SQLException {
         this.spec = spec;
         database = new Oracle(BodegaSchema.SQL, referenceDirectory, referenceDirectory);

@@ -1,9 +1,9 @@
 package dev.carpool.bench.replay;
 
 import dev.carpool.bench.data.Randomness;
-import dev.carpool.bench.history.Change;
 import dev.carpool.bench.history.HistoryEvent;
 import dev.carpool.bench.history.HistoryWriter;
+import dev.carpool.bench.history.RecordedChange;
 import dev.carpool.bench.writer.WriteSource;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
@@ -28,7 +28,7 @@ final class LiveWriter implements AutoCloseable {
     /** How long after the stop a transaction of unknown outcome is still retried. */
     private static final Duration STOP_GRACE_PERIOD = Duration.ofSeconds(60);
 
-    private record TransactionRequest(String idempotencyKey, long minVersion, List<Change> changes) {}
+    private record TransactionRequest(String idempotencyKey, long minVersion, List<RecordedChange> changes) {}
 
     private final ApiClient client;
     private final Map<Integer, URI> sites;
@@ -98,7 +98,7 @@ final class LiveWriter implements AutoCloseable {
         }
     }
 
-    private long commitChanges(int siteId, long minVersion, List<Change> changes) throws InterruptedException {
+    private long commitChanges(int siteId, long minVersion, List<RecordedChange> changes) throws InterruptedException {
         String key = keyPrefix + "-w" + writeCount.incrementAndGet();
         history.append(new HistoryEvent.Write(key, siteId, minVersion, changes, System.currentTimeMillis()));
         while (true) {

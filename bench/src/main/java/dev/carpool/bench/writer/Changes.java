@@ -2,7 +2,7 @@ package dev.carpool.bench.writer;
 
 import dev.carpool.bench.data.BodegaSchema;
 import dev.carpool.bench.data.Row;
-import dev.carpool.bench.history.Change;
+import dev.carpool.bench.history.RecordedChange;
 import java.time.LocalDateTime;
 import java.time.format.DateTimeFormatter;
 import java.util.LinkedHashMap;
@@ -18,14 +18,14 @@ final class Changes {
 
     private Changes() {}
 
-    static Change toUpsert(Row row) {
-        return new Change(row.table(), Change.UPSERT, formatValues(row));
+    static RecordedChange toUpsert(Row row) {
+        return new RecordedChange(row.table(), RecordedChange.UPSERT, formatValues(row));
     }
 
-    static Change toDelete(Row row) {
+    static RecordedChange toDelete(Row row) {
         Map<String, @Nullable String> values = formatValues(row);
         values.keySet().retainAll(BodegaSchema.getTable(row.table()).primaryKey());
-        return new Change(row.table(), Change.DELETE, values);
+        return new RecordedChange(row.table(), RecordedChange.DELETE, values);
     }
 
     private static Map<String, @Nullable String> formatValues(Row row) {

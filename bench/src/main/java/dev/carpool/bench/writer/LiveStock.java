@@ -4,7 +4,7 @@ import dev.carpool.bench.data.Chain;
 import dev.carpool.bench.data.Product;
 import dev.carpool.bench.data.Site;
 import dev.carpool.bench.data.StockLevels;
-import dev.carpool.bench.history.Change;
+import dev.carpool.bench.history.RecordedChange;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -21,7 +21,7 @@ final class LiveStock {
     }
 
     /** Moves a product's stock by quantity thousandths, and adds its new row to changes. An orphan product has no stock. */
-    void addMovement(int productId, long quantity, List<Change> changes) {
+    void addMovement(int productId, long quantity, List<RecordedChange> changes) {
         if (productId <= products.size()) {
             changes.add(Changes.toUpsert(levels.toStockRow(
                     products.get(productId - 1), quantityChanges.merge(productId, quantity, Long::sum))));

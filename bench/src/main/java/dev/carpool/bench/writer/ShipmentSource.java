@@ -3,7 +3,7 @@ package dev.carpool.bench.writer;
 import dev.carpool.bench.data.Chain;
 import dev.carpool.bench.data.Shipment;
 import dev.carpool.bench.data.Site;
-import dev.carpool.bench.history.Change;
+import dev.carpool.bench.history.RecordedChange;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,7 +40,7 @@ final class ShipmentSource implements WriteSource {
     @Override
     public void commitNext(long traceTimeMs, SplittableRandom random, TransactionSink sink)
             throws InterruptedException {
-        List<Change> changes = new ArrayList<>();
+        List<RecordedChange> changes = new ArrayList<>();
         Shipment shipment = inTransit;
         if (shipment == null) {
             LocalDate today = chain.getSpec().getLiveDate();

@@ -6,7 +6,7 @@ import dev.carpool.bench.data.Randomness;
 import dev.carpool.bench.data.Receipt;
 import dev.carpool.bench.data.Site;
 import dev.carpool.bench.data.StoreSales;
-import dev.carpool.bench.history.Change;
+import dev.carpool.bench.history.RecordedChange;
 import java.time.LocalDateTime;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -51,7 +51,7 @@ final class TillSource implements WriteSource {
     public void commitNext(long traceTimeMs, SplittableRandom random, TransactionSink sink)
             throws InterruptedException {
         double choice = random.nextDouble();
-        List<Change> changes = choice < VOID_SHARE
+        List<RecordedChange> changes = choice < VOID_SHARE
                 ? voidReceipt(random)
                 : choice < VOID_SHARE + CORRECTION_SHARE ? correctCosts(random) : sellReceipt(traceTimeMs, random);
         if (!changes.isEmpty()) {
@@ -59,7 +59,7 @@ final class TillSource implements WriteSource {
         }
     }
 
-    private List<Change> sellReceipt(long traceTimeMs, SplittableRandom random) {
+    private List<RecordedChange> sellReceipt(long traceTimeMs, SplittableRandom random) {
         LocalDateTime soldAt =
                 spec.getLiveDate().atTime(START_HOUR, 0).plusSeconds(traceTimeMs / 1000 % ((24 - START_HOUR) * 3600));
         Receipt receipt = sales.createReceipt(nextReceiptId++, soldAt, random);
@@ -67,7 +67,7 @@ final class TillSource implements WriteSource {
         if (recentReceipts.size() > RECENT_RECEIPT_COUNT) {
             recentReceipts.removeFirst();
         }
-        List<Change> changes = new ArrayList<>();
+        List<RecordedChange> changes = new ArrayList<>();
         for (Receipt.Line line : receipt.lines()) {
             changes.add(Changes.toUpsert(receipt.toRow(line)));
             stock.addMovement(line.productId(), -line.quantity(), changes);
@@ -75,11 +75,11 @@ final class TillSource implements WriteSource {
         return changes;
     }
 
-    private List<Change> voidReceipt(SplittableRandom random) {
+    private List<RecordedChange> voidReceipt(SplittableRandom random) {
         Receipt receipt = recentReceipts.isEmpty() || random.nextDouble() < 0.3
                 ? drawOldReceipt(random)
                 : random.nextBoolean() ? recentReceipts.removeLast() : recentReceipts.removeFirst();
-        List<Change> changes = new ArrayList<>();
+        List<RecordedChange> changes = new ArrayList<>();
         if (voidedIds.add(receipt.id())) {
             for (Receipt.Line line : receipt.lines()) {
                 changes.add(Changes.toDelete(receipt.toRow(line)));
@@ -89,7 +89,7 @@ final class TillSource implements WriteSource {
         return changes;
     }
 
-    private List<Change> correctCosts(SplittableRandom random) {
+    private List<RecordedChange> correctCosts(SplittableRandom random) {
         Receipt receipt = drawOldReceipt(random);
         if (voidedIds.contains(receipt.id())) {
             return List.of();

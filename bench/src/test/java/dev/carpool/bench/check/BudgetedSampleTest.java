@@ -7,8 +7,8 @@ import dev.carpool.bench.data.Chain;
 import dev.carpool.bench.data.ChainSpec;
 import dev.carpool.bench.data.DataGenerator;
 import dev.carpool.bench.data.DataSubset.Slice;
-import dev.carpool.bench.history.Change;
 import dev.carpool.bench.history.HistoryEvent;
+import dev.carpool.bench.history.RecordedChange;
 import dev.carpool.bench.oracle.Oracle;
 import dev.carpool.bench.oracle.ReadSetAnalyzer;
 import dev.carpool.bench.workload.QueryTemplate;
@@ -70,7 +70,8 @@ class BudgetedSampleTest {
 
     @Test
     void excludesOnlyRowsThatCannotAffectTheQuery() throws Exception {
-        Change move = new Change("sites", Change.UPSERT, Map.of("site_id", "5", "store_cluster", "new"));
+        RecordedChange move =
+                new RecordedChange("sites", RecordedChange.UPSERT, Map.of("site_id", "5", "store_cluster", "new"));
         try (ReadSetAnalyzer analyzer = new ReadSetAnalyzer(CHAIN, directory.resolve("whole"), List.of(move))) {
             Map<String, String> expectedSlicesByClause = Map.of(
                     "sales WHERE site_id IN (1, 2) AND sale_date > DATE '2026-12-27' AND quantity > 1",

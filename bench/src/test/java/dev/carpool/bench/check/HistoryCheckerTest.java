@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.carpool.bench.check.Violation.Kind;
 import dev.carpool.bench.data.ChainSpec;
-import dev.carpool.bench.history.Change;
 import dev.carpool.bench.history.HistoryEvent;
 import dev.carpool.bench.history.HistoryEvent.Acknowledgement;
 import dev.carpool.bench.history.HistoryEvent.Answer;
@@ -13,6 +12,7 @@ import dev.carpool.bench.history.HistoryEvent.QueryError;
 import dev.carpool.bench.history.HistoryEvent.RunStart;
 import dev.carpool.bench.history.HistoryEvent.Submission;
 import dev.carpool.bench.history.HistoryEvent.Write;
+import dev.carpool.bench.history.RecordedChange;
 import dev.carpool.bench.workload.QueryClass;
 import dev.carpool.bench.workload.TraceQuery;
 import java.nio.file.Path;
@@ -52,7 +52,10 @@ class HistoryCheckerTest {
                 2,
                 60,
                 0,
-                new Change("sales", Change.DELETE, Map.of("site_id", "2", "receipt_id", "1002", "line_number", "1")));
+                new RecordedChange(
+                        "sales",
+                        RecordedChange.DELETE,
+                        Map.of("site_id", "2", "receipt_id", "1002", "line_number", "1")));
         addAnswer(SUM_SQL, 60, "3", "112.00");
         addAnswer(SUM_SQL, 9, "0", null);
         addAnswer(SUM_SQL, 20, "2", "11.00");
@@ -139,8 +142,8 @@ class HistoryCheckerTest {
 
     @Test
     void catchesADeliveryBeforeItsShipment() throws Exception {
-        addCommit(3, 70, 0, new Change("shipments", Change.UPSERT, Map.of("shipment_id", "900")));
-        addCommit(1, 69, 70, new Change("deliveries", Change.UPSERT, Map.of("shipment_id", "900")));
+        addCommit(3, 70, 0, new RecordedChange("shipments", RecordedChange.UPSERT, Map.of("shipment_id", "900")));
+        addCommit(1, 69, 70, new RecordedChange("deliveries", RecordedChange.UPSERT, Map.of("shipment_id", "900")));
         assertViolations(Kind.MIN_VERSION, Kind.DELIVERY_WITHOUT_SHIPMENT);
     }
 
@@ -162,7 +165,7 @@ class HistoryCheckerTest {
     }
 
     /** The commit is acknowledged at a time equal to its version. */
-    private void addCommit(int siteId, long version, long minVersion, Change change) {
+    private void addCommit(int siteId, long version, long minVersion, RecordedChange change) {
         events.add(new Write("w" + version, siteId, minVersion, List.of(change), version));
         events.add(new Commit("w" + version, version, version));
     }
@@ -183,10 +186,10 @@ class HistoryCheckerTest {
                 key, version, NOW_MS, stalenessMs, isStale, List.of(), 1, List.of(Arrays.asList(row)), NOW_MS);
     }
 
-    private static Change createSale(int siteId, int receiptId, String netAmount) {
-        return new Change(
+    private static RecordedChange createSale(int siteId, int receiptId, String netAmount) {
+        return new RecordedChange(
                 "sales",
-                Change.UPSERT,
+                RecordedChange.UPSERT,
                 Map.of(
                         "site_id",
                         String.valueOf(siteId),

@@ -1,7 +1,7 @@
 package dev.carpool.cli.differential;
 
 import com.fasterxml.jackson.core.type.TypeReference;
-import dev.carpool.bench.history.Change;
+import dev.carpool.bench.history.RecordedChange;
 import dev.carpool.core.Json;
 import dev.carpool.core.SqlText;
 import dev.carpool.core.catalog.Catalog;
@@ -32,7 +32,7 @@ final class TestingChangeCapture implements AutoCloseable {
                 RETURN NULL;
             END $$""";
 
-    record Transaction(int siteId, List<Change> changes) {}
+    record Transaction(int siteId, List<RecordedChange> changes) {}
 
     private final Connection connection;
     private final Catalog catalog;
@@ -59,7 +59,7 @@ final class TestingChangeCapture implements AutoCloseable {
             }
             throw new SQLException("PostgreSQL rejects sql=" + sql, exception);
         }
-        List<Change> changes = new ArrayList<>();
+        List<RecordedChange> changes = new ArrayList<>();
         try (Statement statement = connection.createStatement();
                 ResultSet rows =
                         statement.executeQuery("SELECT table_name, old_row, new_row FROM captured_rows ORDER BY id")) {
@@ -70,10 +70,10 @@ final class TestingChangeCapture implements AutoCloseable {
                 if (!oldRow.isEmpty()
                         && table.primaryKey().stream()
                                 .anyMatch(key -> !Objects.equals(oldRow.get(key), newRow.get(key)))) {
-                    changes.add(new Change(table.name(), Change.DELETE, oldRow));
+                    changes.add(new RecordedChange(table.name(), RecordedChange.DELETE, oldRow));
                 }
                 if (!newRow.isEmpty()) {
-                    changes.add(new Change(table.name(), Change.UPSERT, newRow));
+                    changes.add(new RecordedChange(table.name(), RecordedChange.UPSERT, newRow));
                 }
             }
         }
@@ -85,7 +85,7 @@ final class TestingChangeCapture implements AutoCloseable {
         connection.close();
     }
 
-    private int getSiteId(Change change) {
+    private int getSiteId(RecordedChange change) {
         String siteColumn = catalog.getTable(change.table()).siteColumn();
         return siteColumn == null ? 0 : Integer.parseInt(change.row().get(siteColumn));
     }

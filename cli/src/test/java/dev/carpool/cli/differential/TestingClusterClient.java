@@ -1,7 +1,7 @@
 package dev.carpool.cli.differential;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.carpool.bench.history.Change;
+import dev.carpool.bench.history.RecordedChange;
 import dev.carpool.cli.cluster.ClusterFile;
 import dev.carpool.core.Json;
 import dev.carpool.core.config.Role;
@@ -54,7 +54,8 @@ final class TestingClusterClient implements AutoCloseable {
     }
 
     /** Returns the commit version. */
-    long commitTransaction(int siteId, List<Change> changes, long minVersion) throws IOException, InterruptedException {
+    long commitTransaction(int siteId, List<RecordedChange> changes, long minVersion)
+            throws IOException, InterruptedException {
         JsonNode response = sendRequest(
                 cluster.getNode("site-" + siteId).httpUrl() + "/v1/transactions",
                 Map.of("idempotency_key", UUID.randomUUID().toString(), "min_version", minVersion, "changes", changes));

@@ -78,7 +78,7 @@ class SchemaParserTest {
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             CREATE TABLE t (site_id int, a jsonb)              | FEATURE_NOT_SUPPORTED | column "t.a" has the unsupported type jsonb
             CREATE TABLE t (site_id int, a int[])              | FEATURE_NOT_SUPPORTED | int[]
-            CREATE TABLE t (site_id int, a numeric(50,2))      | FEATURE_NOT_SUPPORTED | numeric(50, 2)
+            CREATE TABLE t (site_id int, a numeric(50,2))      | FEATURE_NOT_SUPPORTED | numeric(50,2)
             CREATE TABLE t (site_id int, "$version" int)       | FEATURE_NOT_SUPPORTED | reserved
             CREATE TABLE t (site_id int a int)                 | SYNTAX_ERROR          | Schema line 1: expected a constraint
             CREATE TABLE t (site_id int                        | SYNTAX_ERROR          | end of file
