@@ -1,39 +1,30 @@
 <!-- The settings and the users of the benchmark server. ClickHousePeer fills in the placeholders. -->
 <yandex>
   <logger><level>warning</level><console>1</console></logger>
-  <listen_host>127.0.0.1</listen_host>
+  <listen_host>{listen_host}</listen_host>
   <http_port>{http_port}</http_port>
   <tcp_port>{tcp_port}</tcp_port>
   <path>data/</path>
   <mark_cache_size>268435456</mark_cache_size>
   <dictionaries_config>dictionaries.xml</dictionaries_config>
-  <remote_servers>
-    <site>
-      <shard>
-        <replica>
-          <host>127.0.0.1</host>
-          <port>{proxy_port}</port>
-          <user>default</user>
-          <password>{password}</password>
-          <compression>true</compression>
-        </replica>
-      </shard>
-    </site>
-  </remote_servers>
+  <max_concurrent_queries>1000</max_concurrent_queries>
+  <remote_servers>{stores}</remote_servers>
   <profiles>
     <default>
       <network_compression_method>zstd</network_compression_method>
-      <network_zstd_compression_level>15</network_zstd_compression_level>
+      <network_zstd_compression_level>{zstd_level}</network_zstd_compression_level>
       <!-- In microseconds: no progress packets. -->
       <interactive_delay>3600000000</interactive_delay>
       <connect_timeout_with_failover_ms>10000</connect_timeout_with_failover_ms>
-      <max_threads>8</max_threads>
+      <!-- The head office reads all stores at once, and they take its settings. -->
+      <max_threads>{thread_count}</max_threads>
+      <receive_timeout>3600</receive_timeout>
     </default>
   </profiles>
   <users>
     <default>
       <password>{password}</password>
-      <networks><ip>127.0.0.1</ip></networks>
+      <networks><ip>::/0</ip></networks>
       <profile>default</profile>
       <quota>default</quota>
     </default>

@@ -22,6 +22,7 @@ import picocli.CommandLine.ScopeType;
             DemoCommand.class,
             GenerateCommand.class,
             NodeCommand.class,
+            PeerCommand.class,
             QueryCommand.class,
             ReplayCommand.class,
             SimulateCommand.class,

@@ -2,6 +2,7 @@ package dev.carpool.cli;
 
 import dev.carpool.bench.data.Chain;
 import dev.carpool.bench.data.ChainSpec;
+import dev.carpool.bench.peer.StarQuery;
 import dev.carpool.bench.workload.TraceQuery;
 import dev.carpool.bench.workload.WorkloadGenerator;
 import java.io.IOException;
@@ -27,10 +28,16 @@ final class WorkloadCommand implements Callable<Integer> {
     @Mixin
     private WorkloadOptions workload = new WorkloadOptions();
 
+    @Option(names = "--peer-queries", description = "Keeps only the queries that are rewritten for the peers.")
+    private boolean isPeerQueriesOnly;
+
     @Override
     public Integer call() throws IOException {
         List<TraceQuery> queries =
-                WorkloadGenerator.generate(new Chain(ChainSpec.read(dataDirectory)), workload.toSpec());
+                WorkloadGenerator.generate(new Chain(ChainSpec.read(dataDirectory)), workload.toSpec()).stream()
+                        .filter(query -> !isPeerQueriesOnly
+                                || StarQuery.parse(query.sql()).isPresent())
+                        .toList();
         TraceQuery.FILE_FORMAT.write(outputFile, queries);
         System.out.printf(
                 "Wrote %,d queries (%,d distinct) to %s%n",

@@ -1,6 +1,7 @@
 package dev.carpool.bench.baseline;
 
 import dev.carpool.bench.baseline.StratifiedSample.Unit;
+import dev.carpool.bench.peer.PeerServer;
 import dev.carpool.bench.peer.PeerSession;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
@@ -23,8 +24,8 @@ final class PeerBaseline {
                 StratifiedSample.ofQueries(spec.trace(), spec.replay().seed());
         int queryCount = 0;
         int violationCount = 0;
-        try (PeerSession session = new PeerSession(
-                PeerSession.Kind.valueOf(baseline.name()),
+        try (PeerSession session = PeerSession.start(
+                PeerServer.Kind.valueOf(baseline.name()),
                 program,
                 spec.dataDirectory(),
                 spec.directory(),

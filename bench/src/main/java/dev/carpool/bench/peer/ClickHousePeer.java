@@ -6,6 +6,7 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.SqlType;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -28,7 +29,8 @@ final class ClickHousePeer implements Peer {
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     private final ServerProcess server;
 
-    ClickHousePeer(PeerEnvironment environment, Path serverBinary) throws IOException, InterruptedException {
+    ClickHousePeer(PeerEnvironment environment, Path serverBinary, int zstdLevel)
+            throws IOException, InterruptedException {
         this.environment = environment;
         Files.writeString(
                 environment.directory().resolve("dictionaries.xml"),
@@ -39,8 +41,21 @@ final class ClickHousePeer implements Peer {
                 environment.directory().resolve("config.xml"),
                 Resources.readText("/peers/clickhouse.xml")
                         .replace("{http_port}", Integer.toString(httpPort))
-                        .replace("{tcp_port}", Integer.toString(environment.serverPort()))
-                        .replace("{proxy_port}", Integer.toString(environment.proxyPort()))
+                        .replace(
+                                "{tcp_port}",
+                                Integer.toString(environment.listenAddress().getPort()))
+                        .replace("{listen_host}", environment.listenAddress().getHostString())
+                        .replace("{zstd_level}", Integer.toString(zstdLevel))
+                        .replace(
+                                "{thread_count}",
+                                Integer.toString(Math.max(
+                                        environment.stores().size(),
+                                        Runtime.getRuntime().availableProcessors())))
+                        .replace(
+                                "{stores}",
+                                environment.stores().entrySet().stream()
+                                        .map(store -> toClusterXml(store.getKey(), store.getValue()))
+                                        .collect(Collectors.joining()))
                         .replace("{password}", environment.password()));
         server = new ServerProcess(
                 environment.directory(), List.of(serverBinary.toString(), "--config-file=" + configFile));
@@ -49,6 +64,32 @@ final class ClickHousePeer implements Peer {
 
     @Override
     public void importSales(int siteId, Path csvFile) throws IOException, InterruptedException {
+        execute("CREATE TABLE sales_%d (%s) ENGINE = MergeTree ORDER BY s_sale_date"
+                .formatted(siteId, String.join(", ", getSalesColumns())));
+        sendRequest(HttpRequest.BodyPublishers.concat(
+                HttpRequest.BodyPublishers.ofString("INSERT INTO sales_%d FORMAT CSV\n".formatted(siteId)),
+                HttpRequest.BodyPublishers.ofFile(csvFile)));
+        execute("OPTIMIZE TABLE sales_%d FINAL".formatted(siteId));
+    }
+
+    @Override
+    public void declareStore(int siteId) throws IOException, InterruptedException {
+        execute("CREATE TABLE site_%1$d (%2$s) ENGINE = Distributed(store_%1$d, default, sales_%1$d)"
+                .formatted(
+                        siteId,
+                        getSalesColumns().stream()
+                                .map(column -> column.replaceFirst(" ALIAS .*", ""))
+                                .collect(Collectors.joining(", "))));
+    }
+
+    private String toClusterXml(int siteId, InetSocketAddress address) {
+        return """
+                <store_%1$d><shard><replica><host>%2$s</host><port>%3$d</port><user>default</user>
+                <password>%4$s</password><compression>true</compression></replica></shard></store_%1$d>
+                """.formatted(siteId, address.getHostString(), address.getPort(), environment.password());
+    }
+
+    private List<String> getSalesColumns() {
         List<String> columns = new ArrayList<>();
         environment
                 .getSalesColumns()
@@ -67,17 +108,7 @@ final class ClickHousePeer implements Peer {
                     .formatted(dimension.alias, dimension.getTableName(), toDictionaryKey(dimension)));
             environment.getColumns(dimension).forEach(column -> columns.add(toLookupColumn(dimension, column)));
         }
-        execute("CREATE TABLE sales_%d (%s) ENGINE = MergeTree ORDER BY s_sale_date"
-                .formatted(siteId, String.join(", ", columns)));
-        execute("CREATE TABLE site_%1$d (%2$s) ENGINE = Distributed(site, default, sales_%1$d)"
-                .formatted(
-                        siteId,
-                        columns.stream()
-                                .map(column -> column.replaceFirst(" ALIAS .*", ""))
-                                .collect(Collectors.joining(", "))));
-        sendRequest(HttpRequest.BodyPublishers.concat(
-                HttpRequest.BodyPublishers.ofString("INSERT INTO sales_%d FORMAT CSV\n".formatted(siteId)),
-                HttpRequest.BodyPublishers.ofFile(csvFile)));
+        return columns;
     }
 
     @Override
@@ -196,7 +227,8 @@ final class ClickHousePeer implements Peer {
 
     private String sendRequest(HttpRequest.BodyPublisher body) throws IOException, InterruptedException {
         HttpResponse<String> response = client.send(
-                HttpRequest.newBuilder(URI.create("http://127.0.0.1:%d/?wait_end_of_query=1".formatted(httpPort)))
+                HttpRequest.newBuilder(URI.create(
+                                "http://%s:%d/?wait_end_of_query=1".formatted(environment.getLocalHost(), httpPort)))
                         .header("X-ClickHouse-User", "default")
                         .header("X-ClickHouse-Key", environment.password())
                         .POST(body)

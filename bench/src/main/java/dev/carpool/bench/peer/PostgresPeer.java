@@ -7,8 +7,10 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.SqlText;
 import dev.carpool.storage.Database;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
@@ -18,6 +20,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -28,16 +32,19 @@ import org.jspecify.annotations.Nullable;
 /** postgres_fdw over a view at each site that joins the dimensions, so that the whole aggregation is pushed down. */
 final class PostgresPeer implements Peer {
     private static final String SETTINGS =
-            "listen_addresses=127.0.0.1 unix_socket_directories= fsync=off shared_buffers=1GB work_mem=128MB jit=off max_parallel_workers_per_gather=0";
+            "max_connections=1000 unix_socket_directories= fsync=off shared_buffers=1GB work_mem=128MB jit=off max_parallel_workers_per_gather=0";
     /** postgres_fdw does not push down a function with a text argument, so the view computes these. */
     private static final String DERIVED_COLUMNS_SQL = """
             CAST(date_trunc('week', CAST(s.sale_date AS timestamp)) AS date) AS s_week,
             CAST(date_trunc('month', CAST(s.sale_date AS timestamp)) AS date) AS s_month,
             CAST(date_part('hour', s.sold_at) AS integer) AS s_hour""";
 
+    /** One statement computes at a store while the rows of another cross its link. */
+    private static final int CONNECTIONS_PER_STORE = 2;
+
     private final PeerEnvironment environment;
     private final ServerProcess server;
-    private final Map<Integer, Connection> connectionsBySiteId = new ConcurrentHashMap<>();
+    private final Map<Integer, BlockingQueue<Connection>> connectionsBySiteId = new ConcurrentHashMap<>();
 
     PostgresPeer(PeerEnvironment environment, Path binaryDirectory)
             throws IOException, InterruptedException, SQLException {
@@ -69,6 +76,8 @@ final class PostgresPeer implements Peer {
                                                 "--no-sync"))
                                 .toList())
                 .waitForSuccess();
+        Files.writeString(
+                directory.resolve("data/pg_hba.conf"), "host all all all scram-sha-256\n", StandardOpenOption.APPEND);
         server = new ServerProcess(
                 directory,
                 Stream.of(
@@ -77,7 +86,9 @@ final class PostgresPeer implements Peer {
                                         binaryDirectory.resolve("postgres").toString(),
                                         "-D",
                                         "data",
-                                        "--port=" + environment.serverPort()),
+                                        "--listen_addresses="
+                                                + environment.listenAddress().getHostString(),
+                                        "--port=" + environment.listenAddress().getPort()),
                                 Stream.of(SETTINGS.split(" ")).map(setting -> "--" + setting))
                         .flatMap(Function.identity())
                         .toList());
@@ -118,18 +129,25 @@ final class PostgresPeer implements Peer {
                     COPY store.sales_%1$d FROM %2$s (FORMAT csv, FREEZE);
                     CREATE INDEX ON store.sales_%1$d USING brin (sale_date);
                     ANALYZE store.sales_%1$d;
-                    CREATE VIEW store.site_%1$d AS SELECT %3$s, %4$s FROM store.sales_%1$d s%5$s;
+                    CREATE VIEW store.site_%1$d AS SELECT %3$s, %4$s FROM store.sales_%1$d s%5$s
+                    """.formatted(
+                            siteId, SqlText.quoteLiteral(csvFile.toString()), columns, DERIVED_COLUMNS_SQL, joins));
+        }
+    }
+
+    @Override
+    public void declareStore(int siteId) throws SQLException {
+        InetSocketAddress address = Objects.requireNonNull(environment.stores().get(siteId));
+        try (Connection connection = openConnection()) {
+            execute(connection, """
                     CREATE SERVER site_%1$d FOREIGN DATA WRAPPER postgres_fdw OPTIONS (
-                        host '127.0.0.1', port '%6$d', dbname 'postgres', sslmode 'disable',
+                        host %2$s, port '%3$d', dbname 'postgres', sslmode 'disable',
                         fetch_size '1000000', fdw_tuple_cost '1000');
-                    CREATE USER MAPPING FOR postgres SERVER site_%1$d OPTIONS (user 'postgres', password %7$s)
+                    CREATE USER MAPPING FOR postgres SERVER site_%1$d OPTIONS (user 'postgres', password %4$s)
                     """.formatted(
                             siteId,
-                            SqlText.quoteLiteral(csvFile.toString()),
-                            columns,
-                            DERIVED_COLUMNS_SQL,
-                            joins,
-                            environment.proxyPort(),
+                            SqlText.quoteLiteral(address.getHostString()),
+                            address.getPort(),
                             SqlText.quoteLiteral(environment.password())));
             // With a large row estimate, the planner always prefers to aggregate at the site.
             execute(connection, """
@@ -137,7 +155,14 @@ final class PostgresPeer implements Peer {
                     UPDATE pg_class SET reltuples = 1e15, relpages = 1 WHERE oid = 'public.site_%1$d'::regclass
                     """.formatted(siteId));
         }
-        connectionsBySiteId.put(siteId, openConnection());
+        BlockingQueue<Connection> connections = new ArrayBlockingQueue<>(CONNECTIONS_PER_STORE, true);
+        connectionsBySiteId.put(siteId, connections);
+        while (connections.remainingCapacity() > 0) {
+            Connection connection = openConnection();
+            connections.add(connection);
+            // This opens the connection to the store, which belongs to no query.
+            execute(connection, "SELECT 1 FROM site_%d LIMIT 1".formatted(siteId));
+        }
     }
 
     /** postgres_fdw runs the branches of this UNION ALL one after another, so each site gets a statement of its own. */
@@ -157,14 +182,27 @@ final class PostgresPeer implements Peer {
     @Override
     public void close() throws SQLException {
         try (server) {
-            for (Connection connection : connectionsBySiteId.values()) {
+            for (Connection connection : connectionsBySiteId.values().stream()
+                    .flatMap(BlockingQueue::stream)
+                    .toList()) {
                 connection.close();
             }
         }
     }
 
-    private List<List<@Nullable String>> querySiteRows(StarQuery query, int siteId) throws SQLException {
-        Connection connection = Objects.requireNonNull(connectionsBySiteId.get(siteId));
+    private List<List<@Nullable String>> querySiteRows(StarQuery query, int siteId)
+            throws SQLException, InterruptedException {
+        BlockingQueue<Connection> connections = Objects.requireNonNull(connectionsBySiteId.get(siteId));
+        Connection connection = connections.take();
+        try {
+            return querySiteRows(connection, query, siteId);
+        } finally {
+            connections.add(connection);
+        }
+    }
+
+    private static List<List<@Nullable String>> querySiteRows(Connection connection, StarQuery query, int siteId)
+            throws SQLException {
         String sql = query.toPeerSql(
                 List.of(siteId),
                 StarQuery.Measure::toSql,
@@ -200,7 +238,10 @@ final class PostgresPeer implements Peer {
 
     private Connection openConnection() throws SQLException {
         return DriverManager.getConnection(
-                "jdbc:postgresql://127.0.0.1:%d/postgres?prepareThreshold=0".formatted(environment.serverPort()),
+                "jdbc:postgresql://%s:%d/postgres?prepareThreshold=0"
+                        .formatted(
+                                environment.getLocalHost(),
+                                environment.listenAddress().getPort()),
                 "postgres",
                 environment.password());
     }
