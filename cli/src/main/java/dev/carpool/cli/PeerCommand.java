@@ -101,6 +101,7 @@ final class PeerCommand {
         @Override
         public Integer call() throws IOException, InterruptedException, SQLException {
             try (PeerServer store = new PeerServer(server.toServerOptions(), parseAddress(listenAddress), Map.of())) {
+                Runtime.getRuntime().addShutdownHook(new Thread(store::close));
                 store.importStores(List.of(siteId), 1);
                 System.out.println("Serving site_id=" + siteId);
                 new CountDownLatch(1).await();
