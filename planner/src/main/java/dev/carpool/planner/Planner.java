@@ -115,6 +115,18 @@ public final class Planner {
         return bytes > minBytes ? OptionalLong.of(bytes) : OptionalLong.empty();
     }
 
+    /** Returns the estimated size of a fragment's own cells on the site links. */
+    public double getUnsharedBytes(Slice fragment, ClusterView view) {
+        updateStatistics(view);
+        return costModel.getBytes(fragment);
+    }
+
+    /** Returns the bytes that the cheapest cover of a fragment lacks. */
+    public double getMissingBytes(Slice fragment, ClusterView view) {
+        updateStatistics(view);
+        return search.getMissingBytes(fragment);
+    }
+
     /** Calibrates the cost model with the bytes that a cover transferred. */
     public void observeTransfer(Cover cover, long actualBytes) {
         search.completeTransfer(cover.slice());

@@ -108,7 +108,8 @@ public final class SqlCompiler {
                 residualSql,
                 writer.getStoredColumns(),
                 bound.columns(),
-                keepsEveryRow(residual) && !bound.columns().isEmpty());
+                keepsEveryRow(residual) && !bound.columns().isEmpty(),
+                decomposer.findReductions(normalized));
     }
 
     private static boolean keepsEveryRow(Relation relation) {

@@ -20,7 +20,9 @@ import dev.carpool.core.config.Settings;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expressions;
 import dev.carpool.core.query.CompiledQuery;
+import dev.carpool.core.query.KeySet;
 import dev.carpool.core.query.QueryContext;
+import dev.carpool.core.query.Reduction;
 import dev.carpool.core.testing.TestingPostgres;
 import dev.carpool.sql.function.PostgresFunctions;
 import dev.carpool.storage.Database;
@@ -145,7 +147,21 @@ public final class TestingDatabases implements AutoCloseable {
         assertThat(sortUnlessOrdered(sql, actual))
                 .as("%s%n%s%n%s", sql, describe(query), query.residualSql())
                 .isEqualTo(sortUnlessOrdered(sql, expected));
+        CompiledQuery reduced = query;
+        for (Reduction reduction : query.reductions()) {
+            // Some key sets are applied as lists, and some as ranges.
+            reduced = reduction.restrictQuery(reduced, findKeys(reduction), sql.length() % 2 * KeySet.MAX_SIZE);
+            assertThat(sortUnlessOrdered(sql, execute(reduced)))
+                    .as(
+                            "%s%n%s%n%s",
+                            sql, describe(reduced), reduction.keyQuery().residualSql())
+                    .isEqualTo(sortUnlessOrdered(sql, expected));
+        }
         return query;
+    }
+
+    public KeySet findKeys(Reduction reduction) {
+        return KeySet.parse(executeQuery(reduction.keyQuery()), reduction.hasRanges());
     }
 
     /** Returns rows in a comparable order: unchanged if the last clause of sql orders them, and else sorted. */
@@ -165,6 +181,10 @@ public final class TestingDatabases implements AutoCloseable {
     }
 
     public List<String> execute(CompiledQuery query) {
+        return executeQuery(query).stream().map(List::toString).toList();
+    }
+
+    private List<List<String>> executeQuery(CompiledQuery query) {
         try {
             for (int index = 0; index < query.fragments().size(); index++) {
                 Fragment fragment = query.fragments().get(index);
@@ -178,7 +198,7 @@ public final class TestingDatabases implements AutoCloseable {
             }
             assertThat(query.referenceColumns().keySet())
                     .allMatch(table -> catalog.getTable(table).isReference());
-            return queryRows(
+            return queryValues(
                     duckDb, toWithSql(query.referenceColumns(), table -> toTableSql(table, 0)) + query.residualSql());
         } catch (SQLException exception) {
             throw DuckDbErrors.translate(exception);
@@ -207,7 +227,8 @@ public final class TestingDatabases implements AutoCloseable {
             case Source.Table(String name) -> toDatedRowsSql(fragment, name, site);
         };
         LookupJoins joins = new LookupJoins(catalog, table -> toTableSql(table, site));
-        String condition = joins.toConjunctionSql(fragment.siteFilter());
+        String condition = joins.toConjunctionSql(fragment.siteFilter()) + " AND "
+                + !fragment.dates().isEmpty();
         String labelled =
                 "(SELECT *, %d AS %s FROM %s)".formatted(site, SqlText.quoteIdentifier(Cells.SITE.name()), rows);
         String input = "(SELECT i.*" + joins.getFromSql(labelled) + " WHERE " + condition + ")";
@@ -269,15 +290,19 @@ public final class TestingDatabases implements AutoCloseable {
     }
 
     public static List<String> queryRows(Connection connection, String sql) throws SQLException {
+        return queryValues(connection, sql).stream().map(List::toString).toList();
+    }
+
+    private static List<List<String>> queryValues(Connection connection, String sql) throws SQLException {
         try (Statement statement = connection.createStatement();
                 ResultSet resultSet = statement.executeQuery(sql)) {
-            List<String> rows = new ArrayList<>();
+            List<List<String>> rows = new ArrayList<>();
             while (resultSet.next()) {
                 List<String> values = new ArrayList<>();
                 for (int index = 1; index <= resultSet.getMetaData().getColumnCount(); index++) {
                     values.add(resultSet.getString(index));
                 }
-                rows.add(values.toString());
+                rows.add(values);
             }
             return rows;
         }

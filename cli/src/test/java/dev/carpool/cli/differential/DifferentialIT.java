@@ -60,6 +60,24 @@ class DifferentialIT {
     }
 
     @ParameterizedTest
+    @EnumSource(names = {"NONE", "FULL"})
+    void answersBodegaQueriesWithEveryKeyQuery(SharingMode mode) throws Exception {
+        TestingGrammar grammar = new TestingGrammar("bodega.txt", random);
+        try (TestingDatabases databases = TestingBodega.start()) {
+            databases.executeOnPostgres(TestingGrammar.readResource("dense-rows.sql"));
+            try (TestingMirroredCluster cluster =
+                    startCluster(databases, mode, Map.of("planner.min_reduction_bytes", "-1"))) {
+                runRounds(
+                        cluster,
+                        grammar,
+                        List.of(),
+                        () -> grammar.generateSql("expensive_query"),
+                        mode == SharingMode.FULL ? ROUND_COUNT : 1);
+            }
+        }
+    }
+
+    @ParameterizedTest
     @EnumSource(names = {"NONE", "WINDOW"})
     void answersBodegaQueriesWithoutRetention(SharingMode mode) throws Exception {
         checkBodega(mode, Math.ceilDiv(ROUND_COUNT, 3));
@@ -144,8 +162,14 @@ class DifferentialIT {
     }
 
     private TestingMirroredCluster startCluster(TestingDatabases databases, SharingMode mode) throws Exception {
+        return startCluster(databases, mode, Map.of());
+    }
+
+    private TestingMirroredCluster startCluster(
+            TestingDatabases databases, SharingMode mode, Map<String, String> extraSettings) throws Exception {
         Map<String, String> settings = new TreeMap<>(
                 Map.of("sharing", mode.name().toLowerCase(Locale.ROOT), "retention.min_rollup_cells", "1"));
+        settings.putAll(extraSettings);
         System.getProperties().stringPropertyNames().stream()
                 .filter(name -> name.startsWith(SETTING_PREFIX))
                 .forEach(name -> settings.put(name.substring(SETTING_PREFIX.length()), System.getProperty(name)));

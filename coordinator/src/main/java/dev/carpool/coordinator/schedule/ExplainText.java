@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The answer of EXPLAIN. */
@@ -42,6 +43,10 @@ final class ExplainText {
         WindowPlan.QueryPlan query = window.getQueryPlan(attempt.queryId);
         PlacedWindow.Summary summary = window.summarize();
         List<String> lines = new ArrayList<>();
+        attempt.members.stream()
+                .limit(1)
+                .flatMap(member -> Stream.ofNullable(member.rounds))
+                .forEach(rounds -> lines.addAll(rounds.notes()));
         lines.add("Residual on " + query.mergeHub()
                 + (completed == null
                         ? ""

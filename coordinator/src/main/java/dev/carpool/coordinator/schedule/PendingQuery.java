@@ -40,6 +40,9 @@ final class PendingQuery {
     @Nullable
     CompiledQuery deferred;
 
+    /** Set from the query's first key query until its outcome or its next failed attempt. */
+    KeyRounds.@Nullable State rounds;
+
     int retryCount;
     int errorCount;
     int rerunCount;
@@ -54,6 +57,14 @@ final class PendingQuery {
 
     /** Returns the exact version that the next attempt must read, or 0 for the newest. */
     long getFixedVersion() {
+        if (rounds != null) {
+            return rounds.version();
+        }
         return request.pinnedVersion() != 0 ? request.pinnedVersion() : fallbackVersion;
+    }
+
+    /** Returns whether the query may start again at a newer version. */
+    boolean canAdvanceVersion() {
+        return request.pinnedVersion() == 0 && fallbackVersion == 0;
     }
 }

@@ -6,10 +6,12 @@ import dev.carpool.core.aggregate.Slice;
 import dev.carpool.planner.ClusterView;
 import dev.carpool.planner.Planner;
 import dev.carpool.planner.QueryDemand;
+import dev.carpool.planner.ReductionAdvisor;
 import dev.carpool.planner.WindowPlan;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -20,6 +22,7 @@ final class PlannerQueue {
     private final EventLoop loop;
     private final Executor executor;
     private final Planner planner;
+    private final ReductionAdvisor advisor;
     private final SchedulerOptions options;
     private @Nullable List<Slice> knownRetained;
     private int outstandingPlanCount;
@@ -29,13 +32,14 @@ final class PlannerQueue {
         this.executor = executor;
         this.planner = planner;
         this.options = options;
+        advisor = new ReductionAdvisor(planner, options.sharing(), options.minReductionBytes());
     }
 
     boolean isBusy() {
         return outstandingPlanCount > 0;
     }
 
-    /** Plans a window unless some attempts are too large, and runs one of the callbacks on the event loop. */
+    /** Plans a window unless some attempts get a verdict, and runs one of the callbacks on the event loop. */
     void plan(
             Map<Attempt, QueryDemand> demands,
             ClusterView view,
@@ -63,6 +67,10 @@ final class PlannerQueue {
         executor.execute(() -> planner.observeTransfer(cover, actualBytes));
     }
 
+    void recordOutcome(ReductionAdvisor.Choice choice, boolean isRestricted) {
+        executor.execute(() -> advisor.recordOutcome(choice, isRestricted));
+    }
+
     void forgetCover(WindowPlan.Cover cover) {
         executor.execute(() -> planner.forgetCover(cover));
     }
@@ -78,18 +86,28 @@ final class PlannerQueue {
             Consumer<WindowPlan> onPlan,
             Consumer<Map<Attempt, TransferLimit.Verdict>> onVerdicts) {
         List<QueryDemand> queries = List.copyOf(demands.values());
-        if (demands.keySet().iterator().next().key.explainMode() == ExplainMode.PLAN) {
-            WindowPlan plan = planner.explain(queries, view, options.planningBudget());
-            return () -> onPlan.accept(plan);
-        }
+        boolean isPlanOnly = demands.keySet().iterator().next().key.explainMode() == ExplainMode.PLAN;
         Map<Attempt, TransferLimit.Verdict> verdicts = new LinkedHashMap<>();
-        demands.forEach((attempt, demand) -> options.transferLimit()
-                .findVerdict(attempt.key.compiled(), demand.fragments(), planner, view)
+        demands.forEach((attempt, demand) -> findReduction(attempt, view, isPlanOnly)
+                .or(() -> isPlanOnly
+                        ? Optional.empty()
+                        : options.transferLimit()
+                                .findVerdict(attempt.key.compiled(), demand.fragments(), planner, view))
                 .ifPresent(verdict -> verdicts.put(attempt, verdict)));
         if (!verdicts.isEmpty()) {
             return () -> onVerdicts.accept(verdicts);
         }
-        WindowPlan plan = planner.plan(queries, view, options.planningBudget());
+        WindowPlan plan = isPlanOnly
+                ? planner.explain(queries, view, options.planningBudget())
+                : planner.plan(queries, view, options.planningBudget());
         return () -> onPlan.accept(plan);
+    }
+
+    private Optional<TransferLimit.Verdict> findReduction(Attempt attempt, ClusterView view, boolean isPlanOnly) {
+        Optional<ReductionAdvisor.Choice> choice = advisor.findChoice(attempt.key.compiled(), attempt.slices, view);
+        if (choice.isPresent() && !isPlanOnly) {
+            advisor.recordChoice(choice.get(), attempt.slices);
+        }
+        return choice.map(TransferLimit.KeysFirst::new);
     }
 }

@@ -7,6 +7,7 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.SharingMode;
 import dev.carpool.core.query.CompiledQuery;
+import dev.carpool.planner.ReductionAdvisor;
 import dev.carpool.planner.protocol.Failure;
 import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
@@ -40,6 +41,7 @@ final class QueryTracker {
     private final HubMonitor monitor;
     private final VersionSequence versions;
     private final WindowGatherer gatherer;
+    private final KeyRounds rounds;
     /** The attempts that an identical query may join: those running, and those completed at the current version. */
     private final Map<Attempt.Key, Attempt> sharedAttempts = new HashMap<>();
 
@@ -55,7 +57,9 @@ final class QueryTracker {
             SharingMode sharing,
             HubMonitor monitor,
             VersionSequence versions,
-            WindowGatherer gatherer) {
+            WindowGatherer gatherer,
+            KeyRounds rounds) {
+        this.rounds = rounds;
         this.loop = loop;
         this.sharing = sharing;
         this.monitor = monitor;
@@ -123,7 +127,7 @@ final class QueryTracker {
         List<Attempt> attempts = new ArrayList<>();
         int reusedQueryCount = 0;
         for (PendingQuery query : queries) {
-            boolean allowsRerun = query.getFixedVersion() == 0 && query.rerunCount < MAX_RERUN_COUNT;
+            boolean allowsRerun = query.canAdvanceVersion() && query.rerunCount < MAX_RERUN_COUNT;
             Attempt.Key key = new Attempt.Key(query.compiled, query.explainMode, version, allowsRerun);
             boolean isShared = sharing != SharingMode.NONE && query.explainMode == ExplainMode.NONE;
             Attempt attempt = isShared ? sharedAttempts.get(key) : null;
@@ -155,16 +159,23 @@ final class QueryTracker {
     /** Ends the attempt of an EXPLAIN, and runs the query that returns the plan's text in its stead. */
     void replaceQuery(Attempt attempt, CompiledQuery replacement) {
         for (PendingQuery query : finishAttempt(attempt, Duration.ZERO)) {
+            query.rounds = null;
             query.compiled = replacement;
             query.explainMode = ExplainMode.NONE;
             enqueue(query);
         }
     }
 
-    /** Ends an attempt that may be too large, before it is planned. */
+    /** Ends an attempt that may be too large, or that a key query makes smaller, before it is planned. */
     void applyVerdict(Attempt attempt, TransferLimit.Verdict verdict) {
         switch (verdict) {
             case TransferLimit.Refuse(Failure failure) -> failAttempt(attempt, failure);
+            case TransferLimit.KeysFirst(ReductionAdvisor.Choice choice) -> {
+                for (PendingQuery query : finishAttempt(attempt, Duration.ZERO)) {
+                    rounds.startRound(query, choice, attempt.key.version());
+                    enqueue(query);
+                }
+            }
             case TransferLimit.CountFirst(CompiledQuery countQuery, CompiledQuery original) -> {
                 attempt.members.forEach(query -> query.deferred = original);
                 replaceQuery(attempt, countQuery);
@@ -176,6 +187,7 @@ final class QueryTracker {
     void rerunAttempt(Attempt attempt, long latestCommitVersion) {
         Metrics.counter("carpool.scheduler.reruns").increment();
         for (PendingQuery query : finishAttempt(attempt, getFailedReleaseDelay())) {
+            KeyRounds.restartQuery(query, false);
             query.rerunCount++;
             query.minVersion = Math.max(attempt.key.version() + 1, latestCommitVersion);
             enqueue(query);
@@ -191,7 +203,11 @@ final class QueryTracker {
         LOG.debug("Attempt failed: query_id={}, failure={}", attempt.queryId, failure);
         IntRanges connectedSites = monitor.getConnectedSites();
         for (PendingQuery query : finishAttempt(attempt, getFailedReleaseDelay())) {
-            switch (RetryPolicy.decide(query, attempt.key.version(), failure, connectedSites)) {
+            RetryPolicy.Decision decision = RetryPolicy.decide(query, attempt.key.version(), failure, connectedSites);
+            // A key query can fail on rows that the query itself never evaluates.
+            boolean dropsReductions = decision instanceof RetryPolicy.Fail && KeyRounds.isRunningKeyQuery(query);
+            KeyRounds.restartQuery(query, dropsReductions);
+            switch (dropsReductions ? new RetryPolicy.Retry(Duration.ZERO) : decision) {
                 case RetryPolicy.Retry retry -> loop.schedule(retry.delay(), () -> enqueue(query));
                 case RetryPolicy.WaitForSites _ -> waitForSites(query, loop.getNanos());
                 case RetryPolicy.Fail _ -> query.outcome.completeExceptionally(failure.toException());
@@ -234,6 +250,11 @@ final class QueryTracker {
     }
 
     private void completeQuery(PendingQuery query, Attempt attempt, ResultHandle result) {
+        if (KeyRounds.isRunningKeyQuery(query)) {
+            unsharedBytes.addAndGet(attempt.unsharedBytes);
+            rounds.applyKeys(query, result, () -> enqueue(query));
+            return;
+        }
         if (query.deferred != null) {
             query.compiled = query.deferred;
             query.explainMode = query.request.explainMode();

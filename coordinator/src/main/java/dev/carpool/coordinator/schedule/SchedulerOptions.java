@@ -2,6 +2,7 @@ package dev.carpool.coordinator.schedule;
 
 import dev.carpool.core.SharingMode;
 import dev.carpool.core.config.Settings;
+import dev.carpool.planner.ReductionAdvisor;
 import java.time.Duration;
 
 /**
@@ -22,6 +23,7 @@ record SchedulerOptions(
         Duration rerunAge,
         Duration hubTimeout,
         Duration slowHubRoundTrip,
+        long minReductionBytes,
         TransferLimit transferLimit) {
     static SchedulerOptions from(Settings settings) {
         SharingMode sharing = settings.getSharingMode();
@@ -39,6 +41,7 @@ record SchedulerOptions(
                 Duration.ofMillis(settings.getLong("snapshot.rerun_age_ms", 45_000)),
                 Duration.ofMillis(settings.getLong("scheduler.hub_timeout_ms", 2000)),
                 Duration.ofMillis(settings.getLong("scheduler.slow_hub_ms", 300)),
+                ReductionAdvisor.getMinSavedBytes(settings),
                 TransferLimit.from(settings));
     }
 }

@@ -79,7 +79,7 @@ final class SliceText {
                         .collect(Collectors.joining(separator, prefix, suffix));
     }
 
-    private static String formatExpression(Expression expression) {
+    static String formatExpression(Expression expression) {
         return switch (expression) {
             case Column column -> column.name();
             case Literal(String text, SqlType type) ->

@@ -11,6 +11,7 @@ import dev.carpool.core.config.Settings;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.planner.ClusterView;
 import dev.carpool.planner.Planner;
+import dev.carpool.planner.ReductionAdvisor;
 import dev.carpool.planner.protocol.Failure;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,9 @@ record TransferLimit(long maxSiteMib, long maxFragmentMib, long maxResultMib) {
     sealed interface Verdict {}
 
     record Refuse(Failure failure) implements Verdict {}
+
+    /** Runs a key query, and then the original with smaller fragments. */
+    record KeysFirst(ReductionAdvisor.Choice choice) implements Verdict {}
 
     /** Runs a query that counts the rows and fails if there are too many, and then the original. */
     record CountFirst(CompiledQuery countQuery, CompiledQuery original) implements Verdict {}

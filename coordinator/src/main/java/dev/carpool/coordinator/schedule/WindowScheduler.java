@@ -83,9 +83,10 @@ final class WindowScheduler implements QueryScheduler {
         versions = new VersionSequence(loop, options.versionInterval());
         versions.observeCommit(membership.getSitesVersion());
         gatherer = new WindowGatherer(loop, options, this::getRunningAttemptCount, this::closeWindowIfDue);
-        tracker = new QueryTracker(loop, options.sharing(), monitor, versions, gatherer);
         resolver = new SliceResolver(loop, calls, monitor, versions, membership);
         this.planner = new PlannerQueue(loop, environment.plannerExecutor, planner, options);
+        tracker = new QueryTracker(
+                loop, options.sharing(), monitor, versions, gatherer, new KeyRounds(calls, this.planner));
 
         dispatchContext = new DispatchedWindow.Context(
                 term, options, loop, environment.random, calls, monitor, this.planner, events);

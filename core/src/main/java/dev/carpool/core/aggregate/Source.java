@@ -52,14 +52,17 @@ public sealed interface Source {
      * @param columns names for the output of {@code sql}, by position; {@link Cells#SITE} is available in addition
      * @param inputs the columns that {@code sql} reads, by table name
      * @param datedInput null if the dates of a slice do not apply
+     * @param maxRowCount the most rows that sql returns at one site, for estimates; Long.MAX_VALUE if it has no limit
      */
     record Derived(
             String sql,
             List<Column> columns,
             Map<String, List<String>> inputs,
-            @Nullable DatedInput datedInput) implements Source {
+            @Nullable DatedInput datedInput,
+            long maxRowCount)
+            implements Source {
         public Derived(String sql, List<Column> columns, Map<String, List<String>> inputs) {
-            this(sql, columns, inputs, null);
+            this(sql, columns, inputs, null, Long.MAX_VALUE);
         }
 
         public Derived {

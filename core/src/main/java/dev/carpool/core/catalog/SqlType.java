@@ -110,11 +110,12 @@ public record SqlType(
         return hasDistinctEqualValues() ? "least(" + valueSql + ")" : valueSql;
     }
 
+    public boolean isInteger() {
+        return kind == Kind.SMALLINT || kind == Kind.INTEGER || kind == Kind.BIGINT;
+    }
+
     /** Returns whether DuckDB sums values of this type exactly, in any order. */
     public boolean isExactNumber() {
-        return kind == Kind.SMALLINT
-                || kind == Kind.INTEGER
-                || kind == Kind.BIGINT
-                || (kind == Kind.NUMERIC && scale != VARIABLE_SCALE);
+        return isInteger() || (kind == Kind.NUMERIC && scale != VARIABLE_SCALE);
     }
 }

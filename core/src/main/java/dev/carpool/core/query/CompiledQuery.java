@@ -14,13 +14,15 @@ import java.util.Map;
  * @param residualSql returns one VARCHAR per column, in PostgreSQL's text format and in the answer's order
  * @param referenceColumns the reference columns that the residual reads, by table name
  * @param returnsEveryRow whether the answer is known to have one row for each source row of the only fragment
+ * @param reductions optional first rounds that make fragments smaller
  */
 public record CompiledQuery(
         List<Fragment> fragments,
         String residualSql,
         Map<String, List<String>> referenceColumns,
         List<ResultColumn> columns,
-        boolean returnsEveryRow) {
+        boolean returnsEveryRow,
+        List<Reduction> reductions) {
     /** A token in residualSql that the executor replaces with the snapshot version, as an integer literal. */
     public static final String SNAPSHOT_VERSION_TOKEN = "\0snapshot_version\0";
 
@@ -34,7 +36,12 @@ public record CompiledQuery(
             String residualSql,
             Map<String, List<String>> referenceColumns,
             List<ResultColumn> columns) {
-        this(fragments, residualSql, referenceColumns, columns, false);
+        this(fragments, residualSql, referenceColumns, columns, false, List.of());
+    }
+
+    /** Returns this query with other fragments, which have the same columns, and other reductions. */
+    public CompiledQuery withFragments(List<Fragment> newFragments, List<Reduction> newReductions) {
+        return new CompiledQuery(newFragments, residualSql, referenceColumns, columns, returnsEveryRow, newReductions);
     }
 
     /** Returns whether generated SQL can give another result on the same rows. The current time is a literal in it. */

@@ -61,6 +61,11 @@ public final class SharingSearch {
         return pushDown.createRequest(fragment);
     }
 
+    public double getMissingBytes(Slice fragment) {
+        return findCheapest(new Request(fragment, fragment, costModel), retained.findCovering(fragment))
+                .bytes();
+    }
+
     /** Drops what was derived from earlier statistics. */
     public void invalidateStatistics() {
         analyzer.invalidate();

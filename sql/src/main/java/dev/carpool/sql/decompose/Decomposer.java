@@ -7,6 +7,7 @@ import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expression.Lookup;
+import dev.carpool.core.query.Reduction;
 import dev.carpool.sql.function.ExpressionFactory;
 import dev.carpool.sql.plan.Relation;
 import dev.carpool.sql.plan.Relation.Aggregate;
@@ -54,6 +55,15 @@ public final class Decomposer {
     /** Returns a relation with the same output and rows that reads only reference tables and {@link #getFragments}. */
     public Relation decompose(Relation relation) {
         return rewrite(new DateBoundExtractor(catalog, locality).extractBounds(relation), true);
+    }
+
+    /** Returns the optional first rounds of a relation that {@link #decompose} has decomposed. */
+    public List<Reduction> findReductions(Relation relation) {
+        return getFragments().isEmpty()
+                ? List.of()
+                : Predicates.concat(
+                        new SemiJoinFinder(this).findReductions(relation),
+                        new TopNFinder(this).findReduction(relation).stream().toList());
     }
 
     public List<Fragment> getFragments() {

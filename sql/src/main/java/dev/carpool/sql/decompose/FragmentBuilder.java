@@ -15,6 +15,7 @@ import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.sql.decompose.MeasureNormalizer.Term;
 import dev.carpool.sql.function.ExpressionFactory;
 import dev.carpool.sql.function.Literals;
+import dev.carpool.sql.plan.Relation;
 import dev.carpool.sql.plan.Relation.Scan;
 import dev.carpool.sql.plan.Relation.ScanColumn;
 import dev.carpool.sql.rewrite.ColumnAllocator;
@@ -26,6 +27,8 @@ import dev.carpool.sql.value.Types;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +49,9 @@ final class FragmentBuilder {
     private final ColumnAllocator allocator;
     private final List<Fragment> fragments = new ArrayList<>();
 
+    /** For each fragment, the scans and site-local subplans that read it. */
+    private final Map<Fragment, Set<Relation>> readers = new HashMap<>();
+
     FragmentBuilder(Catalog catalog, ColumnAllocator allocator) {
         this.catalog = catalog;
         this.allocator = allocator;
@@ -53,6 +59,19 @@ final class FragmentBuilder {
 
     List<Fragment> getFragments() {
         return List.copyOf(fragments);
+    }
+
+    /** Returns the indexes of the fragments through which a scan is read, unless another part of the query shares one. */
+    List<Integer> findExclusiveFragments(Scan scan) {
+        boolean isShared = readers.values().stream()
+                .anyMatch(bases -> !bases.equals(Set.of(scan))
+                        && bases.stream().flatMap(Relations::streamNodes).anyMatch(scan::equals));
+        return isShared
+                ? List.of()
+                : IntStream.range(0, fragments.size())
+                        .filter(index -> Set.of(scan).equals(readers.get(fragments.get(index))))
+                        .boxed()
+                        .toList();
     }
 
     /** No expression of the request may fail. Two cells of one site differ in the value of a requested key. */
@@ -71,10 +90,12 @@ final class FragmentBuilder {
                         .filter(binding.columns()::containsKey)
                         .toList()));
         MeasureNormalizer normalizer = new MeasureNormalizer(new Nullability(catalog, nonNullColumns, conjuncts));
-        return build(binding, conjuncts, request.map(toSource), normalizer).unmap(request, toSource);
+        return build(rows.base(), binding, conjuncts, request.map(toSource), normalizer)
+                .unmap(request, toSource);
     }
 
     private PartialRows build(
+            Relation base,
             SourceBinding binding,
             List<Expression> rowConjuncts,
             PartialRequest request,
@@ -121,6 +142,7 @@ final class FragmentBuilder {
         if (!fragments.contains(fragment)) {
             fragments.add(fragment);
         }
+        readers.computeIfAbsent(fragment, _ -> new HashSet<>()).add(base);
         List<Column> stored = Cells.getColumns(definition);
         return rows.withRelation(new Scan(
                 CompiledQuery.getFragmentName(fragments.indexOf(fragment)),

@@ -217,7 +217,7 @@ final class SiteLocality {
                         && !aggregate.calls().stream().allMatch(SiteLocality::isDeterministic));
     }
 
-    private static boolean isDeterministic(AggregateCall call) {
+    static boolean isDeterministic(AggregateCall call) {
         return DETERMINISTIC_AGGREGATES.contains(call.name())
                 || (call.name().equals("sum") && call.output().type().isExactNumber());
     }

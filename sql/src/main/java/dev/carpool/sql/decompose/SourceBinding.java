@@ -14,6 +14,7 @@ import dev.carpool.sql.rewrite.ColumnAllocator;
 import dev.carpool.sql.rewrite.ColumnPruner;
 import dev.carpool.sql.rewrite.Predicates;
 import dev.carpool.sql.rewrite.Relations;
+import dev.carpool.sql.rewrite.SelectBlock;
 import dev.carpool.sql.rewrite.Substitution;
 import dev.carpool.sql.write.RelationWriter;
 import java.util.ArrayList;
@@ -68,13 +69,19 @@ record SourceBinding(
         for (int index = 0; index < output.size(); index++) {
             columns.put(output.get(index), sourceColumns.get(index));
         }
+        long maxRowCount = SelectBlock.of(relation).base() instanceof Relation.Sort sort && sort.limit() >= 0
+                ? sort.limit()
+                : Long.MAX_VALUE;
         if (slicing == null) {
             return new SourceBinding(
-                    new Source.Derived(sql, sourceColumns, writer.getStoredColumns()), columns, siteConjuncts, null);
+                    new Source.Derived(sql, sourceColumns, writer.getStoredColumns(), null, maxRowCount),
+                    columns,
+                    siteConjuncts,
+                    null);
         }
         dateOutput.forEach(_ -> sourceColumns.add(slicing.dateColumn()));
         return new SourceBinding(
-                new Source.Derived(sql, sourceColumns, writer.getStoredColumns(), slicing.input()),
+                new Source.Derived(sql, sourceColumns, writer.getStoredColumns(), slicing.input(), maxRowCount),
                 columns,
                 Predicates.concat(siteConjuncts, slicing.conjuncts()),
                 slicing.dateColumn());

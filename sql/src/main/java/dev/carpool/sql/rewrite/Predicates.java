@@ -46,6 +46,13 @@ public final class Predicates {
                 : expression.getChildren().stream().anyMatch(child -> usesAny(child, columns));
     }
 
+    /** Returns whether expression reads no column outside the given subexpressions. */
+    public static boolean isFunctionOf(Expression expression, Collection<? extends Expression> inputs) {
+        return inputs.contains(expression)
+                || (!(expression instanceof Column)
+                        && expression.getChildren().stream().allMatch(child -> isFunctionOf(child, inputs)));
+    }
+
     /** Returns whether expression cannot fail and reads nothing but the columns and lookups. */
     public static boolean isSafeOver(Expression expression, Collection<Column> columns) {
         return usesOnly(expression, columns) && !Expressions.canFail(expression);

@@ -90,6 +90,8 @@ final class DefinitionCodec {
                 output.writeList(derived.columns(), expressions::write);
                 writeColumnMap(output, derived.inputs());
                 output.writeList(Stream.ofNullable(derived.datedInput()).toList(), this::writeDatedInput);
+                // No limit wraps around to 0, which takes one byte.
+                output.writeUnsigned((derived.maxRowCount() + 1) & Long.MAX_VALUE);
             }
         }
     }
@@ -103,7 +105,8 @@ final class DefinitionCodec {
                         readColumnMap(input),
                         input.readList(in -> new Source.DatedInput(strings.read(in), stringLists.read(in))).stream()
                                 .findFirst()
-                                .orElse(null));
+                                .orElse(null),
+                        (input.readUnsigned() - 1) & Long.MAX_VALUE);
     }
 
     private void writeDatedInput(WireWriter output, Source.DatedInput datedInput) {

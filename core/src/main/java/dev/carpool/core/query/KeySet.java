@@ -1,0 +1,168 @@
+package dev.carpool.core.query;
+
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Call;
+import dev.carpool.core.expression.Expression.Literal;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The result of a {@link Reduction}'s key query: a superset of the key values that can affect the answer.
+ *
+ * @param ranges disjoint and ascending, for a reduction with ranges
+ * @param values in DuckDB's text form and ascending, for any other
+ * @param isComplete false if the key query could not bound the values, so that any value may be needed
+ */
+public record KeySet(List<Range> ranges, List<String> values, boolean hasNull, boolean isComplete) {
+    public static final KeySet UNKNOWN = new KeySet(List.of(), List.of(), true, false);
+
+    /** The most values or ranges that a key query reports. */
+    public static final int MAX_SIZE = 2048;
+
+    /** Each range is two comparisons for each row that a site scans. */
+    private static final int MAX_RANGE_COUNT = 8;
+
+    /** The integers from low to high inclusive, of which valueCount are keys. */
+    public record Range(long low, long high, long valueCount) {
+        boolean isDense() {
+            return high - low == valueCount - 1;
+        }
+    }
+
+    /**
+     * Reads rows of the least value, the greatest value and the number of values. The NULL key has NULL as its values,
+     * and a row with NULL as its number says that the set is incomplete.
+     */
+    public static KeySet parse(List<List<@Nullable String>> rows, boolean hasRanges) {
+        List<Range> ranges = new ArrayList<>();
+        List<String> values = new ArrayList<>();
+        boolean hasNull = false;
+        for (List<@Nullable String> row : rows) {
+            String low = row.get(0);
+            String high = row.get(1);
+            String valueCount = row.get(2);
+            if (valueCount == null) {
+                return UNKNOWN;
+            } else if (low == null || high == null) {
+                hasNull = true;
+            } else if (hasRanges) {
+                ranges.add(new Range(Long.parseLong(low), Long.parseLong(high), Long.parseLong(valueCount)));
+            } else {
+                values.add(low);
+            }
+        }
+        ranges.sort(Comparator.comparingLong(Range::low));
+        values.sort(Comparator.naturalOrder());
+        return values.size() > MAX_SIZE ? UNKNOWN : new KeySet(ranges, values, hasNull, true);
+    }
+
+    public boolean isEmpty() {
+        return !hasNull && getValueCount() == 0;
+    }
+
+    public long getValueCount() {
+        return values.size() + ranges.stream().mapToLong(Range::valueCount).sum();
+    }
+
+    IntRanges toDates() {
+        return ranges.stream()
+                .map(range -> IntRanges.range(
+                        Math.clamp(range.low(), Integer.MIN_VALUE, Integer.MAX_VALUE),
+                        Math.clamp(range.high() + 1, Integer.MIN_VALUE, Integer.MAX_VALUE)))
+                .reduce(IntRanges.EMPTY, IntRanges::union);
+    }
+
+    /** Returns a condition that holds for each value of the set; empty for too many values that have no ranges. */
+    Optional<Expression> toConjunct(Expression key, int maxListSize) {
+        if (values.size() > maxListSize) {
+            return Optional.empty();
+        }
+        List<Expression> terms = new ArrayList<>();
+        List<String> listed = new ArrayList<>(values);
+        boolean isListed = getValueCount() <= Math.min(maxListSize, MAX_SIZE)
+                && (ranges.size() > MAX_RANGE_COUNT || getValueCount() <= 2L * ranges.size())
+                && ranges.stream().allMatch(Range::isDense);
+        long maxValue = getMaxValue(key.type());
+        for (Range range : isListed ? ranges : mergeRanges()) {
+            long low = Math.max(range.low(), -maxValue - 1);
+            long high = Math.min(range.high(), maxValue);
+            if (isListed) {
+                LongStream.rangeClosed(low, high).mapToObj(Long::toString).forEach(listed::add);
+            } else if (low <= high) {
+                terms.add(combine("and", List.of(compare(key, ">=", low), compare(key, "<=", high))));
+            }
+        }
+        if (!listed.isEmpty()) {
+            terms.add(createCall(
+                    "in",
+                    "({0} IN (" + joinPlaceholders(1, listed.size() + 1, ", ") + "))",
+                    Stream.concat(Stream.of(key), listed.stream().map(text -> new Literal(text, key.type())))
+                            .toList()));
+        }
+        if (hasNull || terms.isEmpty()) {
+            terms.add(createCall("is_null", "({0} IS NULL)", List.of(key)));
+        }
+        return Optional.of(combine("or", terms));
+    }
+
+    /** Returns at most MAX_RANGE_COUNT ranges, separated by the widest gaps. */
+    private List<Range> mergeRanges() {
+        Set<Integer> starts = IntStream.range(1, ranges.size())
+                .boxed()
+                .sorted(Comparator.comparingDouble(
+                        index -> (double) ranges.get(index - 1).high()
+                                - ranges.get(index).low()))
+                .limit(MAX_RANGE_COUNT - 1)
+                .collect(Collectors.toSet());
+        List<Range> merged = new ArrayList<>();
+        for (int index = 0; index < ranges.size(); index++) {
+            Range range = ranges.get(index);
+            if (index > 0 && !starts.contains(index)) {
+                Range previous = merged.removeLast();
+                range = new Range(previous.low(), range.high(), previous.valueCount() + range.valueCount());
+            }
+            merged.add(range);
+        }
+        return merged;
+    }
+
+    /** The other input of a join can have a wider type than the key. */
+    private static long getMaxValue(SqlType type) {
+        return switch (type.kind()) {
+            case SMALLINT -> Short.MAX_VALUE;
+            case INTEGER -> Integer.MAX_VALUE;
+            default -> Long.MAX_VALUE;
+        };
+    }
+
+    private static Expression compare(Expression key, String operator, long value) {
+        return createCall(
+                operator, "({0} " + operator + " {1})", List.of(key, new Literal(Long.toString(value), key.type())));
+    }
+
+    private static Expression combine(String operator, List<Expression> terms) {
+        String separator = " " + operator.toUpperCase(Locale.ROOT) + " ";
+        return terms.size() == 1
+                ? terms.getFirst()
+                : createCall(operator, "(" + joinPlaceholders(0, terms.size(), separator) + ")", terms);
+    }
+
+    private static String joinPlaceholders(int start, int end, String separator) {
+        return IntStream.range(start, end).mapToObj(index -> "{" + index + "}").collect(Collectors.joining(separator));
+    }
+
+    private static Expression createCall(String name, String template, List<Expression> arguments) {
+        return new Call(name, template, arguments, SqlType.BOOLEAN, false);
+    }
+}

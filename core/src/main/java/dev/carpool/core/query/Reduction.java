@@ -1,0 +1,92 @@
+package dev.carpool.core.query;
+
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.Fragment;
+import dev.carpool.core.expression.Expression;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * An optional first round of a query. Its key query finds the values of a key that can affect the answer, and some
+ * fragments then read only the rows with these values. Both rounds must read the same snapshot version.
+ *
+ * @param fragmentIndexes the fragments to restrict; they have the same source table
+ * @param key an expression over that table
+ * @param isDateColumn whether key is the date column of that table
+ * @param keyQuery returns the rows that {@link KeySet#parse} reads
+ */
+public record Reduction(
+        Basis basis, List<Integer> fragmentIndexes, Expression key, boolean isDateColumn, CompiledQuery keyQuery) {
+    /** Why the other values of the key cannot affect the answer. */
+    public sealed interface Basis {}
+
+    /**
+     * Their groups are not among the first {@code rowCount}.
+     *
+     * @param siteRowCount the number of best groups that each site reports
+     */
+    public record TopN(long rowCount, long siteRowCount, boolean isDescending) implements Basis {}
+
+    /**
+     * They have no match in the other input of a join or subquery.
+     *
+     * @param hasResidualFilter whether that input drops rows outside its fragments, as HAVING and LIMIT do
+     */
+    public record SemiJoin(boolean hasResidualFilter) implements Basis {}
+
+    /** Returns whether the key query reports ranges of integers: the key's values, or days since 1970-01-01. */
+    public boolean hasRanges() {
+        return isDateColumn || key.type().isInteger();
+    }
+
+    /**
+     * Returns the query without this reduction, and with its fragments restricted to the keys.
+     *
+     * @param maxListSize more keys than this are not listed one by one
+     */
+    public CompiledQuery restrictQuery(CompiledQuery query, KeySet keys, int maxListSize) {
+        List<Fragment> fragments = new ArrayList<>(query.fragments());
+        fragmentIndexes.forEach(
+                index -> fragments.set(index, restrictFragment(fragments.get(index), keys, maxListSize)));
+        return query.withFragments(
+                fragments,
+                query.reductions().stream().filter(other -> !other.equals(this)).toList());
+    }
+
+    private Fragment restrictFragment(Fragment fragment, KeySet keys, int maxListSize) {
+        AggregateDefinition definition = fragment.definition();
+        if (!keys.isComplete()) {
+            return fragment;
+        }
+        if (isDateColumn || keys.isEmpty()) {
+            return new Fragment(
+                    definition,
+                    fragment.siteFilter(),
+                    fragment.dates().intersect(keys.toDates()),
+                    fragment.dateFilter());
+        }
+        if (key.equals(Cells.SITE)) {
+            return new Fragment(
+                    definition,
+                    append(fragment.siteFilter(), keys.toConjunct(key, Integer.MAX_VALUE)),
+                    fragment.dates(),
+                    fragment.dateFilter());
+        }
+        return new Fragment(
+                new AggregateDefinition(
+                        definition.source(),
+                        append(definition.predicate(), keys.toConjunct(key, maxListSize)),
+                        definition.keys(),
+                        definition.measures()),
+                fragment.siteFilter(),
+                fragment.dates(),
+                fragment.dateFilter());
+    }
+
+    private static List<Expression> append(List<Expression> conjuncts, Optional<Expression> conjunct) {
+        return Stream.concat(conjuncts.stream(), conjunct.stream()).toList();
+    }
+}

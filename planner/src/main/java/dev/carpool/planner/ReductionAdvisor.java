@@ -1,0 +1,242 @@
+package dev.carpool.planner;
+
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.SharingMode;
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.Fragment;
+import dev.carpool.core.aggregate.Slice;
+import dev.carpool.core.aggregate.Source;
+import dev.carpool.core.config.Settings;
+import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.core.query.CompiledQuery;
+import dev.carpool.core.query.KeySet;
+import dev.carpool.core.query.Reduction;
+import dev.carpool.core.statistics.TableStatistics;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.ToDoubleFunction;
+
+/**
+ * Decides whether a query runs the key query of a {@link Reduction} first. Its memory affects only the cost of a
+ * query. It runs on the planner's thread.
+ */
+public final class ReductionAdvisor {
+    /** The requests and replies of a further round, for each site. */
+    private static final double ROUND_BYTES = 400;
+
+    /** A reported group of a top N, and a key's share of the second round's request and reply. */
+    private static final double REPORTED_GROUP_BYTES = 5;
+
+    private static final double LISTED_KEY_BYTES = 24;
+
+    /** Estimates are rough and a round adds a wait, so a reduction must promise this ratio. */
+    private static final double MIN_GAIN = 3;
+
+    /** The assumed share of the keys that HAVING, LIMIT or a filter on a reference table keeps. */
+    private static final double RESIDUAL_SELECTIVITY = 0.1;
+
+    /** A fragment of this size costs the hubs more to merge than a round does, even if they retain its cells. */
+    private static final double LARGE_MERGE_BYTES = 8 << 20;
+
+    /**
+     * The least share of the unreduced transfer that each run is charged. A repeat costs few bytes, but can make the
+     * sites scan again, while the hubs maintain unreduced cells from the change log.
+     */
+    private static final double MIN_RENT_SHARE = Double.parseDouble(System.getProperty("rent", "0.03"));
+
+    /** A key query that bounds nothing costs a small part of what one that succeeds saves. */
+    private static final int MAX_FAILURES_PER_SUCCESS = 3;
+
+    private static final int MAX_ENTRY_COUNT = 20_000;
+
+    private final Planner planner;
+    private final SharingMode sharing;
+    private final long minSavedBytes;
+    private final Map<RentKey, Double> rentShares = new HashMap<>();
+    private final Map<Shape, Integer> failureBalances = new HashMap<>();
+
+    /**
+     * A reduction to run.
+     *
+     * @param maxListSize the most keys that are worth sending to the sites one by one
+     * @param estimatedBytes the bytes on site links for both rounds
+     * @param unreducedBytes the bytes of the same fragments without the reduction
+     */
+    public record Choice(Reduction reduction, Shape shape, int maxListSize, long estimatedBytes, long unreducedBytes) {}
+
+    /** The reductions that are expected to succeed or fail alike. */
+    public record Shape(Reduction.Basis basis, Source source, Expression key, boolean isOneSite) {}
+
+    private record RentKey(AggregateDefinition definition, IntRanges dates) {}
+
+    /** A reduction must save {@code minSavedBytes} for each site. If that is negative, every reduction is chosen. */
+    public ReductionAdvisor(Planner planner, SharingMode sharing, long minSavedBytes) {
+        this.planner = planner;
+        this.sharing = sharing;
+        this.minSavedBytes = minSavedBytes;
+    }
+
+    public static long getMinSavedBytes(Settings settings) {
+        return settings.getLong("planner.min_reduction_bytes", 4096);
+    }
+
+    /** Returns the reduction that saves most, if one is worth its round. {@code slices} has one for each fragment. */
+    public Optional<Choice> findChoice(CompiledQuery query, List<Slice> slices, ClusterView view) {
+        return query.reductions().stream()
+                .flatMap(reduction -> evaluateReduction(reduction, query, slices, view).stream())
+                .min(Comparator.comparingDouble(
+                        choice -> (choice.estimatedBytes() + 1.0) / (choice.unreducedBytes() + 1)));
+    }
+
+    /** Charges a choice that runs as rent towards the unreduced fragments, which the hubs would retain. */
+    public void recordChoice(Choice choice, List<Slice> slices) {
+        if (sharing == SharingMode.FULL) {
+            double share = Math.max(MIN_RENT_SHARE, choice.estimatedBytes() / (choice.unreducedBytes() + 1.0));
+            RentKey key = toRentKey(choice.reduction(), slices);
+            clearIfFull(rentShares);
+            rentShares.merge(key, rentShares.containsKey(key) ? MIN_RENT_SHARE : share, Double::sum);
+        }
+    }
+
+    /** Records whether a key query made its fragments smaller. */
+    public void recordOutcome(Choice choice, boolean isRestricted) {
+        clearIfFull(failureBalances);
+        failureBalances.merge(
+                choice.shape(),
+                isRestricted ? -MAX_FAILURES_PER_SUCCESS : 1,
+                (balance, change) -> Math.max(balance + change, -10 * MAX_FAILURES_PER_SUCCESS));
+    }
+
+    private static void clearIfFull(Map<?, ?> entries) {
+        if (entries.size() >= MAX_ENTRY_COUNT) {
+            entries.clear();
+        }
+    }
+
+    private static RentKey toRentKey(Reduction reduction, List<Slice> slices) {
+        Slice target = slices.get(reduction.fragmentIndexes().getFirst());
+        return new RentKey(target.definition(), target.dates());
+    }
+
+    private Optional<Choice> evaluateReduction(
+            Reduction reduction, CompiledQuery query, List<Slice> slices, ClusterView view) {
+        List<Slice> targets =
+                reduction.fragmentIndexes().stream().map(slices::get).toList();
+        Slice target = targets.getFirst();
+        if (target.sites().isEmpty() || target.dates().isEmpty()) {
+            return Optional.empty();
+        }
+        double siteCount = (double) target.sites().getSize();
+        Shape shape = new Shape(reduction.basis(), target.definition().source(), reduction.key(), siteCount == 1);
+        if (minSavedBytes < 0) {
+            return Optional.of(new Choice(reduction, shape, KeySet.MAX_SIZE, 0, 0));
+        }
+        double ownBytes = sumBytes(targets, slice -> planner.getUnsharedBytes(slice, view));
+        if (ownBytes / siteCount < minSavedBytes
+                || failureBalances.getOrDefault(shape, 0) >= MAX_FAILURES_PER_SUCCESS) {
+            return Optional.empty();
+        }
+        double missingBytes = Math.min(ownBytes, sumBytes(targets, slice -> planner.getMissingBytes(slice, view)));
+        double reducedBytes = siteCount * ROUND_BYTES;
+        boolean savesMerge = false;
+        switch (reduction.basis()) {
+            case Reduction.TopN topN ->
+                reducedBytes +=
+                        siteCount * (topN.siteRowCount() * REPORTED_GROUP_BYTES + topN.rowCount() * LISTED_KEY_BYTES);
+            case Reduction.SemiJoin semiJoin -> {
+                List<Slice> sources = reduction.keyQuery().fragments().stream()
+                        .map(fragment -> toSlice(fragment, query, slices))
+                        .toList();
+                double selectivity = semiJoin.hasResidualFilter() || sources.size() != 1
+                        ? RESIDUAL_SELECTIVITY
+                        : estimateSelectivity(sources.getFirst(), target, view);
+                reducedBytes +=
+                        sumBytes(sources, slice -> planner.getMissingBytes(slice, view)) + selectivity * missingBytes;
+                double mergedBytes =
+                        sumBytes(sources, slice -> planner.getUnsharedBytes(slice, view)) + selectivity * ownBytes;
+                savesMerge = ownBytes >= LARGE_MERGE_BYTES && ownBytes >= 2 * mergedBytes;
+            }
+        }
+        boolean savesBytes = missingBytes >= MIN_GAIN * reducedBytes
+                && (missingBytes - reducedBytes) / siteCount >= minSavedBytes
+                && rentShares.getOrDefault(toRentKey(reduction, slices), 0.0) < 1;
+        int maxListSize = (int) Math.min(KeySet.MAX_SIZE, ownBytes / siteCount / 2 / LISTED_KEY_BYTES);
+        return savesBytes || savesMerge
+                ? Optional.of(
+                        new Choice(reduction, shape, maxListSize, Math.round(reducedBytes), Math.round(missingBytes)))
+                : Optional.empty();
+    }
+
+    private static double sumBytes(List<Slice> slices, ToDoubleFunction<Slice> getBytes) {
+        return slices.stream()
+                .filter(slice -> !slice.sites().isEmpty() && !slice.dates().isEmpty())
+                .mapToDouble(getBytes)
+                .sum();
+    }
+
+    /** A fragment of a key query reads the same sites and dates as the query's own fragment of that input. */
+    private static Slice toSlice(Fragment fragment, CompiledQuery query, List<Slice> slices) {
+        for (int index = 0; index < slices.size(); index++) {
+            Fragment other = query.fragments().get(index);
+            if (other.siteFilter().equals(fragment.siteFilter())
+                    && other.dates().equals(fragment.dates())
+                    && other.dateFilter().equals(fragment.dateFilter())) {
+                return new Slice(
+                        fragment.definition(),
+                        slices.get(index).sites(),
+                        slices.get(index).dates());
+            }
+        }
+        IntRanges sites = slices.stream().map(Slice::sites).reduce(IntRanges.EMPTY, IntRanges::union);
+        return new Slice(fragment.definition(), sites, fragment.dates());
+    }
+
+    /** Returns the share of its table's key values that the filters of source keep, beyond those of target. */
+    private double estimateSelectivity(Slice source, Slice target, ClusterView view) {
+        AggregateDefinition definition = source.definition();
+        if (!(definition.source() instanceof Source.Table(String table))) {
+            return RESIDUAL_SELECTIVITY;
+        }
+        List<Expression> commonConjuncts = definition.predicate().stream()
+                .filter(target.definition().predicate()::contains)
+                .toList();
+        Slice unfiltered = new Slice(
+                new AggregateDefinition(definition.source(), commonConjuncts, definition.keys(), List.of()),
+                source.sites(),
+                IntRanges.ALL);
+        double selectivity = sumBytes(List.of(source), slice -> planner.getUnsharedBytes(slice, view))
+                / Math.max(1, sumBytes(List.of(unfiltered), slice -> planner.getUnsharedBytes(slice, view)));
+        return Math.min(selectivity, estimateTransactionShare(source, table, view));
+    }
+
+    /**
+     * Returns the share of a table's rows on the sites and dates of a slice that is grouped by a transaction key, such
+     * as a shipment; otherwise 1. The size estimates miss that each value of such a key has one site and one date.
+     */
+    private static double estimateTransactionShare(Slice slice, String table, ClusterView view) {
+        List<String> keyNames = slice.definition().keys().stream()
+                .map(key -> key instanceof Column column ? column.name() : "")
+                .toList();
+        double totalRowCount = 0;
+        double selectedRowCount = 0;
+        for (var site : view.statistics().entrySet()) {
+            TableStatistics statistics = site.getValue().get(table);
+            if (statistics != null && statistics.rowCount() > 0) {
+                if (!statistics.determinant().equals(keyNames)) {
+                    return 1;
+                }
+                totalRowCount += (double) statistics.rowCount();
+                if (slice.sites().contains(site.getKey())) {
+                    selectedRowCount += (double) statistics.rowCount()
+                            * statistics.dates().intersect(slice.dates()).getSize()
+                            / Math.max(1, statistics.dates().getSize());
+                }
+            }
+        }
+        return totalRowCount == 0 ? 1 : selectedRowCount / totalRowCount;
+    }
+}
