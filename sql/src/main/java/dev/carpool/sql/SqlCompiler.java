@@ -11,6 +11,7 @@ import dev.carpool.core.query.QueryContext;
 import dev.carpool.core.query.QueryContext.Parameter;
 import dev.carpool.sql.bind.Binder;
 import dev.carpool.sql.decompose.Decomposer;
+import dev.carpool.sql.decompose.ResidualPartitioner;
 import dev.carpool.sql.function.BindingSession;
 import dev.carpool.sql.function.TextFormat;
 import dev.carpool.sql.plan.BoundQuery;
@@ -97,19 +98,21 @@ public final class SqlCompiler {
         Decomposer decomposer = new Decomposer(catalog, allocator);
         Relation residual = decomposer.decompose(normalized);
         RelationWriter writer = new RelationWriter(catalog);
-        String residualSql = writer.toQuerySql(
-                residual,
-                output.stream()
-                        .map(column -> TextFormat.toText(column, timeZone))
-                        .toList(),
-                ordered.keys());
+        List<Expression> values = output.stream()
+                .map(column -> TextFormat.toText(column, timeZone))
+                .toList();
+        String residualSql = writer.toQuerySql(residual, values, ordered.keys());
         return new CompiledQuery(
                 decomposer.getFragments(),
                 residualSql,
                 writer.getStoredColumns(),
                 bound.columns(),
                 keepsEveryRow(residual) && !bound.columns().isEmpty(),
-                decomposer.findReductions(normalized));
+                decomposer.findReductions(normalized),
+                new ResidualPartitioner(catalog, allocator, decomposer.getFragments())
+                        .partitionResidual(
+                                residual,
+                                relation -> new RelationWriter(catalog).toQuerySql(relation, values, ordered.keys())));
     }
 
     private static boolean keepsEveryRow(Relation relation) {

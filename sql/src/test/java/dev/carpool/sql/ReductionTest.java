@@ -3,6 +3,7 @@ package dev.carpool.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.carpool.core.query.KeySet;
+import dev.carpool.core.query.PartitionedResidual;
 import dev.carpool.core.query.Reduction;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -180,6 +181,27 @@ class ReductionTest {
             })
     void keepsFragmentsThatTheAnswerNeedsWhole(String sql) {
         assertThat(databases.assertSameRows(sql).reductions()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            1 | SELECT day, count(DISTINCT item_id), sum(amount), min(code) FROM sales GROUP BY 1
+            1 | SELECT count(DISTINCT item_id) FILTER (WHERE bonus > 0), count(DISTINCT code) FROM sales
+            1 | SELECT count(DISTINCT item_id), count(*) FROM sales WHERE amount > 100
+            1 | SELECT o.site_id, sum(amount), count(*) FROM orders o LEFT JOIN sales s USING (item_id, day) GROUP BY 1
+            1 | SELECT count(DISTINCT o.code) FROM orders o JOIN sales s USING (code, day)
+            1 | SELECT n, count(*) FROM (SELECT code, count(*) AS n FROM sales GROUP BY 1) t GROUP BY 1
+            1 | SELECT code, avg(amount) FROM sales GROUP BY 1 HAVING count(*) > 3 ORDER BY max(amount), 1 LIMIT 4 OFFSET 2
+            2 | SELECT (SELECT count(DISTINCT code) FROM sales), (SELECT count(DISTINCT code) FROM orders)
+            0 | SELECT day, sum(amount) FROM sales GROUP BY 1
+            0 | SELECT count(DISTINCT weight) FROM sales
+            0 | SELECT count(DISTINCT o.destination) FROM orders o JOIN sales s USING (code)
+            0 | SELECT count(*) FROM orders o JOIN sales s ON s.item_id < o.destination
+            0 | SELECT count(*) FROM items i LEFT JOIN sales s USING (item_id)
+            """)
+    void partitionsDistinctCountsJoinsAndGroups(int stepCount, String sql) {
+        PartitionedResidual residual = databases.assertSameRows(sql).partitioning();
+        assertThat(residual == null ? List.of() : residual.steps()).hasSize(stepCount);
     }
 
     private static String choose(Random random, String... options) {

@@ -18,9 +18,11 @@ import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.config.Settings;
 import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expressions;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.core.query.KeySet;
+import dev.carpool.core.query.PartitionedResidual;
 import dev.carpool.core.query.QueryContext;
 import dev.carpool.core.query.Reduction;
 import dev.carpool.core.testing.TestingPostgres;
@@ -147,6 +149,11 @@ public final class TestingDatabases implements AutoCloseable {
         assertThat(sortUnlessOrdered(sql, actual))
                 .as("%s%n%s%n%s", sql, describe(query), query.residualSql())
                 .isEqualTo(sortUnlessOrdered(sql, expected));
+        if (query.partitioning() != null) {
+            assertThat(sortUnlessOrdered(sql, executePartitioned(query.partitioning(), query)))
+                    .as("%s%n%s", sql, query.partitioning())
+                    .isEqualTo(sortUnlessOrdered(sql, expected));
+        }
         CompiledQuery reduced = query;
         for (Reduction reduction : query.reductions()) {
             // Some key sets are applied as lists, and some as ranges.
@@ -158,6 +165,50 @@ public final class TestingDatabases implements AutoCloseable {
                     .isEqualTo(sortUnlessOrdered(sql, expected));
         }
         return query;
+    }
+
+    /** Reads the fragments that {@link #execute} has left, in three partitions. */
+    private List<String> executePartitioned(PartitionedResidual residual, CompiledQuery query) {
+        String referencesSql = toWithSql(query.referenceColumns(), table -> toTableSql(table, 0));
+        try {
+            int resultIndex = query.fragments().size();
+            for (PartitionedResidual.Step step : residual.steps()) {
+                String resultsSql = IntStream.range(0, 3)
+                        .mapToObj(partition -> "(%sSELECT * FROM (%s))"
+                                .formatted(referencesSql, toPartitionSql(step, query, partition)))
+                        .collect(Collectors.joining(" UNION ALL "));
+                Database.execute(
+                        duckDb,
+                        "CREATE OR REPLACE TABLE %s AS FROM (%s) AS t(%s)"
+                                .formatted(
+                                        SqlText.quoteIdentifier(CompiledQuery.getFragmentName(resultIndex++)),
+                                        resultsSql,
+                                        step.columns().stream()
+                                                .map(Column::name)
+                                                .collect(Collectors.joining(", "))));
+            }
+            return queryRows(duckDb, referencesSql + residual.finalSql());
+        } catch (SQLException exception) {
+            throw DuckDbErrors.translate(exception);
+        }
+    }
+
+    private static String toPartitionSql(PartitionedResidual.Step step, CompiledQuery query, int partition) {
+        List<String> inputs = new ArrayList<>();
+        for (PartitionedResidual.Input input : step.inputs()) {
+            List<Column> columns = Cells.getColumns(
+                    query.fragments().get(input.fragmentIndex()).definition());
+            String keysSql = input.keyIndexes().stream()
+                    .map(index -> "CAST(" + columns.get(index).name() + " AS VARCHAR)")
+                    .collect(Collectors.joining(", "));
+            inputs.add("%s AS (FROM main.%s WHERE hash(%s) %% 3 = %d)"
+                    .formatted(
+                            SqlText.quoteIdentifier(CompiledQuery.getFragmentName(inputs.size())),
+                            SqlText.quoteIdentifier(CompiledQuery.getFragmentName(input.fragmentIndex())),
+                            keysSql.isEmpty() ? "rowid" : keysSql,
+                            partition));
+        }
+        return "WITH " + String.join(", ", inputs) + " " + step.sql();
     }
 
     public KeySet findKeys(Reduction reduction) {

@@ -61,12 +61,12 @@ class DifferentialIT {
 
     @ParameterizedTest
     @EnumSource(names = {"NONE", "FULL"})
-    void answersBodegaQueriesWithEveryKeyQuery(SharingMode mode) throws Exception {
+    void answersBodegaQueriesWithKeyQueriesAndPartitions(SharingMode mode) throws Exception {
         TestingGrammar grammar = new TestingGrammar("bodega.txt", random);
         try (TestingDatabases databases = TestingBodega.start()) {
             databases.executeOnPostgres(TestingGrammar.readResource("dense-rows.sql"));
-            try (TestingMirroredCluster cluster =
-                    startCluster(databases, mode, Map.of("planner.min_reduction_bytes", "-1"))) {
+            try (TestingMirroredCluster cluster = startCluster(
+                    databases, mode, Map.of("planner.min_reduction_bytes", "-1", "hub.min_partitioned_cells", "0"))) {
                 runRounds(
                         cluster,
                         grammar,
@@ -158,7 +158,7 @@ class DifferentialIT {
                 "No difference: seed={}, answerCount={}, hubMetrics={}",
                 SEED,
                 cluster.getAnswerCount(),
-                cluster.getClient().readHubMetrics("carpool_store_(updates|scanned).*"));
+                cluster.getClient().readHubMetrics("carpool_(store_updates|store_scanned|hub_partitioned).*"));
     }
 
     private TestingMirroredCluster startCluster(TestingDatabases databases, SharingMode mode) throws Exception {

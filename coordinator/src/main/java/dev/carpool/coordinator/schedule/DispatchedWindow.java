@@ -231,7 +231,8 @@ final class DispatchedWindow {
                 compiled.columns().size(),
                 List.copyOf(compiled.referenceColumns().keySet()),
                 run.replicaHubs,
-                attempt.key.allowsRerun() && attempt.unreachableSites.isEmpty() ? ageLimit : null);
+                attempt.key.allowsRerun() && attempt.unreachableSites.isEmpty() ? ageLimit : null,
+                findPartitioning(compiled, run));
         run.call = context.calls.send(
                 run.plan.mergeHub(),
                 HubMethods.RUN_QUERY,
@@ -239,6 +240,14 @@ final class DispatchedWindow {
                 HubCalls.LONG_TIMEOUT,
                 reply -> context.listener.onReply(attempt, reply, resultId, sentAtNanos),
                 failure -> context.listener.onFailure(attempt, failure));
+    }
+
+    /** Counting the cells costs the merge hub a round trip, so a query with small estimates skips it. */
+    private RunQuery.@Nullable Partitioning findPartitioning(CompiledQuery compiled, Run run) {
+        long minCellCount = context.options.minPartitionedCells();
+        return compiled.partitioning() == null || run.hubs.size() < 2 || run.plan.unsharedBytes() < minCellCount / 4
+                ? null
+                : new RunQuery.Partitioning(compiled.partitioning(), minCellCount);
     }
 
     private void failRuns(Predicate<Run> isAffected, Failure failure) {

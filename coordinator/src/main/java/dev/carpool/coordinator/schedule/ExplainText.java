@@ -6,6 +6,7 @@ import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expressions;
 import dev.carpool.core.query.CompiledQuery;
+import dev.carpool.core.query.PartitionedResidual;
 import dev.carpool.core.query.ResultColumn;
 import dev.carpool.planner.WindowPlan;
 import dev.carpool.planner.protocol.RunQuery;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -76,14 +78,33 @@ final class ExplainText {
                         Locale.ROOT, "  -> Fragment %d selects no site or no date, and reads nothing", index));
             }
         }
+        lines.addAll(formatSteps(attempt, completed));
         lines.add(String.format(
                 Locale.ROOT,
-                "Window: snapshot_version=%d, query_count=%d, transfer_count=%d, planning_ms=%.1f",
+                "Window:  snapshot_version=%d, query_count=%d, transfer_count=%d, planning_ms=%.1f",
                 window.version,
                 summary.queryCount(),
                 summary.transferCount(),
                 summary.planningMs()));
         return lines;
+    }
+
+    /** The merge hub decides on the partitioned steps from the actual cells, so only ANALYZE shows them. */
+    private static List<String> formatSteps(Attempt attempt, RunQuery.@Nullable Completed completed) {
+        PartitionedResidual residual = attempt.key.compiled().partitioning();
+        if (residual == null || completed == null) {
+            return List.of();
+        }
+        List<RunQuery.InputProfile> profiles = completed.profile().inputs();
+        return IntStream.range(attempt.slices.size(), profiles.size())
+                .mapToObj(index -> String.format(
+                        Locale.ROOT,
+                        "  -> Partitioned step over fragments %s, on their hubs (rows=%d)",
+                        residual.steps().get(index - attempt.slices.size()).inputs().stream()
+                                .map(PartitionedResidual.Input::fragmentIndex)
+                                .toList(),
+                        profiles.get(index).cellCount()))
+                .toList();
     }
 
     private static List<String> formatFragment(

@@ -24,6 +24,7 @@ record SchedulerOptions(
         Duration hubTimeout,
         Duration slowHubRoundTrip,
         long minReductionBytes,
+        long minPartitionedCells,
         TransferLimit transferLimit) {
     static SchedulerOptions from(Settings settings) {
         SharingMode sharing = settings.getSharingMode();
@@ -42,6 +43,7 @@ record SchedulerOptions(
                 Duration.ofMillis(settings.getLong("scheduler.hub_timeout_ms", 2000)),
                 Duration.ofMillis(settings.getLong("scheduler.slow_hub_ms", 300)),
                 ReductionAdvisor.getMinSavedBytes(settings),
+                settings.getLong("hub.min_partitioned_cells", 4_000_000),
                 TransferLimit.from(settings));
     }
 }

@@ -160,7 +160,8 @@ class WindowSchedulerTest {
         TestingSimulation limited = new TestingSimulation(1, 3, Map.of("result.max_mib", "0"));
         CompiledQuery query = TestingSimulation.createQuery("SELECT 1", Sites.ALL, "a");
         Submission submission = limited.submit(
-                new CompiledQuery(query.fragments(), query.residualSql(), Map.of(), query.columns(), true),
+                new CompiledQuery(
+                        query.fragments(), query.residualSql(), Map.of(), query.columns(), true, List.of(), null),
                 ExplainMode.NONE,
                 0);
         limited.runFor(SECOND);

@@ -3,6 +3,7 @@ package dev.carpool.core.query;
 import dev.carpool.core.aggregate.Fragment;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A query as fragments and a residual query over their outputs.
@@ -15,6 +16,7 @@ import java.util.Map;
  * @param referenceColumns the reference columns that the residual reads, by table name
  * @param returnsEveryRow whether the answer is known to have one row for each source row of the only fragment
  * @param reductions optional first rounds that make fragments smaller
+ * @param partitioning another form of the residual, for large fragments; null if it has none
  */
 public record CompiledQuery(
         List<Fragment> fragments,
@@ -22,7 +24,8 @@ public record CompiledQuery(
         Map<String, List<String>> referenceColumns,
         List<ResultColumn> columns,
         boolean returnsEveryRow,
-        List<Reduction> reductions) {
+        List<Reduction> reductions,
+        @Nullable PartitionedResidual partitioning) {
     /** A token in residualSql that the executor replaces with the snapshot version, as an integer literal. */
     public static final String SNAPSHOT_VERSION_TOKEN = "\0snapshot_version\0";
 
@@ -36,12 +39,13 @@ public record CompiledQuery(
             String residualSql,
             Map<String, List<String>> referenceColumns,
             List<ResultColumn> columns) {
-        this(fragments, residualSql, referenceColumns, columns, false, List.of());
+        this(fragments, residualSql, referenceColumns, columns, false, List.of(), null);
     }
 
     /** Returns this query with other fragments, which have the same columns, and other reductions. */
     public CompiledQuery withFragments(List<Fragment> newFragments, List<Reduction> newReductions) {
-        return new CompiledQuery(newFragments, residualSql, referenceColumns, columns, returnsEveryRow, newReductions);
+        return new CompiledQuery(
+                newFragments, residualSql, referenceColumns, columns, returnsEveryRow, newReductions, partitioning);
     }
 
     /** Returns whether generated SQL can give another result on the same rows. The current time is a literal in it. */

@@ -18,6 +18,8 @@ final class CostOrderedPool implements AutoCloseable {
     private static final int MAX_GROWTH_FACTOR = 4;
     private static final Duration LONG_TASK_DURATION = Duration.ofSeconds(1);
 
+    private static final Duration COST_PER_CELL = Duration.ofNanos(100);
+
     private final int threadCount;
     private final ThreadPoolExecutor executor;
     private final Map<Thread, Long> startedAtNanos = new ConcurrentHashMap<>();
@@ -43,6 +45,10 @@ final class CostOrderedPool implements AutoCloseable {
                 TimeUnit.SECONDS,
                 new PriorityBlockingQueue<>(),
                 Thread.ofPlatform().daemon().name(name + "-", 1).factory());
+    }
+
+    Executor getExecutorForCells(long cellCount) {
+        return getExecutor(COST_PER_CELL.multipliedBy(cellCount));
     }
 
     Executor getExecutor(Duration estimatedCost) {

@@ -16,7 +16,7 @@ import java.util.concurrent.atomic.AtomicReference;
 final class FragmentExchange {
     private static final long MAX_REPLY_BYTES = 2 << 20;
     /** The first reply waits for the sites. The end of the window cancels the call long before this. */
-    private static final Duration TIMEOUT = Duration.ofDays(1);
+    static final Duration TIMEOUT = Duration.ofDays(1);
 
     private final HubCaller peers;
 
@@ -24,7 +24,8 @@ final class FragmentExchange {
         this.peers = peers;
     }
 
-    static FetchFragment.Reply createReply(FragmentInput cells, int firstChunkIndex, long receivedAtNanos) {
+    static FetchFragment.Reply createReply(FragmentInput cells, int requestedIndex, long receivedAtNanos) {
+        int firstChunkIndex = Math.min(requestedIndex, cells.chunks().size());
         int endIndex = firstChunkIndex;
         for (long size = 0; endIndex < cells.chunks().size() && size < MAX_REPLY_BYTES; endIndex++) {
             size += cells.chunks().get(endIndex).length;
@@ -66,8 +67,8 @@ final class FragmentExchange {
 
         void requestChunks() {
             long sentAtNanos = System.nanoTime();
-            FetchFragment request =
-                    new FetchFragment(first.term(), first.windowId(), first.fragmentIndex(), chunks.size());
+            FetchFragment request = new FetchFragment(
+                    first.term(), first.windowId(), first.fragmentIndex(), chunks.size(), first.partition());
             CompletableFuture<FetchFragment.Reply> reply = peers.call(hub, HubMethods.FETCH_FRAGMENT, request, TIMEOUT);
             call.set(reply);
             if (result.isDone()) {

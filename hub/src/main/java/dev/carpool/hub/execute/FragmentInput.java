@@ -2,6 +2,8 @@ package dev.carpool.hub.execute;
 
 import dev.carpool.hub.link.Freshness;
 import dev.carpool.planner.protocol.RunQuery;
+import dev.carpool.transport.codec.ChunkCodec;
+import dev.carpool.transport.codec.ChunkPartitioner;
 import java.util.List;
 
 /** A fragment's cells from one or more hubs and covers. Cells of different parts may have the same keys. */
@@ -23,5 +25,12 @@ record FragmentInput(List<byte[]> chunks, Freshness freshness, RunQuery.InputPro
                         parts.stream()
                                 .mapToLong(part -> part.profile.siteLinkBytes())
                                 .sum()));
+    }
+
+    List<FragmentInput> partitionCells(List<Integer> keyIndexes, int partitionCount) {
+        return ChunkPartitioner.partitionChunks(chunks, keyIndexes, partitionCount).stream()
+                .map(part -> new FragmentInput(
+                        part, freshness, new RunQuery.InputProfile(ChunkCodec.getRowCount(part), 0, 0)))
+                .toList();
     }
 }

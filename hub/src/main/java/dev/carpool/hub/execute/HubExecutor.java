@@ -17,6 +17,7 @@ import dev.carpool.planner.protocol.HubMethods;
 import dev.carpool.planner.protocol.OpenWindow;
 import dev.carpool.planner.protocol.PublishTopology;
 import dev.carpool.planner.protocol.ReleaseWindow;
+import dev.carpool.planner.protocol.RunPartition;
 import dev.carpool.planner.protocol.RunQuery;
 import dev.carpool.storage.Database;
 import dev.carpool.transport.rpc.Empty;
@@ -94,22 +95,27 @@ public final class HubExecutor implements AutoCloseable {
                 settings.getLong(
                                 "hub.fragment_memory_mib", (Runtime.getRuntime().maxMemory() >> 20) / 3)
                         << 20);
-        windowServices = new HubWindow.Services(config.name(), sources.store, new FragmentExchange(peers), memory);
+
         CostOrderedPool pool = new CostOrderedPool(
                 "residual",
                 Math.toIntExact(settings.getLong(
                         "hub.residual_threads", Math.clamp(Runtime.getRuntime().availableProcessors(), 4, 16))));
+        windowServices =
+                new HubWindow.Services(config.name(), sources.store, new FragmentExchange(peers), memory, pool);
+        ResidualRunner runner =
+                new ResidualRunner(config.catalog(), databases, settings.getLong("result.max_mib", 256) << 20);
         services = new QueryExecution.Services(
                 sources.references,
                 pool,
-                new ResidualRunner(config.catalog(), databases, settings.getLong("result.max_mib", 256) << 20),
+                runner,
                 new ResidualCache(
                         config.catalog(),
                         settings.getLong(
                                         "hub.residual_cache_mib",
                                         Math.min(256, (Runtime.getRuntime().maxMemory() >> 20) / 16))
                                 << 20),
-                replicator);
+                replicator,
+                new PartitionedMerge(config.name(), peers, sources.references, pool, runner));
         // A window's queries all wait for its filters, so they overtake the queued residuals.
         filters = new FilterEvaluator(
                 config.catalog(), databases.serial, sources.references, pool.getExecutor(Duration.ofMinutes(-1)));
@@ -145,6 +151,10 @@ public final class HubExecutor implements AutoCloseable {
         forHubs.registerAsync(
                 HubMethods.STORE_PAGE,
                 (page, call) -> replicator.storeCopy(page, call.getPeerName()).thenApply(_ -> Empty.INSTANCE));
+        forHubs.registerAsync(
+                RunPartition.METHOD,
+                (request, _) -> services.partitions()
+                        .runPartition(windows.getWindow(request.term(), request.windowId()), request));
         forHubs.register(ResultRepairer.FIND_MISSING_PAGES, (keys, _) -> repairer.findMissingPages(keys));
     }
 
@@ -179,7 +189,7 @@ public final class HubExecutor implements AutoCloseable {
     private CompletableFuture<FetchFragment.Reply> fetchFragment(FetchFragment request) {
         long receivedAtNanos = System.nanoTime();
         return windows.getWindow(request.term(), request.windowId())
-                .getFragmentPart(request.fragmentIndex(), config.name())
+                .getFragmentPart(request.fragmentIndex(), config.name(), request.partition())
                 .thenApply(cells -> FragmentExchange.createReply(cells, request.firstChunkIndex(), receivedAtNanos))
                 .exceptionally(error -> new FetchFragment.Reply(List.of(), null, Replies.toFailure(error)));
     }

@@ -27,15 +27,26 @@ final class HubWindow {
     private final OpenWindow request;
     private final Services services;
     private final Map<Integer, CoverLease> leases = new HashMap<>();
-    /** By fragment index, then by the hub that reads the sites. */
-    private final Map<Integer, Map<String, Part>> parts = new HashMap<>();
+    /** By fragment index. */
+    private final Map<Integer, Map<PartKey, Part>> parts = new HashMap<>();
+
+    /** The partitions of this hub's own cells, by fragment index, then by their keys and count with index 0. */
+    private final Map<Integer, Map<FetchFragment.Partition, CompletableFuture<List<FragmentInput>>>> partitions =
+            new HashMap<>();
 
     private final BitSet releasedFragments = new BitSet();
     private final Map<String, CompletableFuture<?>> queries = new HashMap<>();
     private boolean isClosed;
 
     /** What the windows of one hub share. */
-    record Services(String hubName, AggregateStore store, FragmentExchange exchange, FragmentMemory memory) {}
+    record Services(
+            String hubName,
+            AggregateStore store,
+            FragmentExchange exchange,
+            FragmentMemory memory,
+            CostOrderedPool pool) {}
+
+    private record PartKey(String hub, FetchFragment.@Nullable Partition partition) {}
 
     /** The cells of one fragment at the sites of one hub. */
     private record Part(int fragmentIndex, CompletableFuture<FragmentInput> cells, FragmentMemory.Reservation memory) {
@@ -81,23 +92,35 @@ final class HubWindow {
 
     /** Returns the cells of a fragment at the sites that {@code hub} reads. Callers must not cancel the future. */
     CompletableFuture<FragmentInput> getFragmentPart(int fragmentIndex, String hub) {
+        return getFragmentPart(fragmentIndex, hub, null);
+    }
+
+    /** The same for one partition of the cells, or for all if that is null. */
+    CompletableFuture<FragmentInput> getFragmentPart(
+            int fragmentIndex, String hub, FetchFragment.@Nullable Partition partition) {
         Part part = new Part(fragmentIndex, new CompletableFuture<>(), services.memory.createReservation());
         synchronized (this) {
             if (isClosed || releasedFragments.get(fragmentIndex)) {
                 part.releaseCells();
                 return part.cells;
             }
-            Part existing =
-                    parts.computeIfAbsent(fragmentIndex, _ -> new HashMap<>()).putIfAbsent(hub, part);
+            Part existing = parts.computeIfAbsent(fragmentIndex, _ -> new HashMap<>())
+                    .putIfAbsent(new PartKey(hub, partition), part);
             if (existing != null) {
                 return existing.cells;
             }
         }
         try {
-            if (hub.equals(services.hubName)) {
+            if (hub.equals(services.hubName) && partition != null) {
+                part.completeFrom(partitionFragment(fragmentIndex, partition).copy(), all -> {
+                    part.memory.addChunks(all.get(partition.index()).chunks());
+                    return all.get(partition.index());
+                });
+            } else if (hub.equals(services.hubName)) {
                 readFragment(part);
             } else {
-                FetchFragment fetch = new FetchFragment(request.term(), request.windowId(), fragmentIndex, 0);
+                FetchFragment fetch =
+                        new FetchFragment(request.term(), request.windowId(), fragmentIndex, 0, partition);
                 part.completeFrom(services.exchange.pullFragment(hub, fetch, part.memory), Function.identity());
             }
         } catch (RuntimeException e) {
@@ -125,6 +148,7 @@ final class HubWindow {
         synchronized (this) {
             for (int index : fragmentIndexes) {
                 releasedFragments.set(index);
+                partitions.remove(index);
                 Optional.ofNullable(parts.remove(index)).ifPresent(byHub -> releasedParts.addAll(byHub.values()));
             }
             for (int index : coverIndexes) {
@@ -169,6 +193,22 @@ final class HubWindow {
 
     private synchronized @Nullable CoverLease findLease(int coverIndex) {
         return leases.get(coverIndex);
+    }
+
+    /** Divides this hub's cells once for all partitions with the same keys and count. */
+    private CompletableFuture<List<FragmentInput>> partitionFragment(
+            int fragmentIndex, FetchFragment.Partition partition) {
+        CompletableFuture<FragmentInput> whole = getFragmentPart(fragmentIndex, services.hubName);
+        synchronized (this) {
+            return partitions
+                    .computeIfAbsent(fragmentIndex, _ -> new HashMap<>())
+                    .computeIfAbsent(
+                            new FetchFragment.Partition(partition.keyIndexes(), 0, partition.count()),
+                            _ -> whole.thenCompose(cells -> CompletableFuture.supplyAsync(
+                                    () -> cells.partitionCells(partition.keyIndexes(), partition.count()),
+                                    services.pool.getExecutorForCells(
+                                            cells.profile().cellCount()))));
+        }
     }
 
     private void readFragment(Part part) {

@@ -1,5 +1,6 @@
 package dev.carpool.hub.execute;
 
+import dev.carpool.core.query.PartitionedResidual;
 import dev.carpool.hub.link.Freshness;
 import dev.carpool.hub.link.ReferenceStore;
 import dev.carpool.hub.link.ReferenceStore.ReferenceSnapshot;
@@ -7,7 +8,9 @@ import dev.carpool.hub.result.EncodedResult;
 import dev.carpool.hub.result.ResultReplicator;
 import dev.carpool.planner.protocol.Confirmation;
 import dev.carpool.planner.protocol.RunQuery;
-import java.time.Duration;
+import dev.carpool.transport.codec.ChunkCodec;
+import io.micrometer.core.instrument.Metrics;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -15,7 +18,6 @@ import java.util.stream.Stream;
 
 /** One attempt of a query at its merge hub: gather the inputs, run the residual, store the result. */
 final class QueryExecution {
-    private static final Duration COST_PER_CELL = Duration.ofNanos(100);
 
     private final Services services;
     private final HubWindow window;
@@ -29,10 +31,12 @@ final class QueryExecution {
             CostOrderedPool pool,
             ResidualRunner runner,
             ResidualCache cache,
-            ResultReplicator results) {}
+            ResultReplicator results,
+            PartitionedMerge partitions) {}
 
-    /** {@code fragments} is parallel to the request's inputs, and empty for one that reads nothing. */
-    private record Inputs(List<Optional<FragmentInput>> fragments, Optional<ReferenceSnapshot> references) {
+    /** {@code fragments} is parallel to the inputs of {@code residual}, and empty for one that reads nothing. */
+    private record Inputs(
+            RunQuery residual, List<Optional<FragmentInput>> fragments, Optional<ReferenceSnapshot> references) {
         Optional<Freshness> mergeFreshness() {
             return Stream.concat(
                             fragments.stream().flatMap(Optional::stream).map(FragmentInput::freshness),
@@ -60,15 +64,70 @@ final class QueryExecution {
                 request.referenceTables().isEmpty()
                         ? CompletableFuture.completedFuture(Optional.empty())
                         : services.references.open(window.getVersion()).thenApply(Optional::of);
-        CompletableFuture<List<Optional<FragmentInput>>> fragments = Replies.collectAll(
-                request.inputs().stream().map(this::gatherFragment).toList());
         failOnError(references);
-        failOnError(fragments);
-        failOnError(fragments
-                .thenCombine(references, Inputs::new)
-                .thenCompose(this::execute)
+        RunQuery.Partitioning partitioning = request.partitioning();
+        failOnError((partitioning == null ? runWhole(references) : runPartitionedIfLarge(partitioning, references))
                 .thenAccept(reply::complete));
         return reply;
+    }
+
+    private CompletableFuture<RunQuery.Reply> runWhole(CompletableFuture<Optional<ReferenceSnapshot>> references) {
+        CompletableFuture<List<Optional<FragmentInput>>> fragments = Replies.collectAll(
+                request.inputs().stream().map(this::gatherFragment).toList());
+        failOnError(fragments);
+        return fragments
+                .thenCombine(references, (cells, snapshot) -> new Inputs(request, cells, snapshot))
+                .thenCompose(inputs -> findOutdated(inputs).orElseGet(() -> execute(inputs)));
+    }
+
+    private CompletableFuture<RunQuery.Reply> runPartitionedIfLarge(
+            RunQuery.Partitioning partitioning, CompletableFuture<Optional<ReferenceSnapshot>> references) {
+        CompletableFuture<List<Optional<FragmentInput>>> summaries = Replies.collectAll(request.inputs().stream()
+                .map(input -> services.partitions.describeInput(window, request, input, reply))
+                .toList());
+        failOnError(summaries);
+        return summaries
+                .thenCombine(references, (cells, snapshot) -> new Inputs(request, cells, snapshot))
+                .thenCompose(described -> findOutdated(described).orElseGet(() -> {
+                    long cellCount = partitioning.residual().steps().stream()
+                            .flatMap(step -> step.inputs().stream())
+                            .filter(input -> !input.keyIndexes().isEmpty())
+                            .mapToLong(input -> described
+                                    .getProfiles()
+                                    .get(input.fragmentIndex())
+                                    .cellCount())
+                            .sum();
+                    return cellCount < partitioning.minCellCount()
+                            ? runWhole(references)
+                            : runPartitioned(partitioning.residual(), described);
+                }));
+    }
+
+    /** The fragments that only the steps read keep their summaries, for their freshness and their profiles. */
+    private CompletableFuture<RunQuery.Reply> runPartitioned(PartitionedResidual residual, Inputs described) {
+        Metrics.counter("carpool.hub.partitioned_residuals").increment();
+        List<RunQuery.Input> inputs = new ArrayList<>(request.inputs());
+        List<CompletableFuture<Optional<FragmentInput>>> fragments = new ArrayList<>();
+        for (int index = 0; index < inputs.size(); index++) {
+            fragments.add(
+                    residual.finalFragmentIndexes().contains(index)
+                            ? gatherFragment(inputs.get(index))
+                            : CompletableFuture.completedFuture(described.fragments.get(index)));
+        }
+        Optional<Freshness> freshness = described.mergeFreshness();
+        for (PartitionedResidual.Step step : residual.steps()) {
+            inputs.add(new RunQuery.Input(step.columns(), List.of()));
+            fragments.add(services.partitions
+                    .runStep(window, request, step, reply)
+                    .thenApply(chunks -> Optional.of(new FragmentInput(
+                            chunks,
+                            freshness.orElseThrow(),
+                            new RunQuery.InputProfile(
+                                    ChunkCodec.getRowCount(chunks), FragmentMemory.countBytes(chunks), 0)))));
+        }
+        RunQuery finalRequest = request.withResidual(inputs, residual.finalSql());
+        return Replies.collectAll(fragments)
+                .thenCompose(cells -> execute(new Inputs(finalRequest, cells, described.references)));
     }
 
     private void failOnError(CompletableFuture<?> step) {
@@ -86,20 +145,22 @@ final class QueryExecution {
                 .thenApply(parts -> parts.isEmpty() ? Optional.empty() : Optional.of(FragmentInput.concatenate(parts)));
     }
 
+    private Optional<CompletableFuture<RunQuery.Reply>> findOutdated(Inputs inputs) {
+        return inputs.mergeFreshness()
+                .filter(this::isOutdated)
+                .map(freshness ->
+                        CompletableFuture.completedFuture(new RunQuery.Outdated(freshness.latestCommitVersion())));
+    }
+
     private CompletableFuture<RunQuery.Reply> execute(Inputs inputs) {
-        Optional<Freshness> outdated = inputs.mergeFreshness().filter(this::isOutdated);
-        if (outdated.isPresent()) {
-            return CompletableFuture.completedFuture(
-                    new RunQuery.Outdated(outdated.get().latestCommitVersion()));
-        }
         long inputWaitNanos = System.nanoTime() - receivedAtNanos;
-        long cellCount = inputs.getProfiles().stream()
-                .mapToLong(RunQuery.InputProfile::cellCount)
+        long cellCount = inputs.fragments.stream()
+                .flatMap(Optional::stream)
+                .mapToLong(input -> ChunkCodec.getRowCount(input.chunks()))
                 .sum();
         return CompletableFuture.completedFuture(inputs)
                 .thenComposeAsync(
-                        ready -> runAndStore(ready, inputWaitNanos),
-                        services.pool.getExecutor(COST_PER_CELL.multipliedBy(cellCount)));
+                        ready -> runAndStore(ready, inputWaitNanos), services.pool.getExecutorForCells(cellCount));
     }
 
     /** A newer version cannot help while a site is unreachable. */
@@ -123,10 +184,10 @@ final class QueryExecution {
                 .toList();
         ReferenceSnapshot references = inputs.references.orElse(null);
         EncodedResult result = services.cache.getResult(
-                request,
+                inputs.residual,
                 chunks,
                 references,
-                () -> services.runner.runResidual(request, window.getVersion(), chunks, references, reply));
+                () -> services.runner.runResidual(inputs.residual, window.getVersion(), chunks, references, reply));
         RunQuery.Profile profile =
                 new RunQuery.Profile(inputs.getProfiles(), inputWaitNanos, System.nanoTime() - startNanos);
         Confirmation confirmation = inputs.mergeFreshness()

@@ -1,5 +1,7 @@
 package dev.carpool.hub.execute;
 
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
 import dev.carpool.core.SqlText;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.SqlType;
@@ -7,14 +9,16 @@ import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.hub.link.ReferenceStore.ReferenceSnapshot;
 import dev.carpool.hub.result.EncodedResult;
+import dev.carpool.planner.protocol.RunPartition;
 import dev.carpool.planner.protocol.RunQuery;
 import dev.carpool.storage.ChunkIo;
 import dev.carpool.storage.ChunkScan;
 import dev.carpool.storage.ConnectionInterrupter;
 import dev.carpool.storage.Database;
 import dev.carpool.transport.codec.ChunkCodec;
+import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.ColumnVector;
-import java.sql.SQLException;
+import dev.carpool.transport.codec.Compression;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -22,8 +26,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a residual query over its fragments' chunks and the reference tables, and encodes its rows. */
@@ -53,6 +57,56 @@ final class ResidualRunner {
             List<List<byte[]>> chunks,
             @Nullable ReferenceSnapshot references,
             CompletableFuture<?> query) {
+        EncodedResult.Builder builder = new EncodedResult.Builder(maxResultSize);
+        List<SqlType> types = Collections.nCopies(request.columnCount(), SqlType.TEXT);
+        Statement statement = new Statement(request.inputs(), request.referenceTables(), request.residualSql(), types);
+        // The rows stream, so that a result past the size limit is never materialized.
+        executeStatement(statement, version, chunks, references, query, batch -> {
+            for (int row = 0; row < batch.rowCount(); row++) {
+                List<@Nullable String> values = new ArrayList<>(types.size());
+                for (ColumnVector column : batch.columns()) {
+                    values.add(((ColumnVector.Texts) column).get(row));
+                }
+                builder.addRow(values);
+            }
+        });
+        return builder.build();
+    }
+
+    /** The same for one partition of a step. Its encoded rows have the size limit of a result. */
+    List<byte[]> runStep(
+            RunPartition request,
+            long version,
+            List<List<byte[]>> chunks,
+            @Nullable ReferenceSnapshot references,
+            CompletableFuture<?> query) {
+        List<SqlType> types =
+                request.step().columns().stream().map(Column::type).toList();
+        Statement statement = new Statement(
+                request.inputs(), request.referenceTables(), request.step().sql(), types);
+        List<byte[]> result = new ArrayList<>();
+        executeStatement(statement, version, chunks, references, query, batch -> {
+            result.add(ChunkCodec.encode(batch, Compression.FAST));
+            if (FragmentMemory.countBytes(result) > maxResultSize) {
+                throw new CarpoolException(
+                        ErrorCode.PROGRAM_LIMIT_EXCEEDED,
+                        "A partial result exceeds result.max_mib=%d; add a filter, an aggregate or a LIMIT"
+                                .formatted(maxResultSize >> 20));
+            }
+        });
+        return result;
+    }
+
+    private record Statement(
+            List<RunQuery.Input> inputs, List<String> referenceTables, String sql, List<SqlType> types) {}
+
+    private void executeStatement(
+            Statement request,
+            long version,
+            List<List<byte[]>> chunks,
+            @Nullable ReferenceSnapshot references,
+            CompletableFuture<?> query,
+            Consumer<ColumnBatch> consumer) {
         List<ChunkScan> scans = new ArrayList<>();
         try {
             Map<String, String> relations = new LinkedHashMap<>();
@@ -71,9 +125,14 @@ final class ResidualRunner {
                 relations.put(table, relationSql);
             }
             String sql = toWithClause(relations)
-                    + request.residualSql().replace(CompiledQuery.SNAPSHOT_VERSION_TOKEN, Long.toString(version));
+                    + request.sql().replace(CompiledQuery.SNAPSHOT_VERSION_TOKEN, Long.toString(version));
             Database database = isSmall ? databases.serial() : databases.parallel();
-            return database.call(connection -> executeSql(connection, sql, request.columnCount(), query));
+            database.run(connection -> {
+                try (ConnectionInterrupter interrupter = new ConnectionInterrupter(connection)) {
+                    var _ = query.whenComplete((_, _) -> interrupter.interruptUntilClosed());
+                    ChunkIo.exportBatches(connection, sql, request.types(), consumer);
+                }
+            });
         } finally {
             scans.forEach(ChunkScan::close);
         }
@@ -97,26 +156,5 @@ final class ResidualRunner {
                         .map(relation -> "%s AS NOT MATERIALIZED (FROM %s AS t)"
                                 .formatted(SqlText.quoteIdentifier(relation.getKey()), relation.getValue()))
                         .collect(Collectors.joining(", ", "WITH ", " "));
-    }
-
-    /** Streams the rows, so that a result past the size limit is never materialized. */
-    private EncodedResult executeSql(
-            DuckDBConnection connection, String sql, int columnCount, CompletableFuture<?> query) throws SQLException {
-        EncodedResult.Builder builder = new EncodedResult.Builder(maxResultSize);
-        try (ConnectionInterrupter interrupter = new ConnectionInterrupter(connection)) {
-            var _ = query.whenComplete((_, _) -> interrupter.interruptUntilClosed());
-
-            List<SqlType> types = Collections.nCopies(columnCount, SqlType.TEXT);
-            ChunkIo.exportBatches(connection, sql, types, batch -> {
-                for (int row = 0; row < batch.rowCount(); row++) {
-                    List<@Nullable String> values = new ArrayList<>(columnCount);
-                    for (ColumnVector column : batch.columns()) {
-                        values.add(((ColumnVector.Texts) column).get(row));
-                    }
-                    builder.addRow(values);
-                }
-            });
-        }
-        return builder.build();
     }
 }

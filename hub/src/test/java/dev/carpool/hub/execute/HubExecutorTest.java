@@ -254,7 +254,8 @@ class HubExecutorTest {
                 1,
                 List.of("stores"),
                 List.of("hub-3", "hub-2"),
-                limit);
+                limit,
+                null);
         return coordinator.call("hub-1", HubMethods.RUN_QUERY, request, Duration.ofMinutes(1));
     }
 

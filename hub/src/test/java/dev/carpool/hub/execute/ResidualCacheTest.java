@@ -93,7 +93,8 @@ class ResidualCacheTest {
                 ChunkIo.export(connection, "FROM range(%d)".formatted(cellCount), List.of(SqlType.BIGINT)));
         List<List<byte[]>> chunks = List.of(cells);
         RunQuery.Input input = new RunQuery.Input(List.of(new Column("k0", SqlType.BIGINT)), List.of());
-        RunQuery request = new RunQuery(1, 1, "result", List.of(input), sql, 1, List.of("stores"), List.of(), null);
+        RunQuery request =
+                new RunQuery(1, 1, "result", List.of(input), sql, 1, List.of("stores"), List.of(), null, null);
         Snapshot snapshot = new Snapshot(changeVersion);
         EncodedResult result = cache.getResult(request, chunks, snapshot, () -> {
             runCount++;

@@ -2,6 +2,7 @@ package dev.carpool.planner.protocol;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.carpool.core.expression.Expression;
+import dev.carpool.core.query.PartitionedResidual;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param inputs one for each fragment of the compiled query
  * @param replicaHubs the other live hubs, in order of preference. One of them stores the second copy of the result.
  * @param ageLimit null to answer at any snapshot age
+ * @param partitioning null to run the whole residual at the merge hub
  */
 public record RunQuery(
         long term,
@@ -21,7 +23,17 @@ public record RunQuery(
         int columnCount,
         List<String> referenceTables,
         List<String> replicaHubs,
-        @Nullable AgeLimit ageLimit) {
+        @Nullable AgeLimit ageLimit,
+        @Nullable Partitioning partitioning) {
+    /** The form of the residual to run instead, if the inputs of its steps have at least {@code minCellCount} cells. */
+    public record Partitioning(PartitionedResidual residual, long minCellCount) {}
+
+    /** Returns a request that runs other SQL on other inputs, on one hub and at any snapshot age. */
+    public RunQuery withResidual(List<Input> newInputs, String sql) {
+        return new RunQuery(
+                term, windowId, resultId, newInputs, sql, columnCount, referenceTables, replicaHubs, null, null);
+    }
+
     /**
      * A fragment of the query.
      *
@@ -64,7 +76,7 @@ public record RunQuery(
     /** The attempt failed. */
     public record Failed(Failure failure) implements Reply {}
 
-    /** The measurements of one attempt. {@code inputs} is parallel to the request's. */
+    /** The measurements of one attempt. {@code inputs} has the request's, and then the result of each partitioned step. */
     public record Profile(List<InputProfile> inputs, long inputWaitNanos, long residualNanos) {}
 
     /**

@@ -27,6 +27,13 @@ final class KeyQueries {
                 || (Types.isString(type) && !type.isBlankPadded() && type.elementKind() == null);
     }
 
+    /** Returns whether equal values of two expressions have the same text and the same representation in a chunk. */
+    static boolean haveSameKeyType(Expression first, Expression second) {
+        return first.type().isInteger()
+                ? second.type().isInteger()
+                : first.type().equals(second.type()) && isKeyType(first.type());
+    }
+
     /** Returns the key in the form that its key query reports. */
     static Expression toReportedValue(Expression key, boolean isDateColumn) {
         return isDateColumn ? Partials.createCall("({0} - DATE '1970-01-01')", SqlType.BIGINT, key) : key;

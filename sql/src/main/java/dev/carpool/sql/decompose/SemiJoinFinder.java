@@ -1,7 +1,6 @@
 package dev.carpool.sql.decompose;
 
 import dev.carpool.core.catalog.Catalog;
-import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Call;
 import dev.carpool.core.expression.Expression.Column;
@@ -126,19 +125,12 @@ final class SemiJoinFinder {
         }
     }
 
-    private record Comparison(Expression targetValue, String operator, Expression sourceValue) {
-        boolean hasComparableTypes() {
-            SqlType sourceType = sourceValue.type();
-            return targetValue.type().isInteger()
-                    ? sourceType.isInteger()
-                    : targetValue.type().equals(sourceType) && KeyQueries.isKeyType(sourceType);
-        }
-    }
+    private record Comparison(Expression targetValue, String operator, Expression sourceValue) {}
 
     private void addReduction(Relation target, Relation source, Comparison comparison, boolean keepsNull) {
         Expression sourceValue = comparison.sourceValue();
         if (reductions.size() >= MAX_REDUCTION_COUNT
-                || !comparison.hasComparableTypes()
+                || !KeyQueries.haveSameKeyType(comparison.targetValue(), sourceValue)
                 || !Predicates.usesOnly(sourceValue, source.getOutput())
                 || !Predicates.usesAny(sourceValue, source.getOutput())) {
             return;

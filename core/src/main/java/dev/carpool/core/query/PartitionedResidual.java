@@ -1,0 +1,22 @@
+package dev.carpool.core.query;
+
+import dev.carpool.core.expression.Expression.Column;
+import java.util.List;
+
+/**
+ * A residual whose large operators run on several hubs, each on one hash partition of the cells.
+ *
+ * @param finalSql like a residual. It reads the fragments in {@code finalFragmentIndexes}, and after the query's
+ *     fragments one more for each step, with the union of that step's results.
+ */
+public record PartitionedResidual(List<Step> steps, String finalSql, List<Integer> finalFragmentIndexes) {
+    /** A SELECT of the given columns, which reads input {@code i} as fragment {@code i}, and reference tables. */
+    public record Step(List<Input> inputs, String sql, List<Column> columns) {}
+
+    /**
+     * One fragment of the query.
+     *
+     * @param keyIndexes the columns whose equal values must be in one partition; empty if any partitioning is valid
+     */
+    public record Input(int fragmentIndex, List<Integer> keyIndexes) {}
+}

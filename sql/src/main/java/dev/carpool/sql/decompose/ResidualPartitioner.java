@@ -1,0 +1,330 @@
+package dev.carpool.sql.decompose;
+
+import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.Fragment;
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.core.query.CompiledQuery;
+import dev.carpool.core.query.PartitionedResidual;
+import dev.carpool.sql.function.Literals;
+import dev.carpool.sql.plan.Relation;
+import dev.carpool.sql.plan.Relation.Aggregate;
+import dev.carpool.sql.plan.Relation.AggregateCall;
+import dev.carpool.sql.plan.Relation.Assignment;
+import dev.carpool.sql.plan.Relation.Filter;
+import dev.carpool.sql.plan.Relation.Join;
+import dev.carpool.sql.plan.Relation.JoinKind;
+import dev.carpool.sql.plan.Relation.Project;
+import dev.carpool.sql.plan.Relation.Recursive;
+import dev.carpool.sql.plan.Relation.Scan;
+import dev.carpool.sql.plan.Relation.ScanColumn;
+import dev.carpool.sql.plan.Relation.SetKind;
+import dev.carpool.sql.plan.Relation.SetOperation;
+import dev.carpool.sql.plan.Relation.Sort;
+import dev.carpool.sql.rewrite.CaseBranch;
+import dev.carpool.sql.rewrite.ColumnAllocator;
+import dev.carpool.sql.rewrite.Predicates;
+import dev.carpool.sql.rewrite.Relations;
+import dev.carpool.sql.rewrite.Substitution;
+import dev.carpool.sql.write.RelationWriter;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Splits the aggregates and limits of a residual into a partial operator on each hash partition and a final one, where
+ * their input is a distinct count, a join or a grouping that the hubs cannot reduce on their own sites.
+ */
+public final class ResidualPartitioner {
+    private static final Set<String> IDEMPOTENT_CALLS = Set.of("min", "max", "bool_and", "bool_or");
+
+    /** Each join tries its keys on its inputs, so the search is exponential in the depth of the plan. */
+    private static final int MAX_VISIT_COUNT = 5_000;
+
+    private final Catalog catalog;
+    private final ColumnAllocator allocator;
+    private final List<Fragment> fragments;
+    private final List<String> fragmentNames;
+    private final List<PartitionedResidual.Step> steps = new ArrayList<>();
+    private int visitCount;
+
+    public ResidualPartitioner(Catalog catalog, ColumnAllocator allocator, List<Fragment> fragments) {
+        this.catalog = catalog;
+        this.allocator = allocator;
+        this.fragments = fragments;
+        fragmentNames = IntStream.range(0, fragments.size())
+                .mapToObj(CompiledQuery::getFragmentName)
+                .toList();
+    }
+
+    /** Returns null if no operator gains from partitions. {@code toSql} renders a relation as the residual. */
+    public @Nullable PartitionedResidual partitionResidual(Relation residual, Function<Relation, String> toSql) {
+        Relation result = splitOperators(residual);
+        return steps.isEmpty()
+                ? null
+                : new PartitionedResidual(
+                        List.copyOf(steps),
+                        toSql.apply(result),
+                        streamFragmentScans(result)
+                                .map(scan -> fragmentNames.indexOf(scan.name()))
+                                .distinct()
+                                .toList());
+    }
+
+    private Relation splitOperators(Relation relation) {
+        Optional<Relation> split = switch (relation) {
+            case Aggregate aggregate -> splitAggregate(aggregate);
+            case Sort sort -> splitLimit(sort);
+            case Recursive _ -> Optional.of(relation);
+            default -> Optional.empty();
+        };
+        return split.orElseGet(() -> Relations.mapInputs(relation, this::splitOperators));
+    }
+
+    private Optional<Relation> splitLimit(Sort sort) {
+        long rowCount = sort.limit() + sort.offset();
+        if (sort.limit() < 0 || rowCount < 0) {
+            return Optional.empty();
+        }
+        return findKeys(sort.input(), List.of(), false)
+                .flatMap(keys -> addStep(new Sort(sort.input(), sort.keys(), rowCount, 0), keys))
+                .map(rows -> new Sort(rows, sort.keys(), sort.limit(), sort.offset()));
+    }
+
+    private Optional<Relation> splitAggregate(Aggregate aggregate) {
+        if (!Relations.isPlainGroupBy(aggregate)
+                || !aggregate.calls().stream().allMatch(ResidualPartitioner::isMergeable)) {
+            return Optional.empty();
+        }
+        // Distinct counts add across partitions of their argument.
+        List<List<Expression>> requirements = aggregate.calls().stream()
+                .filter(call -> call.isDistinct() && !IDEMPOTENT_CALLS.contains(call.name()))
+                .map(AggregateCall::arguments)
+                .toList();
+        Optional<Map<Scan, List<Integer>>> keys =
+                requirements.isEmpty() ? findKeys(aggregate.input(), List.of(), false) : Optional.of(Map.of());
+        for (List<Expression> arguments : requirements) {
+            keys = mergeKeys(keys, findKeys(aggregate.input(), arguments, true));
+        }
+        Map<Column, Column> partials = new LinkedHashMap<>();
+        aggregate.getOutput().forEach(column -> partials.put(column, allocator.createColumn(column.type())));
+        Substitution toPartial = Substitution.of(partials);
+        Relation partial = new Project(
+                aggregate,
+                partials.entrySet().stream()
+                        .map(entry -> new Assignment(entry.getValue(), entry.getKey()))
+                        .toList());
+        return keys.flatMap(found -> addStep(partial, found))
+                .map(rows -> Relations.createAggregate(
+                        rows,
+                        aggregate.keys().stream()
+                                .map(key -> new Assignment(key.output(), toPartial.apply(key.output())))
+                                .toList(),
+                        aggregate.calls().stream()
+                                .map(call -> new AggregateCall(
+                                        call.output(),
+                                        IDEMPOTENT_CALLS.contains(call.name()) ? call.name() : "sum",
+                                        List.of(toPartial.apply(call.output())),
+                                        false,
+                                        null,
+                                        List.of()))
+                                .toList()));
+    }
+
+    private static boolean isMergeable(AggregateCall call) {
+        return SiteLocality.isDeterministic(call)
+                && !call.name().equals("grouping")
+                && call.arguments().size() <= 1;
+    }
+
+    /** Returns a scan of the step's results, unless the step needs no exchange of cells or cannot run by itself. */
+    private Optional<Relation> addStep(Relation partial, Map<Scan, List<Integer>> keys) {
+        List<Column> output = partial.getOutput().stream().distinct().toList();
+        if (keys.values().stream().allMatch(List::isEmpty)
+                || output.isEmpty()
+                || !output.stream().allMatch(column -> Predicates.hasExactEquality(column.type()))
+                || !Relations.getCorrelatedColumns(partial).isEmpty()) {
+            return Optional.empty();
+        }
+        List<Scan> scans = streamFragmentScans(partial).distinct().toList();
+        List<Column> columns = IntStream.range(0, output.size())
+                .mapToObj(index -> new Column("c" + index, output.get(index).type()))
+                .toList();
+        String name = CompiledQuery.getFragmentName(fragments.size() + steps.size());
+        steps.add(new PartitionedResidual.Step(
+                scans.stream()
+                        .map(scan -> new PartitionedResidual.Input(
+                                fragmentNames.indexOf(scan.name()), Objects.requireNonNull(keys.get(scan))))
+                        .toList(),
+                new RelationWriter(catalog).toQuerySql(renameScans(partial, scans), List.copyOf(output), List.of()),
+                columns));
+        return Optional.of(new Scan(
+                name,
+                IntStream.range(0, output.size())
+                        .mapToObj(index -> new ScanColumn(
+                                output.get(index), columns.get(index).name()))
+                        .toList()));
+    }
+
+    private static Relation renameScans(Relation relation, List<Scan> scans) {
+        return relation instanceof Scan scan && scans.contains(scan)
+                ? new Scan(CompiledQuery.getFragmentName(scans.indexOf(scan)), scan.columns())
+                : Relations.mapInputs(relation, input -> renameScans(input, scans));
+    }
+
+    /**
+     * Returns the key columns for each fragment scan, such that the relation is the union of its results on the
+     * partitions, and a hash of the values gives the partition of each row.
+     *
+     * @param values empty if the rows may be in any partition
+     * @param ignoresNull whether there is one value, and rows in which it is NULL may be in any partition
+     */
+    private Optional<Map<Scan, List<Integer>>> findKeys(
+            Relation relation, List<Expression> values, boolean ignoresNull) {
+        if (++visitCount > MAX_VISIT_COUNT) {
+            return Optional.empty();
+        }
+        return switch (relation) {
+            case Scan scan -> findScanKeys(scan, values, ignoresNull);
+            case Filter filter -> findKeys(filter.input(), values, ignoresNull);
+            case Project project ->
+                findKeys(project.input(), Substitution.of(project.assignments()).applyAll(values), ignoresNull);
+            case SetOperation union
+            when union.kind() == SetKind.UNION && union.isAll() ->
+                Relations.getInputs(union).stream()
+                        .map(input -> findKeys(
+                                input,
+                                Substitution.of(union.output(), input.getOutput())
+                                        .applyAll(values),
+                                ignoresNull))
+                        .reduce(Optional.of(Map.of()), ResidualPartitioner::mergeKeys);
+            case Aggregate aggregate
+            when Relations.isPlainGroupBy(aggregate) -> findGroupKeys(aggregate, simplifyValues(values, ignoresNull));
+            case Join join
+            when !join.isLateral() && join.kind() != JoinKind.FULL ->
+                findJoinKeys(join, simplifyValues(values, ignoresNull));
+            default -> Optional.empty();
+        };
+    }
+
+    /** Removes the conditions around a value whose NULLs do not matter, and a value that is always NULL. */
+    private static List<Expression> simplifyValues(List<Expression> values, boolean ignoresNull) {
+        return values.stream()
+                .map(value -> ignoresNull ? CaseBranch.findOnlyNonNull(value).result() : value)
+                .filter(value -> !(ignoresNull && Literals.isNull(value)))
+                .map(Predicates::removeWidening)
+                .toList();
+    }
+
+    private Optional<Map<Scan, List<Integer>>> findScanKeys(Scan scan, List<Expression> original, boolean ignoresNull) {
+        List<Expression> values = simplifyValues(original, ignoresNull);
+        if (!fragmentNames.contains(scan.name())
+                || !values.stream()
+                        .allMatch(value -> scan.getOutput().contains(value) && KeyQueries.isKeyType(value.type()))) {
+            return Optional.empty();
+        }
+        List<String> storedNames =
+                Cells.getColumns(fragments
+                                .get(fragmentNames.indexOf(scan.name()))
+                                .definition())
+                        .stream()
+                        .map(Column::name)
+                        .toList();
+        return Optional.of(Map.of(
+                scan,
+                values.stream()
+                        .map(value -> storedNames.indexOf(scan.columns()
+                                .get(scan.getOutput().indexOf(value))
+                                .storedName()))
+                        .toList()));
+    }
+
+    private Optional<Map<Scan, List<Integer>>> findGroupKeys(Aggregate aggregate, List<Expression> values) {
+        List<Column> keyColumns =
+                aggregate.keys().stream().map(Assignment::output).toList();
+        List<Expression> keys = values.isEmpty()
+                ? Relations.getValues(aggregate.keys()).stream()
+                        .filter(key -> canPartition(aggregate.input(), key))
+                        .toList()
+                : Substitution.of(aggregate.keys()).applyAll(values);
+        return keys.isEmpty() || !values.stream().allMatch(keyColumns::contains)
+                ? Optional.empty()
+                : findKeys(aggregate.input(), keys, false);
+    }
+
+    private Optional<Map<Scan, List<Integer>>> findJoinKeys(Join join, List<Expression> values) {
+        if (streamFragmentScans(join.right()).findAny().isEmpty()) {
+            return findKeys(join.left(), values, false);
+        }
+        boolean isInner = join.kind() == JoinKind.INNER;
+        if (streamFragmentScans(join.left()).findAny().isEmpty()) {
+            return isInner ? findKeys(join.right(), values, false) : Optional.empty();
+        }
+        List<Predicates.Equality> equalities =
+                Predicates.findEqualities(Predicates.splitConjuncts(join.condition())).stream()
+                        .filter(equality -> KeyQueries.haveSameKeyType(equality.left(), equality.right())
+                                && canPartition(join.left(), equality.left())
+                                && canPartition(join.right(), equality.right()))
+                        .toList();
+        List<Predicates.Equality> used = values.isEmpty()
+                ? equalities
+                : values.stream()
+                        .flatMap(value -> equalities.stream()
+                                .filter(equality -> equality.left().equals(value)
+                                        || (isInner && equality.right().equals(value)))
+                                .limit(1))
+                        .toList();
+        return used.isEmpty() || used.size() < values.size()
+                ? Optional.empty()
+                : mergeKeys(
+                        findKeys(
+                                join.left(),
+                                used.stream().map(Predicates.Equality::left).toList(),
+                                false),
+                        findKeys(
+                                join.right(),
+                                used.stream().map(Predicates.Equality::right).toList(),
+                                false));
+    }
+
+    private boolean canPartition(Relation relation, Expression value) {
+        return value instanceof Column
+                && relation.getOutput().contains(value)
+                && findKeys(relation, List.of(value), false).isPresent();
+    }
+
+    /** Returns keys that satisfy both, if no scan has different ones in each. */
+    private static Optional<Map<Scan, List<Integer>>> mergeKeys(
+            Optional<Map<Scan, List<Integer>>> first, Optional<Map<Scan, List<Integer>>> second) {
+        if (first.isEmpty() || second.isEmpty()) {
+            return Optional.empty();
+        }
+        Map<Scan, List<Integer>> merged = new HashMap<>(first.get());
+        for (var entry : second.get().entrySet()) {
+            List<Integer> keys = merged.getOrDefault(entry.getKey(), List.of());
+            if (keys.isEmpty()) {
+                merged.put(entry.getKey(), entry.getValue());
+            } else if (!entry.getValue().isEmpty() && !keys.equals(entry.getValue())) {
+                return Optional.empty();
+            }
+        }
+        return Optional.of(merged);
+    }
+
+    private Stream<Scan> streamFragmentScans(Relation relation) {
+        return Relations.streamNodes(relation)
+                .flatMap(node -> node instanceof Scan scan && fragmentNames.contains(scan.name())
+                        ? Stream.of(scan)
+                        : Stream.empty());
+    }
+}
