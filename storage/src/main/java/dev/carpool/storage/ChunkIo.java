@@ -3,6 +3,7 @@ package dev.carpool.storage;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Cells;
 import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.transport.codec.CellOrder;
 import dev.carpool.transport.codec.ChunkCodec;
@@ -81,6 +82,15 @@ public final class ChunkIo {
         return rowCount;
     }
 
+    /** Encodes all cells of a transfer as one chunk, in the row order that compresses best. */
+    public static byte[] encodeCells(ColumnBatch cells, AggregateDefinition definition, Compression compression) {
+        List<Expression> keys = definition.keys();
+        return ChunkCodec.encode(
+                CellOrder.sortCells(
+                        cells, keys.size(), key -> keys.get(key).type().equals(SqlType.DATE)),
+                compression);
+    }
+
     /** Exports a query with the columns of {@link Cells} in the row order that compresses best, for a site link. */
     public static long exportCells(
             Connection connection,
@@ -102,8 +112,7 @@ public final class ChunkIo {
         });
         if (unsorted.isEmpty()) {
             // Most transfers are one batch, which sorts in less time than DuckDB takes to plan a statement.
-            lastBatch.forEach(batch ->
-                    consumer.accept(ChunkCodec.encode(CellOrder.sortCells(batch, keyCount, isDate), compression)));
+            lastBatch.forEach(batch -> consumer.accept(encodeCells(batch, definition, compression)));
             return rowCount;
         }
         unsorted.add(ChunkCodec.encode(lastBatch.remove(), Compression.FAST));

@@ -49,7 +49,7 @@ final class VectorBuilder {
     ColumnVector build() {
         return texts != null
                 ? new ColumnVector.Texts(texts)
-                : new ColumnVector.Longs(Arrays.copyOf(values, size), nulls);
+                : new ColumnVector.Longs(size == values.length ? values : Arrays.copyOf(values, size), nulls);
     }
 
     private static String readDecimalText(DuckDBReadableVector vector, int row) {
@@ -59,27 +59,53 @@ final class VectorBuilder {
     /** Returns the number of rows appended, which stops before the first value that exceeds 64 bits. */
     private int appendLongs(DuckDBReadableVector vector, int rowCount) {
         if (size + rowCount > values.length) {
-            values = Arrays.copyOf(values, Math.max(size + rowCount, 2 * values.length));
+            values = Arrays.copyOf(values, Math.max(size + rowCount, 8 * values.length));
         }
         ByteBuffer data = VectorLayout.getData(vector);
-        int width = layout.width();
-        for (int row = 0; row < rowCount; row++) {
-            if (vector.isNull(row)) {
-                nulls.set(size++);
-                continue;
+        int fittingCount = layout.width() == VectorLayout.WIDE ? countFittingRows(vector, data, rowCount) : rowCount;
+        copyValues(data, layout.width(), fittingCount, values, size);
+        for (int first = 0; first < fittingCount; first += Long.SIZE) {
+            for (long bits = VectorLayout.getNullBits(vector, first / Long.SIZE); bits != 0; bits &= bits - 1) {
+                int row = first + Long.numberOfTrailingZeros(bits);
+                if (row < fittingCount) {
+                    nulls.set(size + row);
+                    values[size + row] = 0;
+                }
             }
-            long value = switch (width) {
-                case 1 -> data.get(row);
-                case 2 -> data.getShort(row * width);
-                case 4 -> data.getInt(row * width);
-                default -> data.getLong(row * width);
-            };
-            if (width == VectorLayout.WIDE && data.getLong(row * width + Long.BYTES) != value >> 63) {
+        }
+        size += fittingCount;
+        return fittingCount;
+    }
+
+    private static int countFittingRows(DuckDBReadableVector vector, ByteBuffer data, int rowCount) {
+        for (int row = 0; row < rowCount; row++) {
+            int offset = row * VectorLayout.WIDE;
+            if (data.getLong(offset + Long.BYTES) != data.getLong(offset) >> 63 && !vector.isNull(row)) {
                 return row;
             }
-            values[size++] = value;
         }
         return rowCount;
+    }
+
+    /** The common widths are bulk copies, which are fast before the JIT compiler has run. */
+    private static void copyValues(ByteBuffer data, int width, int count, long[] output, int offset) {
+        if (width == Long.BYTES) {
+            data.asLongBuffer().get(0, output, offset, count);
+        } else if (width == Integer.BYTES) {
+            int[] ints = new int[count];
+            data.asIntBuffer().get(0, ints);
+            for (int row = 0; row < count; row++) {
+                output[offset + row] = ints[row];
+            }
+        } else {
+            for (int row = 0; row < count; row++) {
+                output[offset + row] = switch (width) {
+                    case Byte.BYTES -> data.get(row);
+                    case Short.BYTES -> data.getShort(row * width);
+                    default -> data.getLong(row * width);
+                };
+            }
+        }
     }
 
     /**

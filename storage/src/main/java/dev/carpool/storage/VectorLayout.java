@@ -25,6 +25,7 @@ import org.duckdb.DuckDBWritableVector;
 record VectorLayout(SqlType type, DuckDBColumnType vectorType, int width) {
     static final int WIDE = 16;
     private static final VarHandle READABLE_DATA = findField(DuckDBReadableVector.class, "data");
+    private static final VarHandle READABLE_VALIDITY = findField(DuckDBReadableVector.class, "validity");
     private static final VarHandle WRITABLE_DATA = findField(DuckDBWritableVector.class, "data");
     private static final VarHandle WRITABLE_VALIDITY = findField(DuckDBWritableVector.class, "validity");
 
@@ -47,6 +48,12 @@ record VectorLayout(SqlType type, DuckDBColumnType vectorType, int width) {
 
     static ByteBuffer getData(DuckDBReadableVector vector) {
         return ((ByteBuffer) READABLE_DATA.get(vector)).order(ByteOrder.nativeOrder());
+    }
+
+    /** Returns a bit for each of the 64 rows from {@code 64 * wordIndex} on, which is set if the row is NULL. */
+    static long getNullBits(DuckDBReadableVector vector, int wordIndex) {
+        ByteBuffer validity = (ByteBuffer) READABLE_VALIDITY.get(vector);
+        return validity == null ? 0 : ~validity.getLong(wordIndex * Long.BYTES);
     }
 
     static ByteBuffer getData(DuckDBWritableVector vector) {

@@ -121,7 +121,13 @@ final class PreaggregateTables {
                         connection -> insertCells(connection, state.id(), sortedSql, state.version()));
             }
             Preaggregate built = new Preaggregate(
-                    state.id(), state.incarnation(), state.definition(), state.version(), cellCount, 0);
+                    state.id(),
+                    state.incarnation(),
+                    state.definition(),
+                    state.version(),
+                    state.version(),
+                    cellCount,
+                    0);
             database.runInTransaction(connection -> saveState(connection, built));
             return built;
         } catch (RuntimeException e) {
@@ -141,6 +147,7 @@ final class PreaggregateTables {
                     old.incarnation(),
                     old.definition(),
                     version,
+                    old.baseVersion(),
                     old.baseCellCount(),
                     old.appendedCellCount() + cellCount);
             saveState(connection, advanced);
@@ -160,12 +167,37 @@ final class PreaggregateTables {
 
     /** Returns a relation of signed cells that add up to those at any readable version. */
     String getCellsSql(Preaggregate preaggregate, StoreReader reader, long version, IntRanges dates) {
-        AggregateDefinition definition = preaggregate.definition();
-        String storedSql = "SELECT * EXCLUDE (version) FROM %s WHERE version <= %d AND %s"
+        return addDifference(
+                getStoredSql(preaggregate, -1, preaggregate.version(), dates), preaggregate, reader, version, dates);
+    }
+
+    /** Returns a relation of the cells of the build, which never change. */
+    String getBaseSql(Preaggregate preaggregate, IntRanges dates) {
+        return "(" + getStoredSql(preaggregate, -1, preaggregate.baseVersion(), dates) + ")";
+    }
+
+    /** Returns a relation of the signed cells that lead from the build to a version, unless there are none. */
+    Optional<String> findTailSql(Preaggregate preaggregate, StoreReader reader, long version, IntRanges dates) {
+        if (reader.getLastChangeVersion(preaggregate.getTable()) <= Math.min(preaggregate.baseVersion(), version)) {
+            return Optional.empty();
+        }
+        String storedSql = getStoredSql(preaggregate, preaggregate.baseVersion(), preaggregate.version(), dates);
+        return Optional.of(addDifference(storedSql, preaggregate, reader, version, dates));
+    }
+
+    private String getStoredSql(Preaggregate preaggregate, long afterVersion, long toVersion, IntRanges dates) {
+        return "SELECT * EXCLUDE (version) FROM %s WHERE version > %d AND version <= %d AND %s"
                 .formatted(
                         getTableSql(preaggregate.id()),
-                        preaggregate.version(),
-                        DateRanges.toPredicateSql(getDateKey(definition).name(), dates));
+                        afterVersion,
+                        toVersion,
+                        DateRanges.toPredicateSql(
+                                getDateKey(preaggregate.definition()).name(), dates));
+    }
+
+    private String addDifference(
+            String storedSql, Preaggregate preaggregate, StoreReader reader, long version, IntRanges dates) {
+        AggregateDefinition definition = preaggregate.definition();
         String castsSql = getColumns(definition).stream()
                 .map(column ->
                         "CAST(%s AS %s)".formatted(column.name(), column.type().getDuckDbType()))

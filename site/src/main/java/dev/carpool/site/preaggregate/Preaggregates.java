@@ -64,6 +64,34 @@ public final class Preaggregates {
             return tables.getCellsSql(state, reader, version, dates);
         }
 
+        /** Returns a relation of the part of {@link #getSql} that is the same at every version. */
+        public String getBaseSql(IntRanges dates) {
+            return tables.getBaseSql(state, dates);
+        }
+
+        /** Returns a relation of the other part, unless that is known to be empty. */
+        public Optional<String> findTailSql(IntRanges dates) {
+            return tables.findTailSql(state, reader, version, dates);
+        }
+
+        public long getId() {
+            return state.id();
+        }
+
+        public long getBaseCellCount() {
+            return state.baseCellCount();
+        }
+
+        /** Returns the columns of {@link Cells}, with the types in which they are stored. */
+        public List<Column> getColumns() {
+            return PreaggregateTables.getColumns(state.definition());
+        }
+
+        /** Returns the expression over the table's rows of each of the first columns. */
+        public List<Expression> getKeys() {
+            return state.definition().keys();
+        }
+
         public Column getDateKey() {
             return tables.getDateKey(state.definition());
         }

@@ -26,6 +26,13 @@ final class RowProjection {
     private final Set<Expression> keys;
     private final Map<Expression, Column> columnsByExpression = new LinkedHashMap<>();
 
+    /** Streams all columns of a relation as they are. */
+    RowProjection(int siteId, List<Column> columns, int keyCount) {
+        this.siteId = siteId;
+        keys = Set.copyOf(columns.subList(0, keyCount));
+        columns.forEach(this::addColumn);
+    }
+
     RowProjection(int siteId, Collection<Rollup> rollups, @Nullable Column dateColumn) {
         this.siteId = siteId;
         keys = rollups.stream()

@@ -7,6 +7,7 @@ import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.site.preaggregate.Preaggregates.OpenCells;
 import dev.carpool.site.scan.ScanRoute.Scope;
 import dev.carpool.storage.ChunkIo;
 import dev.carpool.storage.Database;
@@ -25,6 +26,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -41,10 +43,13 @@ import org.slf4j.LoggerFactory;
 /** Streams a relation out of DuckDB once, through the aggregations of many targets. It is thread-safe. */
 final class SharedPasses {
     private static final Logger LOG = LoggerFactory.getLogger(SharedPasses.class);
+    private static final int ESTIMATED_VALUE_BYTES = 3;
 
     private final int siteId;
     private final long maxBytes;
+    private final long maxResidentBytes;
     private final ColumnAggregator aggregator;
+    private final Cache<ResidentKey, ResidentBlocks> residentBlocks;
     private final Cache<DictionaryKey, ValueDictionary> dictionaries;
 
     /**
@@ -74,13 +79,37 @@ final class SharedPasses {
     /** Passes share the dictionary of a value, and with it the evaluation of lookups and filters on that value. */
     private record DictionaryKey(Scope scope, Expression value) {}
 
+    private record Input(
+            RowProjection projection, BlockLayout layout, Map<DictionaryKey, ValueDictionary> dictionaries) {}
+
+    private record ResidentKey(Scope scope, long preaggregateId) {}
+
+    /** The blocks of some dates. Its monitor guards them. */
+    private static final class ResidentBlocks {
+        final Input input;
+        final List<ColumnBlock> blocks = new ArrayList<>();
+        IntRanges dates = IntRanges.EMPTY;
+        volatile long byteCount;
+
+        ResidentBlocks(Input input) {
+            this.input = input;
+        }
+    }
+
     private record RunningTarget(Target target, Aggregation aggregation) {}
 
-    /** {@code maxBytes} limits the groups of one pass. Its buffered rows, and each cache, get half as much. */
-    SharedPasses(Database database, Catalog catalog, int siteId, long maxBytes) {
+    /** {@code maxBytes} limits the groups of one pass. Its buffered rows, and the dictionaries and code maps, get half as much each. */
+    SharedPasses(Database database, Catalog catalog, int siteId, long maxBytes, long maxResidentBytes) {
+        this.maxResidentBytes = maxResidentBytes;
         this.siteId = siteId;
         this.maxBytes = maxBytes;
         aggregator = new ColumnAggregator(database, catalog, maxBytes / 2, maxBytes);
+        residentBlocks = Caffeine.newBuilder()
+                .maximumWeight(maxResidentBytes)
+                .weigher((ResidentKey _, ResidentBlocks blocks) -> (int) Math.min(Integer.MAX_VALUE, blocks.byteCount))
+                .expireAfterAccess(Duration.ofMinutes(10))
+                .executor(Runnable::run)
+                .build();
         dictionaries = Caffeine.newBuilder()
                 .maximumWeight(maxBytes / 2)
                 .weigher((DictionaryKey _, ValueDictionary values) ->
@@ -92,12 +121,57 @@ final class SharedPasses {
 
     /** Calls the outputs after the statement has ended, those of the fewest dates first. */
     void run(Connection connection, Relation relation, List<Target> targets) {
-        if (targets.isEmpty()) {
+        RowProjection projection =
+                new RowProjection(siteId, targets.stream().map(Target::rollup).toList(), relation.dateColumn());
+        Input input = createInput(relation, projection);
+        Pass pass = new Pass(input, targets);
+        if (!pass.targets.isEmpty()) {
+            streamBlocks(connection, input, relation.relationSql().apply(pass.getDates()), pass::addBlock);
+            pass.finish();
+        }
+    }
+
+    /** Like the other method, but the unchanging cells of a pre-aggregate stay in memory for a while if they fit. */
+    void run(Connection connection, Scope scope, OpenCells cells, List<Target> targets) {
+        Relation relation = new Relation(scope, cells::getSql, cells.getDateKey(), cells::toSourceExpression);
+        long estimatedBytes = cells.getBaseCellCount() * cells.getColumns().size() * ESTIMATED_VALUE_BYTES;
+        if (estimatedBytes > maxResidentBytes * 3 / 4) {
+            run(connection, relation, targets);
             return;
         }
-        Column dateColumn = relation.dateColumn();
-        RowProjection projection =
-                new RowProjection(siteId, targets.stream().map(Target::rollup).toList(), dateColumn);
+        ResidentKey key = new ResidentKey(scope, cells.getId());
+        ResidentBlocks resident = residentBlocks.get(
+                key,
+                _ -> new ResidentBlocks(createInput(
+                        relation,
+                        new RowProjection(
+                                siteId, cells.getColumns(), cells.getKeys().size()))));
+        Pass pass = new Pass(resident.input, targets);
+        IntRanges dates = pass.getDates();
+        synchronized (resident) {
+            IntRanges missingDates = dates.subtract(resident.dates);
+            if (!missingDates.isEmpty()) {
+                List<ColumnBlock> loaded = new ArrayList<>();
+                streamBlocks(connection, resident.input, cells.getBaseSql(missingDates), loaded::add);
+                resident.blocks.addAll(loaded);
+                resident.dates = resident.dates.union(missingDates);
+                resident.byteCount +=
+                        loaded.stream().mapToLong(ColumnBlock::getByteCount).sum();
+                residentBlocks.put(key, resident);
+            }
+            pass.blocks.addAll(resident.blocks);
+        }
+        cells.findTailSql(dates).ifPresent(sql -> streamBlocks(connection, resident.input, sql, pass::addBlock));
+        pass.finish();
+    }
+
+    /** Frees the cached blocks and dictionaries that have expired. */
+    void removeExpiredEntries() {
+        residentBlocks.cleanUp();
+        dictionaries.cleanUp();
+    }
+
+    private Input createInput(Relation relation, RowProjection projection) {
         Map<Column, DictionaryKey> keys = new HashMap<>();
         projection
                 .getColumnsByExpression()
@@ -105,62 +179,63 @@ final class SharedPasses {
                         column,
                         new DictionaryKey(relation.scope(), relation.origin().apply(expression))));
         Map<DictionaryKey, ValueDictionary> usedDictionaries = new HashMap<>();
-        List<Column> columns = List.copyOf(projection.getColumnsByExpression().values());
+        Column dateColumn = relation.dateColumn();
         BlockLayout layout = new BlockLayout(
-                columns,
+                List.copyOf(projection.getColumnsByExpression().values()),
                 projection.getKeyNames(),
                 dateColumn == null ? null : dateColumn.name(),
                 column -> usedDictionaries.computeIfAbsent(
                         keys.getOrDefault(column, new DictionaryKey(relation.scope(), column)),
                         key -> dictionaries.get(key, _ -> new ValueDictionary(column.type()))));
-        Pass pass = new Pass(layout);
-        targets.stream()
-                .sorted(Comparator.comparingLong(target -> target.dates().getSize()))
-                .forEach(target -> pass.addTarget(target, projection.rewrite(target.rollup())));
+        return new Input(projection, layout, usedDictionaries);
+    }
+
+    private void streamBlocks(Connection connection, Input input, String relationSql, Consumer<ColumnBlock> output) {
+        Collection<Column> columns = input.projection().getColumnsByExpression().values();
         try {
-            if (!pass.targets.isEmpty()) {
-                IntRanges dates = pass.targets.stream()
-                        .map(running -> running.target().dates())
-                        .reduce(IntRanges.EMPTY, IntRanges::union);
-                long rowCount = ChunkIo.exportBatches(
-                        connection,
-                        projection.getSelectSql(relation.relationSql().apply(dates)),
-                        columns.stream().map(Column::type).toList(),
-                        pass::addBatch);
-                Metrics.counter("carpool.site.scan.streamed.rows").increment((double) rowCount);
-                LOG.debug("Streamed row_count={} for target_count={}: {}", rowCount, targets.size(), keys.keySet());
-                pass.finish();
-            }
+            long rowCount = ChunkIo.exportBatches(
+                    connection,
+                    input.projection().getSelectSql(relationSql),
+                    columns.stream().map(Column::type).toList(),
+                    batch -> output.accept(input.layout().createBlock(siteId, batch)));
+            Metrics.counter("carpool.site.scan.streamed.rows").increment((double) rowCount);
+            LOG.debug("Streamed row_count={}: {}", rowCount, columns);
         } catch (SQLException e) {
             throw DuckDbErrors.translate(e);
         } finally {
             // The cache weighs an entry when it is put.
-            dictionaries.putAll(usedDictionaries);
+            dictionaries.putAll(input.dictionaries());
         }
     }
 
     /** Buffers blocks, since each growth of a dictionary between two scans costs a statement for each lookup. */
     private final class Pass {
-        private final BlockLayout layout;
         private final Deque<RunningTarget> targets = new ArrayDeque<>();
         private final List<ColumnBlock> blocks = new ArrayList<>();
         private long bufferedBytes;
 
-        Pass(BlockLayout layout) {
-            this.layout = layout;
-        }
-
-        void addTarget(Target target, Rollup rollup) {
-            try {
-                targets.add(new RunningTarget(
-                        target, aggregator.plan(rollup, layout, target.tables()).start()));
-            } catch (UnsupportedAggregationException e) {
-                LOG.debug("Leaving a scan to SQL: {}", e.getMessage());
+        Pass(Input input, List<Target> requested) {
+            for (Target target : requested.stream()
+                    .sorted(Comparator.comparingLong(target -> target.dates().getSize()))
+                    .toList()) {
+                try {
+                    Rollup rollup = input.projection().rewrite(target.rollup());
+                    targets.add(new RunningTarget(
+                            target,
+                            aggregator
+                                    .plan(rollup, input.layout(), target.tables())
+                                    .start()));
+                } catch (UnsupportedAggregationException e) {
+                    LOG.debug("Leaving a scan to SQL: {}", e.getMessage());
+                }
             }
         }
 
-        void addBatch(ColumnBatch batch) {
-            ColumnBlock block = layout.createBlock(siteId, batch);
+        IntRanges getDates() {
+            return targets.stream().map(running -> running.target().dates()).reduce(IntRanges.EMPTY, IntRanges::union);
+        }
+
+        void addBlock(ColumnBlock block) {
             blocks.add(block);
             bufferedBytes += block.getByteCount();
             if (bufferedBytes < maxBytes / 2) {

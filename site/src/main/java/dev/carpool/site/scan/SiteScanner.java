@@ -51,8 +51,8 @@ public final class SiteScanner {
     private final CellCache cache = new CellCache();
     private final CellScanner scanner;
 
-    /** {@code maxPassBytes} limits the heap of the groups in one shared pass. */
-    public record Options(int siteId, Compression compression, long maxPassBytes) {}
+    /** {@code maxPassBytes} limits the heap of the groups in one shared pass, and {@code maxResidentBytes} that of cached pre-aggregates. */
+    public record Options(int siteId, Compression compression, long maxPassBytes, long maxResidentBytes) {}
 
     public SiteScanner(
             Database database,
@@ -66,7 +66,8 @@ public final class SiteScanner {
         this.preaggregates = maintenance.getPreaggregates();
         this.options = options;
         router = new ScanRouter(catalog, preaggregates);
-        passes = new SharedPasses(database, catalog, options.siteId(), options.maxPassBytes());
+        passes = new SharedPasses(
+                database, catalog, options.siteId(), options.maxPassBytes(), options.maxResidentBytes());
         verifier = new DependencyVerifier(store, maintenance.getDependencies());
         scanner = new CellScanner(options.compression(), cache);
     }
@@ -93,6 +94,10 @@ public final class SiteScanner {
 
     public ScanRoute findRoute(long incarnation, TransferKey key) {
         return router.findRoute(incarnation, key);
+    }
+
+    public void removeExpiredEntries() {
+        passes.removeExpiredEntries();
     }
 
     /** Returns the changed tables with their changed dates. An advance and the diffs after it share the result. */
@@ -175,7 +180,8 @@ public final class SiteScanner {
             if (cells != null) {
                 passes.run(
                         connection,
-                        new Relation(batch.scope(), cells::getSql, cells.getDateKey(), cells::toSourceExpression),
+                        batch.scope(),
+                        cells,
                         createTargets(inputsByTask, cells::createRollup, "preaggregate"));
             }
         }
@@ -225,10 +231,14 @@ public final class SiteScanner {
     }
 
     private void encodeCells(AggregateDefinition definition, List<ColumnBatch> cells, Consumer<byte[]> output) {
-        if (cells.size() == 1 && cells.getFirst().rowCount() == 1) {
-            output.accept(ChunkCodec.encode(cells.getFirst(), options.compression()));
+        if (cells.size() == 1) {
+            output.accept(ChunkIo.encodeCells(cells.getFirst(), definition, options.compression()));
         } else if (!cells.isEmpty()) {
-            try (ChunkScan scan = ChunkScan.open(Cells.getColumns(definition), toFastChunks(cells))) {
+            try (ChunkScan scan = ChunkScan.openBatches(
+                    Cells.getColumns(definition),
+                    cells.stream()
+                            .map(batch -> new ChunkScan.LazyBatch(List.of(), batch.rowCount(), () -> batch))
+                            .toList())) {
                 database.run(connection -> ChunkIo.exportCells(
                         connection, "FROM " + scan.getRelationSql(), definition, options.compression(), output));
             }

@@ -234,7 +234,7 @@ public final class HubLinks implements AutoCloseable {
     private void runMaintenance() {
         try {
             dialer.updateConnections();
-            producer.interruptAbandonedScans();
+            producer.runMaintenance();
             spool.removeExpiredPayloads();
             ledger.flush();
         } catch (RuntimeException e) {

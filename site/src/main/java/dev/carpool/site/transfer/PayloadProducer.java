@@ -81,7 +81,8 @@ final class PayloadProducer {
                 new SiteScanner.Options(
                         config.siteId(),
                         Compression.forTransfers(config.settings()),
-                        Runtime.getRuntime().maxMemory() / 4 / pools.getScanThreadCount()));
+                        Runtime.getRuntime().maxMemory() / 4 / pools.getScanThreadCount(),
+                        Runtime.getRuntime().maxMemory() / 3));
         this.replica = new ReferenceReplica(catalog, database, pools.getChangeExecutor(), store::getOldestVersion);
         ReadWriteLock statementLock = new ReentrantReadWriteLock();
         this.diffQueue = new ScanQueue(database, statementLock, scanner, spool, pools.getDiffExecutor(), 1);
@@ -147,7 +148,9 @@ final class PayloadProducer {
                         .join());
     }
 
-    void interruptAbandonedScans() {
+    /** Interrupts abandoned scans, and frees idle caches. */
+    void runMaintenance() {
+        scanner.removeExpiredEntries();
         diffQueue.interruptAbandonedRuns();
         scanQueue.interruptAbandonedRuns();
     }

@@ -296,7 +296,11 @@ final class TestingScanSite implements AutoCloseable {
                 "(SELECT 1 AS \"$version\", 1 AS \"$weight\", range AS product_id, range % 3 AS category FROM range(36))");
         maintenance = new PreaggregateMaintenance(database, CATALOG, store, 1000);
         scanner = new SiteScanner(
-                database, CATALOG, store, maintenance, new SiteScanner.Options(1, Compression.FAST, 8 << 20));
+                database,
+                CATALOG,
+                store,
+                maintenance,
+                new SiteScanner.Options(1, Compression.FAST, 64 << 10, 100 << 10));
     }
 
     private void addProductChanges(String signedSql) {

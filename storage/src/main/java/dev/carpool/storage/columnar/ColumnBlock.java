@@ -43,12 +43,13 @@ public final class ColumnBlock {
     }
 
     static ColumnBlock pack(BlockLayout layout, int siteId, ColumnBatch batch) {
-        int[] sortedRows = new int[batch.rowCount()];
-        DateRuns runs = DateRuns.NONE;
-        if (layout.dateIndex >= 0) {
+        int[] sortedRows = null;
+        DateRuns runs = layout.dateIndex < 0
+                ? DateRuns.NONE
+                : DateRuns.findSorted(batch.columns().get(layout.dateIndex - 1));
+        if (runs == null) {
+            sortedRows = new int[batch.rowCount()];
             runs = DateRuns.sort(batch.columns().get(layout.dateIndex - 1), sortedRows);
-        } else {
-            Arrays.setAll(sortedRows, row -> row);
         }
         @Nullable PackedColumn[] numbers = new PackedColumn[layout.getColumns().size()];
         @Nullable PackedColumn[] codes = new PackedColumn[numbers.length];
@@ -227,7 +228,10 @@ public final class ColumnBlock {
         return hasNullValue ? null : values;
     }
 
-    private static long[] reorder(long[] values, int[] sortedRows) {
+    private static long[] reorder(long[] values, int @Nullable [] sortedRows) {
+        if (sortedRows == null) {
+            return values;
+        }
         long[] sorted = new long[values.length];
         for (int row = 0; row < sorted.length; row++) {
             sorted[row] = values[sortedRows[row]];

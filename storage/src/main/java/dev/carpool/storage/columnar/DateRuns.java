@@ -3,6 +3,8 @@ package dev.carpool.storage.columnar;
 import dev.carpool.core.IntRanges;
 import dev.carpool.transport.codec.ColumnVector;
 import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The runs of equal dates in rows that are sorted by date. */
 final class DateRuns {
@@ -17,6 +19,29 @@ final class DateRuns {
     DateRuns(int[] dates, int[] starts) {
         this.dates = dates;
         this.starts = starts;
+    }
+
+    /** Returns the runs of dates that are in ascending order and not NULL, and otherwise null. */
+    static @Nullable DateRuns findSorted(ColumnVector vector) {
+        if (!(vector instanceof ColumnVector.Longs days) || days.findNextNull(0) >= 0) {
+            return null;
+        }
+        IntStream.Builder dates = IntStream.builder();
+        IntStream.Builder starts = IntStream.builder();
+        long previous = Long.MIN_VALUE;
+        for (int row = 0; row < days.size(); row++) {
+            long day = days.get(row);
+            if (day < previous) {
+                return null;
+            }
+            if (day > previous) {
+                dates.add(Math.toIntExact(day));
+                starts.add(row);
+                previous = day;
+            }
+        }
+        return new DateRuns(
+                dates.build().toArray(), starts.add(days.size()).build().toArray());
     }
 
     /** Sorts by counting, which keeps the order within a date. It fills sortedRows with the input row of each row. */

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ValueDictionary {
     private static final int TEXT_OVERHEAD_BYTES = 96;
+    private static final int RECENT_TEXT_COUNT = 256;
 
     private final SqlType type;
     private final LongIndex numberIndex = new LongIndex();
@@ -47,21 +48,27 @@ public final class ValueDictionary {
         long[] codes = new long[vector.size()];
         switch (vector) {
             case ColumnVector.Longs longs -> {
+                // A direct-mapped cache, which dense identifiers and dates never miss twice.
+                int[] recentCodes = new int[Integer.highestOneBit(Math.min(codes.length / 2, 2 * size + 256) | 1)];
+                long[] recentNumbers = new long[recentCodes.length];
                 int nullRow = longs.findNextNull(0);
                 for (int row = 0; row < codes.length; row++) {
                     if (row == nullRow) {
                         codes[row] = addNull();
                         nullRow = longs.findNextNull(row + 1);
                     } else {
-                        codes[row] = addNumber(longs.get(row));
+                        long value = longs.get(row);
+                        int slot = (int) value & (recentCodes.length - 1);
+                        if (recentCodes[slot] == 0 || recentNumbers[slot] != value) {
+                            recentCodes[slot] = addNumber(value) + 1;
+                            recentNumbers[slot] = value;
+                        }
+                        codes[row] = recentCodes[slot] - 1;
                     }
                 }
             }
             case ColumnVector.Texts strings -> {
-                for (int row = 0; row < codes.length; row++) {
-                    String text = strings.get(row);
-                    codes[row] = text == null ? addNull() : addText(text);
-                }
+                encodeTexts(strings, codes);
             }
         }
         return codes;
@@ -118,6 +125,26 @@ public final class ValueDictionary {
             case BOOLEAN, DATE, TIMESTAMP, TIMESTAMPTZ -> true;
             default -> type.isExactNumber();
         };
+    }
+
+    /** Vectors repeat the same String objects, so most rows need no comparison of characters. */
+    @SuppressWarnings("ReferenceEquality") // An equal copy only misses the cache.
+    private void encodeTexts(ColumnVector.Texts strings, long[] codes) {
+        @Nullable String[] recentTexts = new String[RECENT_TEXT_COUNT];
+        int[] recentCodes = new int[RECENT_TEXT_COUNT];
+        for (int row = 0; row < codes.length; row++) {
+            String text = strings.get(row);
+            if (text == null) {
+                codes[row] = addNull();
+                continue;
+            }
+            int slot = text.hashCode() & (RECENT_TEXT_COUNT - 1);
+            if (recentTexts[slot] != text) {
+                recentTexts[slot] = text;
+                recentCodes[slot] = addText(text);
+            }
+            codes[row] = recentCodes[slot];
+        }
     }
 
     private int addNull() {
