@@ -3,6 +3,7 @@ package dev.carpool.sql.decompose;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expressions;
+import dev.carpool.sql.function.Casts;
 import dev.carpool.sql.function.ExpressionFactory;
 import dev.carpool.sql.plan.Relation.Aggregate;
 import dev.carpool.sql.plan.Relation.AggregateCall;
@@ -88,8 +89,7 @@ record AggregateMerger(Decomposer decomposer) {
     private static Optional<AggregateCall> findInnerCall(AggregateCall call, Aggregate inner) {
         return inner.calls().stream()
                 .filter(innerCall -> call.arguments().size() == 1
-                        && Predicates.removeWidening(call.arguments().getFirst())
-                                .equals(innerCall.output()))
+                        && Casts.removeWidening(call.arguments().getFirst()).equals(innerCall.output()))
                 .filter(innerCall -> !call.isDistinct()
                         && !innerCall.isDistinct()
                         && Relations.streamOperands(innerCall).noneMatch(Expressions::canFail))

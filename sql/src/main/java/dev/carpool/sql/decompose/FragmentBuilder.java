@@ -13,6 +13,7 @@ import dev.carpool.core.expression.Expression.Literal;
 import dev.carpool.core.expression.Expression.Lookup;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.sql.decompose.MeasureNormalizer.Term;
+import dev.carpool.sql.function.Casts;
 import dev.carpool.sql.function.ExpressionFactory;
 import dev.carpool.sql.function.Literals;
 import dev.carpool.sql.plan.Relation;
@@ -154,7 +155,7 @@ final class FragmentBuilder {
 
     /** Removes the conversions that keep distinct values distinct, which BI tools add around keys. */
     private static Expression removeInjectiveCasts(Expression key) {
-        Expression value = Predicates.removeWidening(key);
+        Expression value = Casts.removeWidening(key);
         if (!(value instanceof Call call)
                 || !(call.name().equals("cast") || call.name().equals("to_text"))) {
             return value;

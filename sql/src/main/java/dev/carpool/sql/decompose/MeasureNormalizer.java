@@ -7,6 +7,7 @@ import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Call;
 import dev.carpool.core.expression.Expression.Literal;
 import dev.carpool.core.expression.Expressions;
+import dev.carpool.sql.function.Casts;
 import dev.carpool.sql.function.ExpressionFactory;
 import dev.carpool.sql.rewrite.CaseBranch;
 import dev.carpool.sql.rewrite.Nullability;
@@ -36,7 +37,7 @@ record MeasureNormalizer(Nullability nullability) {
             }
         } else if (arguments.size() == 1) {
             CaseBranch branch = CaseBranch.findOnlyNonNull(arguments.getFirst());
-            Expression value = Predicates.removeWidening(branch.result());
+            Expression value = Casts.removeWidening(branch.result());
             return createTerm(
                     BigDecimal.ONE,
                     measure.kind(),
@@ -51,7 +52,7 @@ record MeasureNormalizer(Nullability nullability) {
     }
 
     private List<Term> splitSum(BigDecimal coefficient, Expression argument, List<Expression> filter) {
-        Expression value = Predicates.removeWidening(argument);
+        Expression value = Casts.removeWidening(argument);
         if (value instanceof Literal(String text, SqlType _)) {
             BigDecimal constant = text == null ? BigDecimal.ZERO : new BigDecimal(text);
             return constant.signum() == 0
@@ -66,7 +67,7 @@ record MeasureNormalizer(Nullability nullability) {
                     .toList();
         }
         List<Expression> operands =
-                value.getChildren().stream().map(Predicates::removeWidening).toList();
+                value.getChildren().stream().map(Casts::removeWidening).toList();
         if (value instanceof Call call
                 && operands.stream().allMatch(operand -> operand.type().isExactNumber())) {
             Nullability filtered = nullability.assume(filter);

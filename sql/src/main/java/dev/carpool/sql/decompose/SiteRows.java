@@ -3,6 +3,7 @@ package dev.carpool.sql.decompose;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.sql.function.Casts;
 import dev.carpool.sql.plan.Relation;
 import dev.carpool.sql.rewrite.Nullability;
 import dev.carpool.sql.rewrite.Predicates;
@@ -18,7 +19,7 @@ import java.util.Set;
  */
 record SiteRows(Relation base, Set<Column> siteColumns, List<Expression> conjuncts) {
     boolean isSiteId(Expression value) {
-        return Predicates.removeWidening(value) instanceof Column column && siteColumns.contains(column);
+        return Casts.removeWidening(value) instanceof Column column && siteColumns.contains(column);
     }
 
     boolean isSafe(Expression value) {

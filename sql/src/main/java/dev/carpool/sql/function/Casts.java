@@ -279,7 +279,7 @@ public final class Casts {
     }
 
     /** Removes the casts between exact numbers that change no value. */
-    static Expression removeWidening(Expression value) {
+    public static Expression removeWidening(Expression value) {
         if (value instanceof Call call
                 && isCast(call)
                 && !call.canFail()

@@ -7,6 +7,7 @@ import dev.carpool.core.expression.Expression.Call;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expression.Literal;
 import dev.carpool.core.expression.Expressions;
+import dev.carpool.sql.function.Casts;
 import dev.carpool.sql.function.Comparisons;
 import dev.carpool.sql.function.ExpressionFactory;
 import dev.carpool.sql.function.Literals;
@@ -189,28 +190,13 @@ public final class Predicates {
         List<Equality> equalities = new ArrayList<>();
         for (Expression conjunct : conjuncts) {
             if (isCall(conjunct, "=")) {
-                Expression left = removeWidening(conjunct.getChildren().getFirst());
-                Expression right = removeWidening(conjunct.getChildren().getLast());
+                Expression left = Casts.removeWidening(conjunct.getChildren().getFirst());
+                Expression right = Casts.removeWidening(conjunct.getChildren().getLast());
                 equalities.add(new Equality(left, right, conjunct));
                 equalities.add(new Equality(right, left, conjunct));
             }
         }
         return equalities;
-    }
-
-    /** Removes the casts between exact numbers that can neither fail nor round. */
-    public static Expression removeWidening(Expression value) {
-        if (value instanceof Call call
-                && isCall(call, "cast")
-                && !call.canFail()
-                && call.type().isExactNumber()) {
-            Expression input = call.arguments().getFirst();
-            if (input.type().isExactNumber()
-                    && input.type().scale() <= call.type().scale()) {
-                return removeWidening(input);
-            }
-        }
-        return value;
     }
 
     /** Returns whether equal values of the type are indistinguishable, unlike 0 and -0, or 1 day and 24 hours. */
