@@ -13,7 +13,7 @@ from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
 
-from local_cluster import LocalCluster, add_cluster_arguments, print_figures, wait_until
+from local_cluster import LocalCluster, add_cluster_arguments, describe_outcome, measure_wait_seconds, print_figures
 
 FAULT_DURATION_S = 15
 BLOCK_BYTES = 4096
@@ -49,25 +49,24 @@ def run_probe_query(cluster: LocalCluster, generator: random.Random) -> str:
         f"max(md5(sold_at::text || '{generator.randrange(10**6)}')) AS m "
         f"FROM sales WHERE sale_date >= '2026-11-15' GROUP BY 1, 2) t -- {'x' * 900_000}"
     )
-    outcome = cluster.run_query(sql, 10_000, "coordinator-3")
-    return str(outcome["error"]["code"] if outcome.get("error") else outcome["state"])
+    return describe_outcome(cluster.run_query(sql, 10_000, "coordinator-3"))
 
 
 def commit_empty_transaction(cluster: LocalCluster) -> int:
     """Deletes missing rows, which fills the commit log and leaves the oracle's data unchanged."""
     rows = [{"site_id": 1, "receipt_id": -index, "line_number": 1} for index in range(1, 2000)]
     changes = [{"table": "sales", "operation": "delete", "row": row} for row in rows]
-    return cluster.send_request("site-1", "POST", "/v1/transactions", {"changes": changes}).status
+    return cluster.send_request("site-1", "/v1/transactions", {"changes": changes}, timeout_s=90)[0]
 
 
 @contextlib.contextmanager
 def report_recovery(cluster: LocalCluster, case: str, name: str, outcomes: Counter[str]) -> Iterator[None]:
     yield
-    health = cluster.send_request(name, "GET", "/health").text
+    health = cluster.send_request(name, "/health")[1]
     (Path(cluster.get_node(name)["data_directory"]) / "filler").unlink(missing_ok=True)
     generator = random.Random(case + " recovery")
-    recovery_s = wait_until(
-        lambda: cluster.send_request(name, "GET", "/health").status == 200
+    recovery_s = measure_wait_seconds(
+        lambda: cluster.send_request(name, "/health")[0] == 200
         and run_probe_query(cluster, generator) == "succeeded",
         60,
     )
@@ -92,11 +91,11 @@ def run_case(cluster: LocalCluster, name: str, corrupt_pattern: str | None) -> N
 
 def corrupt_site_database(cluster: LocalCluster) -> None:
     """This loses data, so it runs last. The restart empties the site's buffer cache."""
-    cluster.kill_node("site-1")
-    cluster.run_cluster_command("start-node", "site-1")
+    cluster.kill("site-1")
+    cluster.start("site-1")
     corrupt_files(Path(cluster.get_node("site-1")["data_directory"]), "site.duckdb")
     outcome = cluster.run_query("SELECT max(md5(s::text)) FROM (SELECT sold_at AS s FROM sales) t", 20_000)
-    health = cluster.send_request("site-1", "GET", "/health").text
+    health = cluster.send_request("site-1", "/health")[1]
     print_figures("site-1 corrupt site.duckdb", error=outcome.get("error"), health=health)
 
 
@@ -105,12 +104,12 @@ def main() -> int:
     add_cluster_arguments(parser)
     cluster = LocalCluster(parser.parse_args())
     with cluster.run_nodes({"raft.snapshot_entries": 100, "hub.memory_mib": 128, "retention.memory_mib": 32}):
-        cluster.run_cluster_command("down")
+        cluster.run_command("down")
         for name in ("hub-1", "site-1", "coordinator-1"):
             move_to_tmpfs(cluster, name)
-        cluster.run_cluster_command("up")
+        cluster.run_command("up")
         replay = cluster.start_replay("--duration=160", "--rate=3600", "--write-multiplier=200")
-        wait_until(lambda: run_probe_query(cluster, random.Random()) == "succeeded", 120)
+        measure_wait_seconds(lambda: run_probe_query(cluster, random.Random()) == "succeeded", 120)
         run_case(cluster, "hub-1", None)
         run_case(cluster, "site-1", None)
         run_case(cluster, "coordinator-1", None)

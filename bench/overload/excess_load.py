@@ -80,9 +80,9 @@ class Scenario:
         first = previous = self.sample_time()
         while not task.done():
             await asyncio.wait([task], timeout=REPORT_INTERVAL_S)
-            status = await asyncio.to_thread(self.cluster.send_request, "coordinator-1", "GET", "/v1/status")
+            status = await asyncio.to_thread(self.cluster.send_query_request, "coordinator-1", "/v1/status")
             latest = self.sample_time()
-            backlog_ms = status.parse_json().get("backlog_ms")
+            backlog_ms = status.get("backlog_ms")
             self.print_interval(name, previous, latest, second=round(latest[0] - first[0]), backlog_ms=backlog_ms)
             previous = latest
         await task

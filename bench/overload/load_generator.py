@@ -10,11 +10,21 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from urllib.parse import urlsplit
 
-from local_cluster import Json, Response
+from local_cluster import Json
 
 # Together they stay below a common limit of 20,000 open files.
 MAX_PENDING_SUBMISSIONS = 3000
 MAX_PENDING_READS = 9000
+
+
+@dataclass(frozen=True)
+class Response:
+    status: int
+    text: str
+    retry_after: str | None
+
+    def parse_json(self) -> Json:
+        return json.loads(self.text)
 
 
 @dataclass(frozen=True)

@@ -13,7 +13,7 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
 
-from local_cluster import Json, LocalCluster, add_cluster_arguments, print_figures, wait_until
+from local_cluster import Json, LocalCluster, add_cluster_arguments, describe_outcome, measure_wait_seconds, print_figures
 
 CONSUMER_COUNT = 300
 MILLION_ROWS_SQL = "SELECT * FROM sales WHERE site_id IN (1, 2) AND sale_date > '2026-12-14'"
@@ -47,10 +47,6 @@ def measure_case(cluster: LocalCluster, case: str) -> Iterator[Json]:
     print_figures(case, **figures, seconds=seconds, link_bytes=cluster.count_link_bytes() - start_bytes)
 
 
-def describe_outcome(outcome: Json) -> str:
-    return str(outcome["error"]["code"] if outcome.get("error") else outcome["state"])
-
-
 def run_consumers(cluster: LocalCluster, statements: list[str]) -> list[Json]:
     with ThreadPoolExecutor(len(statements)) as pool:
         return list(pool.map(cluster.run_query, statements))
@@ -64,8 +60,8 @@ def check_size_limits(cluster: LocalCluster) -> None:
     change = {"table": "sales", "operation": "delete", "row": {"site_id": 1, "receipt_id": -1, "line_number": 1}}
     for change_count in (100_001, 200_000):
         with measure_case(cluster, f"a transaction of {change_count} changes") as figures:
-            response = cluster.send_request("site-1", "POST", "/v1/transactions", {"changes": [change] * change_count})
-            figures.update(status=response.status, body=response.text)
+            status, body = cluster.send_request("site-1", "/v1/transactions", {"changes": [change] * change_count}, 90)
+            figures.update(status=status, body=body)
 
 
 def check_million_rows(cluster: LocalCluster) -> str:
@@ -74,7 +70,7 @@ def check_million_rows(cluster: LocalCluster) -> str:
         page = first_page = cluster.run_query(MILLION_ROWS_SQL, 300_000)
         read_count = len(page["rows"])
         while page["next_url"]:
-            page = cluster.send_request("coordinator-1", "GET", page["next_url"]).parse_json()
+            page = cluster.get_json("coordinator-1", page["next_url"])
             read_count += len(page["rows"])
         figures.update(row_count=first_page["row_count"], read_count=read_count)
     return str(first_page["query_id"])
@@ -100,9 +96,9 @@ def check_cancellation(cluster: LocalCluster) -> None:
                 for index in range(2 + survivor_count)
             ]
             time.sleep(0.2)
-            cluster.send_request("coordinator-1", "DELETE", f"/v1/queries/{submissions[0].parse_json()['query_id']}")
+            cluster.send_request("coordinator-1", f"/v1/queries/{submissions[0]['query_id']}", method="DELETE")
             outcomes = [cluster.await_outcome(submission) for submission in submissions]
-            release_s = wait_until(lambda: cluster.read_metric("hub-1", "carpool_hub_open_windows") == 0, 30)
+            release_s = measure_wait_seconds(lambda: cluster.read_metric("hub-1", "carpool_hub_open_windows") == 0, 30)
             figures.update(states=[outcome["state"] for outcome in outcomes], release_s=release_s)
             time.sleep(10)
 
@@ -113,7 +109,7 @@ def stall_clients(cluster: LocalCluster, query_id: str) -> Iterator[None]:
     coordinator = cluster.get_node("coordinator-1")
     address = urlsplit(coordinator["http_url"])
     request = f"GET /v1/queries/{query_id}?page={{}} HTTP/1.1\r\nHost: {address.netloc}\r\n"
-    request += f"Authorization: Bearer {cluster.get_token()}\r\n\r\n"
+    request += f"Authorization: Bearer {cluster.read_file()['token']}\r\n\r\n"
     command = ["psql", coordinator["postgres_url"], "-A", "-v", "FETCH_COUNT=1000", "-c", MILLION_ROWS_SQL]
     with (
         socket.create_connection((address.hostname, address.port or 80)) as connection,

@@ -6,7 +6,6 @@ import contextlib
 import json
 import os
 import random
-import signal
 import subprocess
 import sys
 import threading
@@ -81,13 +80,12 @@ def inject_faults(cluster: LocalCluster, replay: subprocess.Popen[bytes], end: f
         print_figures("fault", node=name, is_kill=is_kill, duration_s=round(duration_s, 1), unix_s=round(time.time()))
         counts[f"{role}_{'kills' if is_kill else 'pauses'}"] += 1
         if is_kill:
-            cluster.kill_node(name)
+            cluster.kill(name)
             time.sleep(duration_s)
-            cluster.run_cluster_command("start-node", name)
+            cluster.start(name)
         else:
-            cluster.send_signal(name, signal.SIGSTOP)
-            time.sleep(duration_s)
-            cluster.send_signal(name, signal.SIGCONT)
+            with cluster.pause(name):
+                time.sleep(duration_s)
     return counts
 
 
@@ -115,7 +113,7 @@ def main() -> int:
         faults = inject_faults(cluster, replay, time.monotonic() + arguments.minutes * 60, arguments.seed)
         exit_code = replay.wait()
         stopped.set()
-        exited = [node["name"] for node in cluster.get_nodes() if not cluster.is_running(node["name"])]
+        exited = [name for name in cluster.get_names() if cluster.get_memory_mib(name) == 0]
         print_figures("soak", replay_exit_code=exit_code, exited_nodes=exited, **faults)
     return exit_code or len(exited)
 
