@@ -5,14 +5,20 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.storage.Database;
+import dev.carpool.storage.replica.GivenColumns;
 import dev.carpool.storage.replica.HistoryTable;
 import dev.carpool.transport.codec.Compression;
+import dev.carpool.transport.protocol.LinkProtocol.GivenProjection;
+import dev.carpool.transport.protocol.LinkProtocol.HeldProjection;
 import dev.carpool.transport.protocol.LinkProtocol.ProjectionChanges;
 import dev.carpool.transport.protocol.LinkProtocol.ProjectionRequest;
 import dev.carpool.transport.protocol.ReferenceProjection;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Serves reference projections to sites. Each range of changes is encoded once, however many sites read it. */
@@ -22,11 +28,24 @@ final class ProjectionServer {
 
     private final Database database;
     private final Catalog catalog;
-    private final AsyncCache<Range, List<byte[]>> chunksByRange;
+    private final AsyncCache<Range, Encoded> chunksByRange;
 
     /** Both versions are change versions of the projection, so sites at different versions share a range. */
     private record Range(
-            long incarnation, ReferenceProjection projection, boolean isCopy, long fromVersion, long toVersion) {}
+            long incarnation,
+            ReferenceProjection projection,
+            boolean isCopy,
+            long fromVersion,
+            long toVersion,
+            List<GivenProjection> givenProjections) {}
+
+    private record Encoded(List<byte[]> baseChunks, List<byte[]> chunks) {
+        int getByteCount() {
+            return Stream.concat(baseChunks.stream(), chunks.stream())
+                    .mapToInt(chunk -> chunk.length)
+                    .sum();
+        }
+    }
 
     ProjectionServer(Database database, Catalog catalog, Executor databaseExecutor) {
         this.database = database;
@@ -34,8 +53,7 @@ final class ProjectionServer {
         chunksByRange = Caffeine.newBuilder()
                 .executor(databaseExecutor)
                 .maximumWeight(CACHE_BYTES)
-                .weigher((Range _, List<byte[]> chunks) -> ENTRY_OVERHEAD_BYTES
-                        + chunks.stream().mapToInt(chunk -> chunk.length).sum())
+                .weigher((Range _, Encoded encoded) -> ENTRY_OVERHEAD_BYTES + encoded.getByteCount())
                 .buildAsync();
     }
 
@@ -55,21 +73,42 @@ final class ProjectionServer {
                 projection,
                 isCopy,
                 fromVersion,
-                copy.getLastChangeVersion(projection, toVersion));
-        List<byte[]> chunks = chunksByRange
-                .get(range, _ -> {
-                    HistoryTable table = copy.getTable(projection.table());
-                    String changesSql = table.getChangesSql(readVersion, toVersion);
-                    return HistoryTable.exportNetChanges(
-                            database,
-                            isCopy
-                                    ? HistoryTable.getCopySql(
-                                            table.getSnapshotSql(readVersion), fromVersion, changesSql)
-                                    : changesSql,
-                            projection.getColumnSchemas(catalog),
-                            Compression.COMPACT);
-                })
+                copy.getLastChangeVersion(projection, toVersion),
+                isCopy ? findGivenProjections(copy, request, readVersion) : List.of());
+        Encoded encoded = chunksByRange
+                .get(range, _ -> encodeRange(copy.getTable(projection.table()), range, readVersion, toVersion))
                 .join();
-        return new ProjectionChanges(isCopy ? fromVersion : 0, toVersion, chunks);
+        LinkMeter.addPayload("reference_columns", encoded.getByteCount());
+        return new ProjectionChanges(
+                isCopy ? fromVersion : 0, toVersion, range.givenProjections(), encoded.baseChunks(), encoded.chunks());
+    }
+
+    /** Returns the projections that the site holds as they are at readVersion, each at its last change. */
+    private static List<GivenProjection> findGivenProjections(
+            ReferenceCopy copy, ProjectionRequest request, long readVersion) {
+        List<GivenProjection> givens = new ArrayList<>();
+        for (HeldProjection held : request.heldProjections()) {
+            long version = copy.getLastChangeVersion(held.projection(), readVersion);
+            if (held.baseVersion() <= version && version <= held.toVersion()) {
+                givens.add(new GivenProjection(held.projection(), version));
+            }
+        }
+        return givens;
+    }
+
+    private Encoded encodeRange(HistoryTable table, Range range, long readVersion, long toVersion) {
+        List<ColumnSchema> columns = range.projection().getColumnSchemas(catalog);
+        List<byte[]> chunks = HistoryTable.exportNetChanges(
+                database, table.getChangesSql(readVersion, toVersion), columns, Compression.COMPACT);
+        if (!range.isCopy()) {
+            return new Encoded(List.of(), chunks);
+        }
+        String copySql = HistoryTable.getCopySql(
+                table.getSnapshotSql(readVersion), range.fromVersion(), table.getChangesSql(readVersion, readVersion));
+        GivenColumns givenColumns = new GivenColumns(database, catalog);
+        range.givenProjections().forEach(given -> givenColumns.addColumn(given.projection(), table, readVersion));
+        return new Encoded(
+                givenColumns.encodeChunks(HistoryTable.exportNetChanges(database, copySql, columns, Compression.FAST)),
+                chunks);
     }
 }

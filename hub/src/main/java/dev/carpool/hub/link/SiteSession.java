@@ -44,6 +44,7 @@ final class SiteSession {
     private final Map<Long, PendingRequest> sentRequests = new LinkedHashMap<>();
     private final Window deltaWindow = new Window(Priority.DELTA);
     private final Window bulkWindow = new Window(Priority.BULK);
+    private final LinkMeter meter;
     private long nextRequestId;
     private long nextSequenceNumber;
     private long silentSinceNanos;
@@ -59,6 +60,7 @@ final class SiteSession {
         this.connection = connection;
         this.incarnation = incarnation;
         this.budget = budget;
+        this.meter = new LinkMeter(connection.getPeerName());
         this.resubmitter = resubmitter;
     }
 
@@ -82,6 +84,7 @@ final class SiteSession {
         }
         byte[] bytes =
                 codec.encode(requests.stream().map(PendingRequest::getRequest).toList());
+        LinkMeter.addPayload("requests", bytes.length);
         var _ = connection
                 .send(
                         LinkProtocol.REQUESTS,
@@ -93,6 +96,7 @@ final class SiteSession {
     /** Returns whether the request was outstanding on this connection. */
     boolean removeRequest(PendingRequest pending) {
         getWindow(pending).downloads.remove(pending);
+        updateMeter();
         return sentRequests.remove(pending.getRequestId(), pending);
     }
 
@@ -124,6 +128,7 @@ final class SiteSession {
                 }
             }
         }
+        updateMeter();
         resumeDownloads();
     }
 
@@ -172,6 +177,10 @@ final class SiteSession {
         return deltas;
     }
 
+    private void updateMeter() {
+        meter.setBusy(!deltaWindow.downloads.isEmpty() || !bulkWindow.downloads.isEmpty());
+    }
+
     private void closeOnError(@Nullable Throwable error) {
         if (error != null) {
             connection.close();
@@ -180,6 +189,7 @@ final class SiteSession {
 
     private void completeRequest(PendingRequest pending, byte[] payload) {
         removeRequest(pending);
+        LinkMeter.addReply(pending.getRequest(), payload.length);
         pending.complete(incarnation, payload);
     }
 
@@ -254,6 +264,7 @@ final class SiteSession {
                 if (segment == null) {
                     throw CarpoolException.from(Objects.requireNonNull(error));
                 }
+                meter.addSegment(segment.bytes().length);
                 download.addSegment(index, segment.bytes()).ifPresent(payload -> completeRequest(pending, payload));
             } catch (CarpoolException e) {
                 if (e.getCode() == ErrorCode.CONNECTION_FAILURE) {

@@ -1,6 +1,7 @@
 package dev.carpool.hub.link;
 
 import static dev.carpool.hub.link.TestingDefinitions.CATEGORY;
+import static dev.carpool.hub.link.TestingDefinitions.SUPPLIER;
 import static dev.carpool.hub.link.TestingDefinitions.groupSales;
 import static dev.carpool.hub.link.TestingLinkCluster.delete;
 import static dev.carpool.hub.link.TestingLinkCluster.upsert;
@@ -105,6 +106,31 @@ class ReferenceStoreTest {
         assertThat(copyBytes).isLessThan(PRODUCT_COUNT);
         assertThat(unchangedBytes).isLessThan(250);
         assertThat(changedBytes).isLessThan(250);
+    }
+
+    @Test
+    void aColumnThatAHeldColumnDeterminesCostsOnlyItsMapping() {
+        Random random = new Random(1);
+        int[] supplierIds = random.ints(PRODUCT_COUNT, 0, 100).toArray();
+        cluster.commit(
+                0,
+                IntStream.range(0, PRODUCT_COUNT)
+                        .mapToObj(id -> upsert("products", id, "c" + supplierIds[id] % 32, supplierIds[id], "name"))
+                        .toList());
+        // A copy starts 10 minutes before the version that is read, and only its first rows are predicted.
+        long version = cluster.commit(1, List.of(upsert("sales", 1, 1, 1, "2026-01-01", 3, "1.00")))
+                + Duration.ofMinutes(11).toNanos() / 1000;
+        AggregateDefinition bySupplier = groupSales(List.of(SUPPLIER));
+        cluster.getGateway(0)
+                .fetch(1, bySupplier, IntRanges.ALL, 0, version, List.of())
+                .join();
+        long later = cluster.commit(
+                0, List.of(upsert("products", 3, "moved", 7, "name"), delete("products", 4, null, null, null)));
+
+        // The categories alone take 5 bits a product.
+        assertThat(measureBytesToSite(0, later)).isLessThan(PRODUCT_COUNT / 5);
+        assertThat(fetchCategories(0, later).getFirst().getFirst()).isEqualTo("moved");
+        assertThat(fetchCategories(0, version).getFirst().getFirst()).isEqualTo("c" + supplierIds[3] % 32);
     }
 
     @Test

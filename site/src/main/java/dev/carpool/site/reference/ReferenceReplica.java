@@ -4,16 +4,23 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.storage.Database;
+import dev.carpool.storage.replica.GivenColumns;
 import dev.carpool.storage.replica.HistorySchema;
 import dev.carpool.storage.replica.HistoryTable;
+import dev.carpool.transport.protocol.LinkProtocol.GivenProjection;
+import dev.carpool.transport.protocol.LinkProtocol.HeldProjection;
 import dev.carpool.transport.protocol.LinkProtocol.ProjectionChanges;
 import dev.carpool.transport.protocol.LinkProtocol.ProjectionRequest;
 import dev.carpool.transport.protocol.ReferenceProjection;
 import dev.carpool.transport.protocol.TransferKey;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -21,6 +28,8 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A site's replica of the reference columns that its transfers look up. A request's stamp says when each column last
@@ -32,12 +41,16 @@ public final class ReferenceReplica {
 
     private static final long PRUNE_INTERVAL_MICROS = TimeUnit.HOURS.toMicros(1);
 
+    private static final int MAX_GIVEN_COLUMNS = 8;
+    private static final Logger LOG = LoggerFactory.getLogger(ReferenceReplica.class);
+
     private final Catalog catalog;
     private final Database database;
     private final HistorySchema schema;
     private final Executor databaseExecutor;
     private final LongSupplier oldestReadableVersion;
     private final Map<ReferenceProjection, Slot> slots = new ConcurrentHashMap<>();
+    private final Map<String, ReentrantLock> copyLocks = new ConcurrentHashMap<>();
 
     /** A projection that is known from baseVersion to toVersion. */
     private record Copy(long incarnation, HistoryTable table, long baseVersion, long toVersion) {
@@ -112,26 +125,86 @@ public final class ReferenceReplica {
 
         private Copy updateCopy(
                 @Nullable Copy copy, TransferKey key, Function<ProjectionRequest, ProjectionChanges> hub) {
+            if (copy != null) {
+                return readChanges(copy, key, hub, Map.of());
+            }
+            // The columns of a table are copied one at a time, so that each is predicted from those before it.
+            ReentrantLock copyLock = copyLocks.computeIfAbsent(projection.table(), _ -> new ReentrantLock(true));
+            copyLock.lock();
+            try {
+                return readChanges(null, key, hub, findOtherCopies(key.stamp().incarnation()));
+            } finally {
+                copyLock.unlock();
+            }
+        }
+
+        /** Returns copies of the table's other columns, in an order that lets sites share the hub's encoded chunks. */
+        private Map<ReferenceProjection, Copy> findOtherCopies(long incarnation) {
+            Map<ReferenceProjection, Copy> copies =
+                    new TreeMap<>(Comparator.comparing(other -> other.columns().toString()));
+            int keyLength = catalog.getTable(projection.table()).primaryKey().size();
+            slots.forEach((other, slot) -> {
+                Copy copy = slot.current;
+                if (keyLength > 0
+                        && other.table().equals(projection.table())
+                        && other.columns().size() > keyLength
+                        && !other.equals(projection)
+                        && copy != null
+                        && copy.incarnation() == incarnation
+                        && copies.size() < MAX_GIVEN_COLUMNS) {
+                    copies.put(other, copy);
+                }
+            });
+            return copies;
+        }
+
+        private Copy readChanges(
+                @Nullable Copy copy,
+                TransferKey key,
+                Function<ProjectionRequest, ProjectionChanges> hub,
+                Map<ReferenceProjection, Copy> otherCopies) {
             long incarnation = key.stamp().incarnation();
+            List<HeldProjection> held = new ArrayList<>();
+            otherCopies.forEach((other, otherCopy) ->
+                    held.add(new HeldProjection(other, otherCopy.baseVersion(), otherCopy.toVersion())));
             ProjectionChanges changes = hub.apply(new ProjectionRequest(
                     projection,
                     incarnation,
                     copy != null,
-                    copy != null ? copy.toVersion() : key.getEarlierVersion() - INITIAL_HISTORY_MICROS));
-            Copy updated = CompletableFuture.supplyAsync(
-                            () -> copy == null || changes.baseVersion() != 0
-                                    ? createCopy(incarnation, changes)
-                                    : extendCopy(copy, changes),
-                            databaseExecutor)
-                    .join();
+                    copy != null ? copy.toVersion() : key.getEarlierVersion() - INITIAL_HISTORY_MICROS,
+                    held));
+            Copy updated;
+            try {
+                updated = CompletableFuture.supplyAsync(
+                                () -> copy == null || changes.baseVersion() != 0
+                                        ? createCopy(incarnation, changes, otherCopies)
+                                        : extendCopy(copy, changes),
+                                databaseExecutor)
+                        .join();
+            } catch (CompletionException e) {
+                if (changes.givenProjections().isEmpty()) {
+                    throw e;
+                }
+                LOG.warn("Copying {} again, since the columns that predict it were pruned or replaced", projection, e);
+                return readChanges(copy, key, hub, Map.of());
+            }
             current = updated;
             return updated;
         }
 
-        private Copy createCopy(long incarnation, ProjectionChanges changes) {
+        private Copy createCopy(
+                long incarnation, ProjectionChanges changes, Map<ReferenceProjection, Copy> otherCopies) {
+            GivenColumns givenColumns = new GivenColumns(database, catalog);
+            for (GivenProjection given : changes.givenProjections()) {
+                HistoryTable otherTable = Objects.requireNonNull(otherCopies.get(given.projection()))
+                        .table();
+                givenColumns.addColumn(given.projection(), otherTable, given.version());
+            }
+            List<byte[]> chunks = new ArrayList<>(givenColumns.decodeChunks(changes.baseChunks()));
+            chunks.addAll(changes.chunks());
             HistoryTable table = database.callInTransaction(connection -> {
                 HistoryTable created = schema.createTable(connection, projection.getColumnSchemas(catalog));
-                created.applyChanges(connection, changes.chunks(), 0);
+                created.applyChanges(connection, chunks, 0);
                 return created;
             });
             Copy replaced = current;

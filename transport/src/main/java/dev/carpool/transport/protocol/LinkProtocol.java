@@ -66,14 +66,33 @@ public final class LinkProtocol {
      * Asks for a projection from fromVersion up to the hub's latest version.
      *
      * @param isIncremental whether the site holds the projection at fromVersion
+     * @param heldProjections other projections of the table that the site holds, from which a copy may be predicted
      */
     public record ProjectionRequest(
-            ReferenceProjection projection, long incarnation, boolean isIncremental, long fromVersion) {}
+            ReferenceProjection projection,
+            long incarnation,
+            boolean isIncremental,
+            long fromVersion,
+            List<HeldProjection> heldProjections) {}
+
+    /** A projection that a site can read at every version from baseVersion to toVersion. */
+    public record HeldProjection(ReferenceProjection projection, long baseVersion, long toVersion) {}
+
+    /** A projection at a version. */
+    public record GivenProjection(ReferenceProjection projection, long version) {}
 
     /**
      * Signed rows up to toVersion.
      *
      * @param baseVersion 0 for changes only; otherwise the rows are a complete copy that starts at this version
+     * @param givenProjections the columns of the site from which baseChunks are predicted
+     * @param baseChunks the rows of a copy at baseVersion, in the order of their keys
+     * @param chunks the later changes
      */
-    public record ProjectionChanges(long baseVersion, long toVersion, List<byte[]> chunks) {}
+    public record ProjectionChanges(
+            long baseVersion,
+            long toVersion,
+            List<GivenProjection> givenProjections,
+            List<byte[]> baseChunks,
+            List<byte[]> chunks) {}
 }

@@ -31,6 +31,7 @@ public final class RequestCodec {
     private final InternTable<ReferenceStamp> stamps = new InternTable<>(CAPACITY, this::writeStamp, this::readStamp);
     private final InternTable<VersionRange> versionRanges =
             new InternTable<>(CAPACITY, this::writeVersionRange, this::readVersionRange);
+    private final PacketCompressor compressor = new PacketCompressor();
     private long previousVersion;
     private long previousQueryId;
 
@@ -39,11 +40,11 @@ public final class RequestCodec {
     public byte[] encode(List<SiteRequest> requests) {
         WireWriter output = new WireWriter();
         requests.forEach(request -> writeRequest(output, request));
-        return output.toByteArray();
+        return compressor.compress(output.toByteArray());
     }
 
     public List<SiteRequest> decode(byte[] packet) {
-        return new WireReader(packet).readRemaining(this::readRequest);
+        return new WireReader(compressor.expand(packet)).readRemaining(this::readRequest);
     }
 
     private void writeRequest(WireWriter output, SiteRequest request) {

@@ -1,0 +1,69 @@
+package dev.carpool.storage.replica;
+
+import static dev.carpool.core.SqlText.quoteIdentifier;
+
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.ColumnSchema;
+import dev.carpool.storage.Database;
+import dev.carpool.transport.codec.ChunkCodec;
+import dev.carpool.transport.codec.ColumnVector;
+import dev.carpool.transport.codec.Compression;
+import dev.carpool.transport.protocol.ReferenceProjection;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+
+/**
+ * Columns of a reference table that a hub and a site both hold. They predict a further column, as a subcategory does its
+ * category. Rows are in the order of the primary key. A chunk's checksum fails if the two sides' columns differ.
+ */
+public final class GivenColumns {
+    private final Database database;
+    private final Catalog catalog;
+    private final List<ColumnVector> columns = new ArrayList<>();
+
+    public GivenColumns(Database database, Catalog catalog) {
+        this.database = database;
+        this.catalog = catalog;
+    }
+
+    /** Adds the ranks of the last column of a projection, whose other columns are the primary key. */
+    public void addColumn(ReferenceProjection projection, HistoryTable table, long version) {
+        List<String> sortKeys = new ArrayList<>();
+        for (ColumnSchema column : projection.getColumnSchemas(catalog)) {
+            sortKeys.add(column.type().toSortKeySql(quoteIdentifier(column.name())));
+        }
+        String sql = "SELECT dense_rank() OVER (ORDER BY %s) FROM %s ORDER BY %s"
+                .formatted(sortKeys.getLast(), table.getSnapshotSql(version), String.join(", ", sortKeys));
+        List<Long> ranks = database.call(connection -> Database.query(connection, sql, row -> row.getLong(1)));
+        columns.add(
+                ColumnVector.Longs.of(ranks.stream().mapToLong(Long::longValue).toArray()));
+    }
+
+    /** Converts the chunks of the table's rows to ones for a site link. */
+    public List<byte[]> encodeChunks(List<byte[]> chunks) {
+        return convertChunks(
+                chunks, (chunk, given) -> ChunkCodec.encode(ChunkCodec.decode(chunk), Compression.COMPACT, given));
+    }
+
+    /** The inverse of {@link #encodeChunks}. */
+    public List<byte[]> decodeChunks(List<byte[]> chunks) {
+        return convertChunks(
+                chunks, (chunk, given) -> ChunkCodec.encode(ChunkCodec.decode(chunk, given), Compression.FAST));
+    }
+
+    private List<byte[]> convertChunks(List<byte[]> chunks, BiFunction<byte[], List<ColumnVector>, byte[]> converter) {
+        List<byte[]> converted = new ArrayList<>();
+        int firstRow = 0;
+        for (byte[] chunk : chunks) {
+            int[] rows = IntStream.range(firstRow, firstRow + ChunkCodec.getRowCount(chunk))
+                    .toArray();
+            converted.add(converter.apply(
+                    chunk,
+                    columns.stream().map(column -> column.selectRows(rows)).toList()));
+            firstRow += rows.length;
+        }
+        return converted;
+    }
+}
