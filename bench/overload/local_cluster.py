@@ -9,6 +9,7 @@ import sys
 import time
 from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
+from typing import TextIO
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "faults"))
 
@@ -80,9 +81,19 @@ class LocalCluster(ClusterHandle):
         subprocess.run([str(self.carpool), "workload", "--workload=cold-burst", *options], check=True)
         return [json.loads(line)["sql"] for line in trace_file.read_text().splitlines()[1:]]
 
-    def start_replay(self, *options: str) -> subprocess.Popen[bytes]:
+    def start_replay(self, *options: str, output: TextIO | None = None) -> subprocess.Popen[bytes]:
         command = [str(self.carpool), "replay", f"--cluster={self.cluster_file}", f"--data={self.data_directory}"]
-        return subprocess.Popen([*command, *options])
+        return subprocess.Popen([*command, *options], stdout=output)
+
+    def replay_workload(self, workload: str, *options: str) -> tuple[bool, Json]:
+        """Returns whether the history check passed, and the report. The replay's text goes to standard error."""
+        report_file = self.directory / f"{workload}.json"
+        report_file.unlink(missing_ok=True)
+        replay = self.start_replay(f"--workload={workload}", f"--report={report_file}", *options, output=sys.stderr)
+        return replay.wait() == 0, json.loads(report_file.read_text())
+
+    def get_cpu_seconds_by_node(self) -> dict[str, float]:
+        return {node["name"]: self.get_cpu_seconds(node["name"]) for node in self.get_nodes()}
 
     def get_nodes(self, role: str | None = None) -> list[Json]:
         return [self.get_node(name) for name in self.get_names(role)]

@@ -4,6 +4,7 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -27,6 +28,7 @@ import picocli.CommandLine.ScopeType;
             ReplayCommand.class,
             SimulateCommand.class,
             StatusCommand.class,
+            TrainCommand.class,
             WanCommand.class,
             WorkloadCommand.class,
         })
@@ -34,19 +36,28 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
+        if (arguments.length == 3 && arguments[0].equals("node") && arguments[1].equals("--config")) {
+            // The usual command line of a node needs no parser, whose reflection over all commands loads hundreds of
+            // classes.
+            try {
+                NodeCommand.runNode(Path.of(arguments[2]));
+            } catch (Exception | Error e) {
+                System.exit(reportError(e));
+            }
+        }
         System.exit(new CommandLine(new Main())
                 .setExpandAtFiles(false)
-                .setExecutionExceptionHandler(Main::reportError)
+                .setExecutionExceptionHandler((error, _, _) -> reportError(error))
                 .execute(arguments));
     }
 
-    private static int reportError(Exception error, CommandLine command, CommandLine.ParseResult arguments) {
+    private static int reportError(Throwable error) {
         switch (error) {
             case CarpoolException expected
             when expected.getCode() != ErrorCode.INTERNAL_ERROR ->
-                command.getErr().println("Error: " + expected.getMessage());
-            case IOException _, UncheckedIOException _ -> command.getErr().println("Error: " + error);
-            default -> error.printStackTrace(command.getErr());
+                System.err.println("Error: " + expected.getMessage());
+            case IOException _, UncheckedIOException _ -> System.err.println("Error: " + error);
+            default -> error.printStackTrace(System.err);
         }
         return 1;
     }

@@ -3,6 +3,7 @@ package dev.carpool.cli;
 import dev.carpool.cli.cluster.NodeFile;
 import dev.carpool.core.Node;
 import dev.carpool.core.config.NodeConfig;
+import dev.carpool.core.config.Role;
 import dev.carpool.gateway.CoordinatorNode;
 import dev.carpool.hub.HubNode;
 import dev.carpool.site.SiteNode;
@@ -12,6 +13,7 @@ import dev.carpool.transport.security.TlsContexts;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Metrics;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -31,7 +33,12 @@ final class NodeCommand implements Callable<Integer> {
     private Path configFile = Path.of("");
 
     @Override
-    public Integer call() throws Exception {
+    public Integer call() throws IOException, InterruptedException {
+        return runNode(configFile);
+    }
+
+    /** Never returns normally. */
+    static int runNode(Path configFile) throws IOException, InterruptedException {
         NodeConfig config = NodeFile.read(configFile);
         TlsContexts.checkNodeName(config.tls(), config.name());
         NodeSupervisor supervisor = new NodeSupervisor(
@@ -40,9 +47,13 @@ final class NodeCommand implements Callable<Integer> {
                 () -> config.dataDirectory().toFile().getUsableSpace() >= MIN_FREE_MIB << 20,
                 System.nanoTime());
         Runtime.getRuntime().addShutdownHook(new Thread(supervisor::close));
+        IdleCollector collector = new IdleCollector(NodeMetrics::getCpuTime, System::gc, System.nanoTime());
         while (true) {
             Thread.sleep(CHECK_INTERVAL);
             supervisor.checkNode(System.nanoTime());
+            if (config.role() == Role.SITE) {
+                collector.collectIfIdle(System.nanoTime());
+            }
         }
     }
 

@@ -21,11 +21,14 @@ final class NodeMetrics {
                 .register(Metrics.globalRegistry);
         Gauge.builder("carpool.heap.max.bytes", runtime::maxMemory).register(Metrics.globalRegistry);
         Gauge.builder("carpool.disk.free.bytes", directory::getUsableSpace).register(Metrics.globalRegistry);
-        FunctionCounter.builder("process.cpu.seconds", ProcessHandle.current(), NodeMetrics::getCpuSeconds)
+        FunctionCounter.builder(
+                        "process.cpu.seconds",
+                        ProcessHandle.current(),
+                        _ -> (double) getCpuTime().toMillis() / 1000)
                 .register(Metrics.globalRegistry);
     }
 
-    private static double getCpuSeconds(ProcessHandle process) {
-        return (double) process.info().totalCpuDuration().orElse(Duration.ZERO).toMillis() / 1000;
+    static Duration getCpuTime() {
+        return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
     }
 }

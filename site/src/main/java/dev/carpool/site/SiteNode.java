@@ -80,7 +80,8 @@ public final class SiteNode implements Node {
     private void openResources(NodeConfig config) {
         Routes routes = new Routes().addMetrics();
         Database database = register(Database.open(getDatabaseOptions(config)));
-
+        // Otherwise DuckDB returns freed memory only during later allocations, of which an idle site has none.
+        database.execute("SET allocator_background_threads = true");
         database.run(PostgresFunctions::install);
         SiteSource source = register(config.settings()
                 .find("source." + config.siteId())

@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** A cluster whose nodes are processes on this machine, listening on loopback. */
@@ -33,9 +34,16 @@ public final class LocalCluster {
 
     private final ClusterDirectory directory;
     private final Consumer<String> progress;
+    private final Function<Node, String> javaOptions;
     private final WanNamespace wan;
 
     public LocalCluster(Path directory, Consumer<String> progress) {
+        this(directory, progress, _ -> "");
+    }
+
+    /** javaOptions returns additional options of a node's JVM, separated by spaces. */
+    LocalCluster(Path directory, Consumer<String> progress, Function<Node, String> javaOptions) {
+        this.javaOptions = javaOptions;
         this.directory = new ClusterDirectory(directory);
         this.progress = progress;
         wan = new WanNamespace(this.directory);
@@ -227,12 +235,13 @@ public final class LocalCluster {
 
     private ProcessHandle launch(Node node, List<String> wrapper) throws IOException {
         // The user's options come last, so they override the limit.
-        String javaOptions = "CARPOOL_JAVA_OPTIONS=-Xmx%dm %s"
+        String variable = "CARPOOL_JAVA_OPTIONS=-Xmx%dm %s %s"
                 .formatted(
                         HeapLimits.computeHeapMib(readClusterFile(), node),
+                        javaOptions.apply(node),
                         System.getenv().getOrDefault("CARPOOL_JAVA_OPTIONS", ""));
         Process process = Processes.start(
-                Stream.concat(wrapper.stream(), Stream.of("env", javaOptions)).toList(),
+                Stream.concat(wrapper.stream(), Stream.of("env", variable)).toList(),
                 List.of("node", "--config", directory.getNodeFile(node.name()).toString()),
                 getLogFile(node));
         directory.updateClusterFile(cluster -> cluster.withPids(Map.of(node.name(), process.pid())));
@@ -255,11 +264,11 @@ public final class LocalCluster {
                 .toList();
     }
 
-    private Optional<ProcessHandle> findProcess(Node node) {
+    Optional<ProcessHandle> findProcess(Node node) {
         return Processes.find(node.pid(), directory.getNodeFile(node.name()));
     }
 
-    private Path getLogFile(Node node) {
+    Path getLogFile(Node node) {
         return directory.resolve("logs").resolve(node.name() + ".log");
     }
 }

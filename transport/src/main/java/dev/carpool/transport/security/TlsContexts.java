@@ -31,18 +31,13 @@ public final class TlsContexts {
 
     /** For HTTPS and the PostgreSQL protocol, whose clients present no certificate. */
     public static SslContext createServerContext(TlsFiles files) {
-        return buildContext(
-                files,
-                () -> SslContextBuilder.forServer(
-                        files.certificateFile().toFile(), files.keyFile().toFile()));
+        return buildContext(files, () -> createServerBuilder(files));
     }
 
     public static SslContext createMutualServerContext(TlsFiles files) {
         return buildContext(
                 files,
-                () -> SslContextBuilder.forServer(
-                                files.certificateFile().toFile(),
-                                files.keyFile().toFile())
+                () -> createServerBuilder(files)
                         .trustManager(files.caFile().toFile())
                         .clientAuth(ClientAuth.REQUIRE)
                         .protocols(NODE_PROTOCOL));
@@ -52,10 +47,7 @@ public final class TlsContexts {
     public static SslContext createMutualClientContext(TlsFiles files) {
         return buildContext(
                 files,
-                () -> SslContextBuilder.forClient()
-                        .keyManager(
-                                files.certificateFile().toFile(),
-                                files.keyFile().toFile())
+                () -> createClientBuilder(files)
                         .trustManager(files.caFile().toFile())
                         .endpointIdentificationAlgorithm(null)
                         .protocols(NODE_PROTOCOL));
@@ -99,6 +91,21 @@ public final class TlsContexts {
                         .map(attribute -> attribute.getValue().toString())
                         .findFirst()
                         .orElseThrow(() -> new SSLPeerUnverifiedException("Certificate subject has no CN: " + subject));
+    }
+
+    private static SslContextBuilder createServerBuilder(TlsFiles files) {
+        return NodeKey.read(files)
+                .map(key -> SslContextBuilder.forServer(key.privateKey(), key.certificates()))
+                .orElseGet(() -> SslContextBuilder.forServer(
+                        files.certificateFile().toFile(), files.keyFile().toFile()));
+    }
+
+    private static SslContextBuilder createClientBuilder(TlsFiles files) {
+        SslContextBuilder builder = SslContextBuilder.forClient();
+        return NodeKey.read(files)
+                .map(key -> builder.keyManager(key.privateKey(), key.certificates()))
+                .orElseGet(() -> builder.keyManager(
+                        files.certificateFile().toFile(), files.keyFile().toFile()));
     }
 
     private static SslContext buildContext(Object source, Supplier<SslContextBuilder> builder) {
