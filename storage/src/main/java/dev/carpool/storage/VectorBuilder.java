@@ -38,9 +38,10 @@ final class VectorBuilder {
                 texts.add(nulls.get(index) ? null : Long.toString(values[index]));
             }
         }
-        TextCache cache = layout.isText() ? new TextCache(vector) : null;
+        TextReader reader = layout.isText() ? new TextReader(vector) : null;
         for (; row < rowCount; row++) {
-            String text = vector.isNull(row) ? null : cache != null ? cache.getText(row) : readDecimalText(vector, row);
+            String text =
+                    vector.isNull(row) ? null : reader != null ? reader.readText(row) : readDecimalText(vector, row);
             texts.add(text);
             textLength += text == null ? 0 : text.length();
         }
@@ -105,38 +106,6 @@ final class VectorBuilder {
                     default -> data.getLong(row * width);
                 };
             }
-        }
-    }
-
-    /**
-     * Creates one String for the equal entries of a vector. An entry has 16 bytes: the length, and either the text or its
-     * prefix and address. Equal entries are equal texts, and the values of a dictionary-compressed column repeat them.
-     */
-    private static final class TextCache {
-        private static final int SLOT_BITS = 6;
-
-        private final DuckDBReadableVector vector;
-        private final ByteBuffer data;
-        private final long[] entries = new long[2 << SLOT_BITS];
-        private final @Nullable String[] texts = new String[1 << SLOT_BITS];
-
-        TextCache(DuckDBReadableVector vector) {
-            this.vector = vector;
-            this.data = VectorLayout.getData(vector);
-        }
-
-        String getText(int row) {
-            long head = data.getLong(row * VectorLayout.WIDE);
-            long tail = data.getLong(row * VectorLayout.WIDE + Long.BYTES);
-            int slot = (int) ((head + tail) * 0x9E3779B97F4A7C15L >>> (Long.SIZE - SLOT_BITS));
-            String text = texts[slot];
-            if (text == null || entries[2 * slot] != head || entries[2 * slot + 1] != tail) {
-                text = vector.getString(row);
-                texts[slot] = text;
-                entries[2 * slot] = head;
-                entries[2 * slot + 1] = tail;
-            }
-            return text;
         }
     }
 }

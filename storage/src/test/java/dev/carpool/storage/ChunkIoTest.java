@@ -144,6 +144,20 @@ class ChunkIoTest {
     }
 
     @Test
+    void repeatedTextsThatDifferInOneCharacterStayDistinct() {
+        String sql = "SELECT repeat('a', i % 23) || (i % 3) || repeat('é', i % 7) FROM range(5000) r(i)";
+        try (Database texts = Database.openInMemory()) {
+            List<String> actual = new ArrayList<>();
+            texts.run(connection -> ChunkIo.exportBatches(connection, sql, List.of(SqlType.TEXT), batch -> {
+                var column = (ColumnVector.Texts) batch.columns().getFirst();
+                IntStream.range(0, column.size()).forEach(row -> actual.add(column.get(row)));
+            }));
+
+            assertThat(actual).isEqualTo(texts.query(sql, row -> row.getString(1)));
+        }
+    }
+
+    @Test
     void failureAfterTheFirstRowsFailsTheExport() {
         String sql = "SELECT CASE WHEN i = 3000000 THEN error('late failure') ELSE i END FROM range(4000000) r(i)";
         assertThatThrownBy(() -> ChunkIo.export(connection, sql, List.of(SqlType.BIGINT)))

@@ -35,12 +35,12 @@ final class PreaggregateSelector {
     static final double MAX_SIZE_RATIO = 0.45;
 
     private static final double MAX_TOTAL_SIZE_RATIO = 0.7;
-    private static final int MAX_COUNT = 7;
+    private static final int MAX_COUNT = 8;
     private static final int MAX_DIMENSIONS = 10;
     private static final int MAX_MEASURES = 12;
     private static final int MAX_SMALL_DISTINCT_COUNT = 32;
     private static final double MAX_INTEGER_MEASURE_BITS = 10;
-    private static final double MIN_SAVED_RATIO = 0.002;
+    private static final double MIN_SAVED_RATIO = 0.005;
 
     private final Catalog catalog;
     private final TableSchema table;
@@ -55,7 +55,7 @@ final class PreaggregateSelector {
         /** A column or coarsening with few values. */
         SMALL(0.5),
         HOUR(0.5),
-        OTHER(0.1);
+        OTHER(0.25);
 
         private final double weight;
 

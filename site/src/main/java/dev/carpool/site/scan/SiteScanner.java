@@ -36,8 +36,8 @@ import org.duckdb.DuckDBConnection;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Computes aggregate transfers: in batches that share passes where that is possible, and otherwise one by one in SQL. */
-public final class SiteScanner {
+/** Computes transfers from a site's pre-aggregates, rows and changes. It is thread-safe. */
+public final class SiteScanner implements TaskScanner {
     private static final Logger LOG = LoggerFactory.getLogger(SiteScanner.class);
 
     private final Database database;
@@ -92,6 +92,7 @@ public final class SiteScanner {
         }
     }
 
+    @Override
     public ScanRoute findRoute(long incarnation, TransferKey key) {
         return router.findRoute(incarnation, key);
     }
@@ -105,10 +106,7 @@ public final class SiteScanner {
         return scanner.getChangedDates(reader, earlierVersion, laterVersion);
     }
 
-    /**
-     * Completes the tasks that shared passes can compute. The caller passes the others to {@link #scanAlone}, also if this
-     * throws: a pass reads rows that a task's own predicate excludes, so its error is not that task's.
-     */
+    @Override
     public void scanBatch(DuckDBConnection connection, Batch batch, List<ScanTask> tasks) {
         TransferKey first = tasks.getFirst().getKey();
         if (tasks.size() == 1
@@ -146,7 +144,7 @@ public final class SiteScanner {
         }
     }
 
-    /** Completes a task, or throws its error. */
+    @Override
     public void scanAlone(DuckDBConnection connection, ScanTask task) {
         TransferKey key = task.getKey();
         try (StoreReader reader = openReader(store, key.getEarlierVersion(), task.getIncarnation())) {

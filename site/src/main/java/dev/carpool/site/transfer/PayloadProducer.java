@@ -30,7 +30,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Supplier;
 
@@ -84,8 +83,9 @@ final class PayloadProducer {
                         Runtime.getRuntime().maxMemory() / 4 / pools.getScanThreadCount(),
                         Runtime.getRuntime().maxMemory() / 3));
         this.replica = new ReferenceReplica(catalog, database, pools.getChangeExecutor(), store::getOldestVersion);
-        ReadWriteLock statementLock = new ReentrantReadWriteLock();
-        this.diffQueue = new ScanQueue(database, statementLock, scanner, spool, pools.getDiffExecutor(), 1);
+        ScanQueue.Context context =
+                new ScanQueue.Context(database, new ReentrantReadWriteLock(), scanner, spool, System::nanoTime);
+        this.diffQueue = new ScanQueue(context, pools.getDiffExecutor(), 1);
         this.scanQueue = new ScanQueue(
                 database, statementLock, scanner, spool, pools.getScanExecutor(), pools.getScanThreadCount());
     }

@@ -5,7 +5,7 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.site.reference.ReferenceView;
 import dev.carpool.site.scan.ScanRoute;
 import dev.carpool.site.scan.ScanTask;
-import dev.carpool.site.scan.SiteScanner;
+import dev.carpool.site.scan.TaskScanner;
 import dev.carpool.site.transfer.Spool.Payload;
 import dev.carpool.storage.ConnectionInterrupter;
 import dev.carpool.storage.Database;
@@ -30,6 +30,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,17 +51,22 @@ final class ScanQueue {
 
     private final Database database;
     private final ReadWriteLock statementLock;
-    private final SiteScanner scanner;
+    private final TaskScanner scanner;
     private final Spool spool;
     private final Executor executor;
     private final int maxWorkerCount;
-    private final long startNanos = System.nanoTime();
+    private final LongSupplier nanoClock;
+    private final long createdAtNanos;
     private final Map<SpoolKey, Task> tasksByKey = new HashMap<>();
     private final NavigableSet<Task> queuedTasks = new TreeSet<>(
             Comparator.<Task>comparingLong(task -> task.deadlineNanos).thenComparingLong(task -> task.sequenceNumber));
     private final Set<Run> runs = new HashSet<>();
     private int workerCount;
     private long taskCount;
+
+    /** What the queues of one site share. Each SQL scan holds {@code statementLock}, normally for reading. */
+    record Context(
+            Database database, ReadWriteLock statementLock, TaskScanner scanner, Spool spool, LongSupplier nanoClock) {}
 
     /** Identifies the payload of a transfer. */
     record SpoolKey(long incarnation, TransferKey transfer) {}
@@ -70,26 +76,23 @@ final class ScanQueue {
         final List<Task> tasks;
         final ScanRoute route;
         final CompletableFuture<Boolean> interruption = new CompletableFuture<>();
-        long requiredAtNanos = System.nanoTime();
+        long requiredAtNanos;
 
-        Run(List<Task> tasks) {
+        Run(List<Task> tasks, long nowNanos) {
+            this.requiredAtNanos = nowNanos;
             this.tasks = tasks;
             this.route = tasks.getFirst().route;
         }
     }
 
-    /** {@code executor} must be able to run {@code maxWorkerCount} workers at once. The queues of one database share {@code statementLock}. */
-    ScanQueue(
-            Database database,
-            ReadWriteLock statementLock,
-            SiteScanner scanner,
-            Spool spool,
-            Executor executor,
-            int maxWorkerCount) {
-        this.statementLock = statementLock;
-        this.database = database;
-        this.scanner = scanner;
-        this.spool = spool;
+    /** {@code executor} must be able to run {@code maxWorkerCount} workers at once. */
+    ScanQueue(Context context, Executor executor, int maxWorkerCount) {
+        this.database = context.database();
+        this.statementLock = context.statementLock();
+        this.scanner = context.scanner();
+        this.spool = context.spool();
+        this.nanoClock = context.nanoClock();
+        this.createdAtNanos = nanoClock.getAsLong();
         this.executor = executor;
         this.maxWorkerCount = maxWorkerCount;
     }
@@ -104,7 +107,8 @@ final class ScanQueue {
         synchronized (this) {
             Task task = tasksByKey.get(key);
             if (task == null) {
-                task = new Task(key, references, route, System.nanoTime() - startNanos + delayNanos, taskCount++);
+                task = new Task(
+                        key, references, route, nanoClock.getAsLong() - createdAtNanos + delayNanos, taskCount++);
                 tasksByKey.put(key, task);
                 queuedTasks.add(task);
             }
@@ -116,7 +120,7 @@ final class ScanQueue {
 
     /** Interrupts each run whose unfinished tasks have had no requester for a while. */
     synchronized void interruptAbandonedRuns() {
-        long now = System.nanoTime();
+        long now = nanoClock.getAsLong();
         for (Run run : runs) {
             if (run.tasks.stream().anyMatch(task -> !task.payload.isDone() && !task.isAbandoned())) {
                 run.requiredAtNanos = now;
@@ -213,12 +217,12 @@ final class ScanQueue {
                 if (task.isAbandoned()) {
                     task.cancel();
                 } else {
-                    task.startNanos = System.nanoTime();
+                    task.startNanos = nanoClock.getAsLong();
                     tasks.add(task);
                 }
             }
             if (!tasks.isEmpty()) {
-                Run run = new Run(tasks);
+                Run run = new Run(tasks, nanoClock.getAsLong());
                 runs.add(run);
                 return run;
             }
@@ -284,7 +288,7 @@ final class ScanQueue {
                         frame.writeBytes(chunk);
                         output.accept(frame.toByteArray());
                     }));
-            long elapsedNanos = System.nanoTime() - startNanos;
+            long elapsedNanos = nanoClock.getAsLong() - startNanos;
             Metrics.timer("carpool.site.scan", "kind", getKey().isDiff() ? "diff" : "full")
                     .record(elapsedNanos, TimeUnit.NANOSECONDS);
             LOG.debug(

@@ -1,0 +1,158 @@
+package dev.carpool.site.transfer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.Source;
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.site.reference.ReferenceView;
+import dev.carpool.site.scan.ScanRoute;
+import dev.carpool.site.scan.ScanTask;
+import dev.carpool.site.scan.TaskScanner;
+import dev.carpool.storage.Database;
+import dev.carpool.transport.protocol.TransferKey;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.IntConsumer;
+import org.duckdb.DuckDBConnection;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the queue's workers on the test's thread, with a simulated clock. A task's date is its id. */
+class ScanQueueTest implements TaskScanner {
+    private static final Source SOURCE = new Source.Table("sales");
+    private static final ScanRoute LIGHT = new ScanRoute(null, 0, false);
+    private static final ScanRoute HEAVY = new ScanRoute(null, 1_000_000_000, true);
+    private static final ScanRoute SHARED = new ScanRoute(
+            new ScanRoute.Batch(new ScanRoute.Scope(1, 0, SOURCE), 0, 1, new ScanRoute.Input.Cells(1)), 0, false);
+
+    private final Database database = Database.openInMemory();
+    private final ReentrantReadWriteLock statementLock = new ReentrantReadWriteLock();
+    private final Queue<Runnable> workers = new ArrayDeque<>();
+    private final Map<Integer, ScanRoute> routes = new HashMap<>();
+    private final List<List<Integer>> runs = new ArrayList<>();
+    private IntConsumer onScan = _ -> {};
+    private long nowNanos;
+    private ScanQueue queue;
+
+    @BeforeEach
+    void createQueue(@TempDir Path directory) {
+        Spool spool =
+                new Spool(directory, new Spool.Limits(1 << 20, 1 << 20, Duration.ofHours(1)), InstantSource.system());
+        queue = new ScanQueue(
+                new ScanQueue.Context(database, statementLock, this, spool, () -> nowNanos), workers::add, 2);
+    }
+
+    @AfterEach
+    void closeDatabase() {
+        database.close();
+    }
+
+    @Test
+    void cheapTasksOvertakeAHeavyOneForABoundedTime() {
+        onScan = id -> {
+            nowNanos += TimeUnit.SECONDS.toNanos(1);
+            if (id > 0 && id < 200) {
+                var _ = submit(id + 1, LIGHT);
+            }
+        };
+        var _ = submit(0, HEAVY);
+        var _ = submit(1, LIGHT);
+        workers.remove().run();
+
+        assertThat(runs.indexOf(List.of(0))).isBetween(1, 31);
+    }
+
+    @Test
+    void heavyTasksLeaveAWorkerToLightOnes() {
+        onScan = id -> {
+            if (id == 0) {
+                nowNanos += TimeUnit.HOURS.toNanos(1);
+                var _ = submit(2, LIGHT);
+                workers.remove().run();
+            }
+        };
+        var _ = submit(0, HEAVY);
+        var _ = submit(1, HEAVY);
+        workers.remove().run();
+
+        assertThat(runs).containsExactly(List.of(0), List.of(2), List.of(1));
+    }
+
+    @Test
+    void failedPassRunsItsTasksAloneAndFailsOnlyTheCause() {
+        onScan = id -> {
+            if (id == 1) {
+                throw new CarpoolException(ErrorCode.DIVISION_BY_ZERO, "division by zero");
+            }
+        };
+        List<CompletableFuture<Spool.Payload>> payloads =
+                List.of(submit(0, SHARED), submit(1, SHARED), submit(2, SHARED), submit(2, SHARED));
+        workers.remove().run();
+
+        assertThat(runs).containsExactly(List.of(0, 1, 2), List.of(1), List.of(2));
+        assertThat(payloads).allMatch(CompletableFuture::isDone);
+        assertThat(payloads.stream().map(CompletableFuture::isCompletedExceptionally))
+                .containsExactly(false, true, false, false);
+    }
+
+    @Test
+    void statementThatRunsOutOfMemoryIsRepeatedExclusively() {
+        onScan = _ -> {
+            if (!statementLock.isWriteLocked()) {
+                throw new CarpoolException(ErrorCode.OUT_OF_MEMORY, "out of memory");
+            }
+        };
+        CompletableFuture<Spool.Payload> payload = submit(0, HEAVY);
+        workers.remove().run();
+
+        assertThat(payload).isCompleted();
+        assertThat(runs).hasSize(2);
+    }
+
+    @Override
+    public ScanRoute findRoute(long incarnation, TransferKey key) {
+        return routes.get(key.dates().getStart(0));
+    }
+
+    @Override
+    public void scanBatch(DuckDBConnection connection, ScanRoute.Batch batch, List<ScanTask> tasks) {
+        runs.add(tasks.stream().map(task -> task.getKey().dates().getStart(0)).toList());
+        for (ScanTask task : tasks) {
+            onScan.accept(task.getKey().dates().getStart(0));
+            task.complete(_ -> {});
+        }
+    }
+
+    @Override
+    public void scanAlone(DuckDBConnection connection, ScanTask task) {
+        scanBatch(connection, SHARED.batch(), List.of(task));
+    }
+
+    private CompletableFuture<Spool.Payload> submit(int id, ScanRoute route) {
+        routes.put(id, route);
+        TransferKey key = new TransferKey(
+                new AggregateDefinition(SOURCE, List.of(), List.of(), List.of()),
+                IntRanges.of(id),
+                0,
+                1,
+                TransferKey.ReferenceStamp.NONE);
+        return queue.submit(
+                new ScanQueue.SpoolKey(1, key), new ReferenceView(new Catalog(List.of()), List.of()), 1, () -> false);
+    }
+}
