@@ -37,7 +37,7 @@ final class TextReader {
         long tail = data.getLong(offset + Long.BYTES);
         boolean isInline = length <= MAX_INLINE_LENGTH;
         long hash = head + (isInline ? tail : readWord(tail + length - Long.BYTES));
-        int slot = (int) (hash * 0x9E3779B97F4A7C15L >>> (Long.SIZE - SLOT_BITS));
+        int slot = (int) ((hash * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - SLOT_BITS));
         String text = texts[slot];
         if (text == null
                 || heads[slot] != head

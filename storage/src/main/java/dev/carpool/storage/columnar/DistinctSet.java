@@ -69,13 +69,13 @@ final class DistinctSet {
                 flags[row] = 0;
                 continue;
             }
-            long key = prefixes[row] << Integer.SIZE | toUnsignedInt(value >> WORD_BITS);
+            long key = (prefixes[row] << Integer.SIZE) | toUnsignedInt(value >> WORD_BITS);
             if (key != previousKey) {
                 word = wordIndex.add(key);
                 previousKey = key;
             }
             // A shift of a long uses only the low 6 bits of its distance.
-            flags[row] = ~words[word] >>> value & 1;
+            flags[row] = (~words[word] >>> value) & 1;
             words[word] |= 1L << value;
         }
     }
