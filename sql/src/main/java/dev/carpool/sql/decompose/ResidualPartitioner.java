@@ -7,6 +7,7 @@ import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.core.query.PartitionedResidual;
+import dev.carpool.sql.function.Casts;
 import dev.carpool.sql.function.Literals;
 import dev.carpool.sql.plan.Relation;
 import dev.carpool.sql.plan.Relation.Aggregate;
@@ -222,7 +223,7 @@ public final class ResidualPartitioner {
         return values.stream()
                 .map(value -> ignoresNull ? CaseBranch.findOnlyNonNull(value).result() : value)
                 .filter(value -> !(ignoresNull && Literals.isNull(value)))
-                .map(Predicates::removeWidening)
+                .map(Casts::removeWidening)
                 .toList();
     }
 

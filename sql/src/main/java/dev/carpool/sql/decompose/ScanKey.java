@@ -3,6 +3,7 @@ package dev.carpool.sql.decompose;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expressions;
+import dev.carpool.sql.function.Casts;
 import dev.carpool.sql.plan.Relation;
 import dev.carpool.sql.plan.Relation.Aggregate;
 import dev.carpool.sql.plan.Relation.Apply;
@@ -29,7 +30,7 @@ record ScanKey(Scan scan, Expression value) {
         }
         return switch (relation) {
             case Scan scan ->
-                Optional.of(new ScanKey(scan, Predicates.removeWidening(value)))
+                Optional.of(new ScanKey(scan, Casts.removeWidening(value)))
                         .filter(key -> Relations.readsSiteTable(scan, catalog)
                                 && !Expressions.canFail(value)
                                 && Predicates.usesAny(value, scan.getOutput())

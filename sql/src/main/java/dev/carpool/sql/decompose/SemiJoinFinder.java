@@ -6,6 +6,7 @@ import dev.carpool.core.expression.Expression.Call;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.core.query.Reduction;
+import dev.carpool.sql.function.Casts;
 import dev.carpool.sql.plan.Relation;
 import dev.carpool.sql.plan.Relation.Aggregate;
 import dev.carpool.sql.plan.Relation.Apply;
@@ -116,8 +117,8 @@ final class SemiJoinFinder {
     private void addReductions(Relation target, Relation source, List<Expression> conjuncts, boolean keepsNull) {
         for (Expression conjunct : conjuncts) {
             if (conjunct instanceof Call call && MIRRORED_OPERATORS.containsKey(call.name())) {
-                Expression left = Predicates.removeWidening(call.arguments().getFirst());
-                Expression right = Predicates.removeWidening(call.arguments().getLast());
+                Expression left = Casts.removeWidening(call.arguments().getFirst());
+                Expression right = Casts.removeWidening(call.arguments().getLast());
                 String mirrored = Objects.requireNonNull(MIRRORED_OPERATORS.get(call.name()));
                 addReduction(target, source, new Comparison(left, call.name(), right), keepsNull);
                 addReduction(target, source, new Comparison(right, mirrored, left), keepsNull);

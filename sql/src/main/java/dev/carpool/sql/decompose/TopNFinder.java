@@ -9,6 +9,7 @@ import dev.carpool.core.expression.Expression.Literal;
 import dev.carpool.core.expression.Expressions;
 import dev.carpool.core.query.KeySet;
 import dev.carpool.core.query.Reduction;
+import dev.carpool.sql.function.Casts;
 import dev.carpool.sql.function.ExpressionFactory;
 import dev.carpool.sql.plan.Relation;
 import dev.carpool.sql.plan.Relation.Aggregate;
@@ -152,7 +153,7 @@ final class TopNFinder {
     /** Returns whether the value is an exact sum or difference of calls, which it adds to terms. */
     private static boolean collectTerms(
             Expression original, boolean isNegated, List<AggregateCall> calls, List<Term> terms) {
-        Expression value = Predicates.removeWidening(original);
+        Expression value = Casts.removeWidening(original);
         if (!value.type().isExactNumber()) {
             return false;
         }

@@ -63,7 +63,7 @@ public final class ValueDictionary {
                             recentCodes[slot] = addNumber(value) + 1;
                             recentNumbers[slot] = value;
                         }
-                        codes[row] = recentCodes[slot] - 1;
+                        codes[row] = recentCodes[slot] - 1L;
                     }
                 }
             }
