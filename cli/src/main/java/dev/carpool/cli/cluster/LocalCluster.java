@@ -7,6 +7,7 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.config.SiteLink;
 import dev.carpool.site.postgres.PostgresSource;
+import dev.carpool.site.preaggregate.PreaggregateMaintenance;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -154,14 +155,17 @@ public final class LocalCluster {
             Node node = entry.getKey();
             findUnhealthyReason(client, node, entry.getValue())
                     .ifPresentOrElse(
-                            reason -> pending.add(new Pending(
-                                    node.name(),
-                                    reason,
-                                    reason.equals(ClusterClient.STARTING) || PostgresSource.isCopying(reason))),
+                            reason -> pending.add(new Pending(node.name(), reason, isWorking(reason))),
                             () -> starting.remove(node));
         }
         pending.sort(Comparator.comparing(Pending::name));
         return pending;
+    }
+
+    private static boolean isWorking(String unhealthyReason) {
+        return unhealthyReason.equals(ClusterClient.STARTING)
+                || unhealthyReason.equals(PreaggregateMaintenance.BUILDING_REASON)
+                || PostgresSource.isCopying(unhealthyReason);
     }
 
     /** Starts one node. It returns when the node is healthy, or reports why it is not and leaves it running. */

@@ -29,6 +29,8 @@ import org.slf4j.LoggerFactory;
 
 /** Selects, builds, advances, compacts and drops a site's pre-aggregates. One thread at a time calls {@link #run}. */
 public final class PreaggregateMaintenance implements AutoCloseable {
+    public static final String BUILDING_REASON = "The site is building its pre-aggregates";
+
     private static final Logger LOG = LoggerFactory.getLogger(PreaggregateMaintenance.class);
     private static final int MAX_COUNT_PER_TABLE = 12;
 
@@ -84,7 +86,7 @@ public final class PreaggregateMaintenance implements AutoCloseable {
 
     /** A newly imported site is not healthy before its first round ends. It serves requests all the same. */
     public Optional<String> findUnavailableReason() {
-        return isAwaitingImport ? Optional.of("The site is building its pre-aggregates") : Optional.empty();
+        return isAwaitingImport ? Optional.of(BUILDING_REASON) : Optional.empty();
     }
 
     /** Closing the database then interrupts a running round. */

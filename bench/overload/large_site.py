@@ -1,0 +1,70 @@
+#!/usr/bin/env python3
+"""Limits site 1 of a chain to two cores, imports it, and times the roll-ups of cold bursts while it commits.
+
+An existing --directory is restarted with its data. The site's default limits are a heap of 1 GiB and 2 GiB for DuckDB.
+"""
+
+import argparse
+import json
+import sys
+import time
+from pathlib import Path
+
+from local_cluster import LocalCluster, add_cluster_arguments, print_figures
+
+SITE = "site-1"
+
+
+def write_rollup_trace(cluster: LocalCluster, burst_size: int, seed: int) -> Path:
+    cluster.generate_distinct_queries(burst_size, seed)
+    trace_file = cluster.directory / f"trace-{seed}.jsonl"
+    header, *lines = trace_file.read_text().splitlines(keepends=True)
+    trace_file.write_text(header + "".join(line for line in lines if json.loads(line)["class"] == "roll-up"))
+    return trace_file
+
+
+def replay_burst(cluster: LocalCluster, arguments: argparse.Namespace, seed: int) -> bool:
+    trace_file = write_rollup_trace(cluster, arguments.burst_size, seed)
+    metric_names = ["carpool_site_apply_seconds_sum", "carpool_site_apply_seconds_count"]
+    before = [cluster.read_metric(SITE, name) for name in metric_names]
+    cpu_before_s = cluster.get_cpu_seconds(SITE)
+    options = [f"--trace={trace_file}", f"--seed={seed}", f"--sample={arguments.sample}", "--timeout=900"]
+    is_correct, report = cluster.replay_workload("cold-burst", *options)
+    apply_s, apply_count = (cluster.read_metric(SITE, name) - old for name, old in zip(metric_names, before))
+    print_figures(
+        "roll-ups",
+        correct=is_correct,
+        answered=f"{report['answer_count']}/{report['query_count']}",
+        stale=report["stale_count"],
+        wait_ms=report["waits_ms"]["all"],
+        commits=report["commit_count"],
+        mean_apply_ms=round(1000 * apply_s / max(1, apply_count)),
+        site_cpu_s=round(cluster.get_cpu_seconds(SITE) - cpu_before_s),
+        site_peak_rss_mib=cluster.get_memory_mib(SITE, "VmHWM"),
+    )
+    return is_correct and report["answer_count"] == report["query_count"]
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    add_cluster_arguments(parser)
+    parser.add_argument("--site-cpus", default="4,5", help="the large site's CPUs, for taskset")
+    parser.add_argument("--burst-size", type=int, default=2000)
+    parser.add_argument("--seed", type=int, default=2)
+    parser.add_argument("--sample", type=float, default=0.01, help="the share of answers to compare with the oracle")
+    arguments = parser.parse_args()
+    cluster = LocalCluster(arguments)
+    other_cpus, cluster.cpus = cluster.cpus, arguments.site_cpus
+    start = time.monotonic()
+    with cluster.run_nodes({}, "--coordinators=1", "--hubs=1"):
+        peak_mib = cluster.get_memory_mib(SITE, "VmHWM")
+        print_figures("start", seconds=round(time.monotonic() - start), site_peak_rss_mib=peak_mib)
+        # A JVM sizes its pools when it starts, so the other nodes are restarted on their own CPUs.
+        cluster.kill(*(name for name in cluster.get_names() if name != SITE))
+        cluster.cpus = other_cpus
+        cluster.run_command("up")
+        return 0 if replay_burst(cluster, arguments, arguments.seed) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())
