@@ -12,12 +12,10 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 
-/** A gateway that records the sites' confirmations, for the choice of versions and for the status page. */
+/** A gateway that records the sites' confirmations, for the status page. */
 public final class ObservedSiteGateway implements SiteGateway {
     private final SiteGateway delegate;
-    private final AtomicLong latestCommitVersion = new AtomicLong();
     private final Map<Integer, Long> completeAtNanos = new ConcurrentHashMap<>();
 
     public ObservedSiteGateway(SiteGateway delegate) {
@@ -43,10 +41,7 @@ public final class ObservedSiteGateway implements SiteGateway {
             List<Long> queryIds) {
         CompletableFuture<SiteAdvance> future =
                 delegate.advance(siteId, fromVersion, toVersion, changeColumns, queryIds);
-        var _ = future.thenAccept(advance -> {
-            latestCommitVersion.accumulateAndGet(advance.latestCommitVersion(), Math::max);
-            recordConfirmation(siteId, advance.completeAtNanos());
-        });
+        var _ = future.thenAccept(advance -> recordConfirmation(siteId, advance.completeAtNanos()));
         return future;
     }
 
@@ -76,8 +71,9 @@ public final class ObservedSiteGateway implements SiteGateway {
         return delegate.advance(siteId, 1, 1, Map.of(), List.of());
     }
 
-    long getLatestCommitVersion() {
-        return latestCommitVersion.get();
+    @Override
+    public long getLatestCommitVersion() {
+        return delegate.getLatestCommitVersion();
     }
 
     Map<Integer, Long> getConfirmationAgesMs() {

@@ -34,6 +34,11 @@ final class RemoteSiteGateway implements SiteGateway {
     }
 
     @Override
+    public long getLatestCommitVersion() {
+        return sites.getLatestCommitVersion();
+    }
+
+    @Override
     public Map<Integer, Map<String, TableStatistics>> getStatistics() {
         return sites.getStatistics();
     }

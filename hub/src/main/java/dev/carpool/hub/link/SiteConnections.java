@@ -34,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +50,7 @@ final class SiteConnections implements ConnectionListener {
     private final HighWaterMarks highWaterMarks;
     private final HighWaterMarkExchange markExchange;
     private final long markIntervalNanos;
+    private final AtomicLong latestCommitVersion = new AtomicLong();
     private final Map<Integer, Long> markedAtNanos = new ConcurrentHashMap<>();
     private final Map<String, Integer> siteIdsByName = new ConcurrentHashMap<>();
     private final Map<Integer, SiteChannel> channels = new ConcurrentHashMap<>();
@@ -155,6 +157,11 @@ final class SiteConnections implements ConnectionListener {
     private void observeState(int siteId, SiteState state) {
         highWaterMarks.observeState(siteId, state);
         markedAtNanos.put(siteId, System.nanoTime());
+        latestCommitVersion.accumulateAndGet(state.latestCommitVersion(), Math::max);
+    }
+
+    long getLatestCommitVersion() {
+        return latestCommitVersion.get();
     }
 
     Empty handleReplies(Bytes packet, RpcCall call) {

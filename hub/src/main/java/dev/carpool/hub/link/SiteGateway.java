@@ -15,6 +15,11 @@ import java.util.concurrent.CompletableFuture;
 public interface SiteGateway {
     IntRanges getConnectedSites();
 
+    /** Returns the highest commit version that any site has reported, also one that no query reads; 0 if unknown. */
+    default long getLatestCommitVersion() {
+        return 0;
+    }
+
     /** Returns the statistics that connected sites have reported, by site id and table name. */
     Map<Integer, Map<String, TableStatistics>> getStatistics();
 

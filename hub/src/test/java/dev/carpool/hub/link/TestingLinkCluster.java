@@ -57,6 +57,7 @@ final class TestingLinkCluster implements AutoCloseable {
     private static final List<String> HUB_NAMES = List.of("hub-0", "hub-1", "hub-2");
 
     private final Path directory;
+    private final Settings settings;
     private final CertificateAuthority authority;
     private final Map<Integer, Hub> hubs = new ConcurrentHashMap<>();
     private final Map<Integer, Site> sites = new HashMap<>();
@@ -70,6 +71,11 @@ final class TestingLinkCluster implements AutoCloseable {
     record Site(Database database, VersionedStore store, HubLinks links) {}
 
     TestingLinkCluster(Path directory) throws IOException {
+        this(directory, Settings.EMPTY);
+    }
+
+    TestingLinkCluster(Path directory, Settings settings) throws IOException {
+        this.settings = settings;
         this.directory = directory;
         authority = CertificateAuthority.loadOrCreate(directory.resolve("authority"));
         for (int siteId = 0; siteId < 2; siteId++) {
@@ -229,7 +235,7 @@ final class TestingLinkCluster implements AutoCloseable {
                 List.of(),
                 CATALOG,
                 new Topology(List.of(), addresses, links, 1000),
-                Settings.EMPTY);
+                settings);
     }
 
     private static List<String> toTexts(Object... values) {
