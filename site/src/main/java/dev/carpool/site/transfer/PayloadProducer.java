@@ -86,8 +86,7 @@ final class PayloadProducer {
         ScanQueue.Context context =
                 new ScanQueue.Context(database, new ReentrantReadWriteLock(), scanner, spool, System::nanoTime);
         this.diffQueue = new ScanQueue(context, pools.getDiffExecutor(), 1);
-        this.scanQueue = new ScanQueue(
-                database, statementLock, scanner, spool, pools.getScanExecutor(), pools.getScanThreadCount());
+        this.scanQueue = new ScanQueue(context, pools.getScanExecutor(), pools.getScanThreadCount());
     }
 
     Result produceStatistics() {
