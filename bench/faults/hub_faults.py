@@ -1,5 +1,6 @@
 """The hub with the most queries is killed, paused, cut off or wiped in a cold burst, and again in a warm one."""
 
+import json
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator
@@ -65,6 +66,13 @@ def wait_for_busiest_hub(replay: Replay, min_finished_count: int) -> str:
     return str(replay.case.figures["hub"])
 
 
+def save_transfers(cluster: Cluster, name: str) -> None:
+    """Writes the leader's windows and the sites' ledgers beside the history, to explain a difference in bytes."""
+    content = {site: cluster.send_request(site, "/v1/bytes/transfers")[1] for site in cluster.get_names("site")}
+    content["windows"] = cluster.send_request("coordinator-1", "/v1/windows")[1]
+    (cluster.directory / f"{name}.transfers.json").write_text(json.dumps(content))
+
+
 def replay_bursts(environment: Environment, name: str, fault: Callable[[Cluster, str], None] | None) -> Iterator[Replay]:
     with start_cluster(environment, name) as cluster:
         # In a cold burst, the fault comes after the first transfers have crossed the links.
@@ -73,6 +81,7 @@ def replay_bursts(environment: Environment, name: str, fault: Callable[[Cluster,
                 if fault:
                     fault(cluster, wait_for_busiest_hub(replay, min_finished_count))
             replay.require_no_failure()
+            save_transfers(cluster, replay.case.name)
             replay.case.figures["link_bytes"] = replay.get_link_bytes()
             yield replay
             time.sleep(REFILL_S)
