@@ -9,32 +9,44 @@ import dev.carpool.planner.WindowPlan.FragmentPlan;
 import dev.carpool.planner.WindowPlan.QueryPlan;
 import dev.carpool.planner.cost.CostModel;
 import dev.carpool.planner.share.Group;
+import dev.carpool.planner.share.GroupMerger;
+import dev.carpool.planner.share.Mechanism;
 import dev.carpool.planner.share.Request;
 import dev.carpool.planner.share.SharingSearch;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.stream.Collectors;
+import java.util.SequencedMap;
+import java.util.Set;
 
 /**
  * Turns the fragments of a window into one placed plan. It does no I/O. Its memory of earlier windows affects only the
  * cost of a plan, never an answer, so a new leader starts with a new instance. Not thread-safe.
  */
 public final class Planner {
+    private static final int MAX_OBSERVED_COVER_COUNT = 20_000;
+
     private final SharingMode mode;
     private final CostModel costModel;
     private final SharingSearch search;
 
+    /** The calibration factor with which each transfer in flight was estimated. */
+    private final SequencedMap<Slice, Double> plannedFactors = new LinkedHashMap<>();
+
     public Planner(Catalog catalog, SharingMode mode) {
+        this(catalog, mode, EnumSet.allOf(Mechanism.class));
+    }
+
+    public Planner(Catalog catalog, SharingMode mode, Set<Mechanism> mechanisms) {
         this.mode = mode;
         costModel = new CostModel(catalog);
-        search = new SharingSearch(catalog, mode, costModel);
+        search = new SharingSearch(catalog, mode, mechanisms, costModel);
     }
 
     /**
@@ -46,52 +58,50 @@ public final class Planner {
         long deadlineNanos = System.nanoTime() + budget.toNanos();
         updateStatistics(view);
         List<Request> requests = new ArrayList<>();
-        Map<Slice, Integer> fragmentIndexes = new HashMap<>();
-        Placement placement = new Placement(view);
-        List<QueryPlan> queryPlans = new ArrayList<>();
+        Map<Slice, Request> requestsByFragment = new HashMap<>();
+        List<List<Request>> queryRequests = new ArrayList<>();
         for (QueryDemand query : queries) {
             if (mode == SharingMode.NONE) {
-                fragmentIndexes.clear();
+                requestsByFragment = new HashMap<>();
             }
-            List<Integer> indexes = new ArrayList<>();
+            List<Request> inputs = new ArrayList<>();
             for (Slice fragment : query.fragments()) {
-                int index = fragmentIndexes.computeIfAbsent(fragment, _ -> requests.size());
-                if (index == requests.size()) {
+                inputs.add(requestsByFragment.computeIfAbsent(fragment, _ -> {
                     requests.add(search.createRequest(fragment));
-                }
-                requests.get(index).getQueryIds().add(query.queryId());
-                indexes.add(index);
+                    return requests.getLast();
+                }));
+                inputs.getLast().getQueryIds().add(query.queryId());
             }
-            queryPlans.add(new QueryPlan(
-                    query.queryId(),
-                    indexes.stream().map(List::of).toList(),
-                    placement.placeMerge(query.fragments(), costModel::getBytes),
-                    Math.round(indexes.stream()
-                            .mapToDouble(index -> requests.get(index).getOwnBytes())
-                            .sum())));
+            queryRequests.add(inputs);
         }
 
         List<Group> groups = search.search(requests, view, () -> System.nanoTime() - deadlineNanos > 0);
         List<Cover> covers = new ArrayList<>();
-        Map<Request, Integer> coverIndexes = new HashMap<>();
-        for (List<Group> sameCover : collectByCover(groups)) {
-            List<Request> readers = sameCover.stream()
-                    .flatMap(group -> group.requests().stream())
-                    .toList();
-            readers.forEach(request -> coverIndexes.put(request, covers.size()));
-            covers.add(new Cover(
-                    sameCover.getFirst().cover(),
-                    readers.stream()
-                            .flatMap(request -> request.getQueryIds().stream())
-                            .distinct()
-                            .sorted()
-                            .toList(),
-                    Math.round(sameCover.stream().mapToDouble(Group::bytes).sum())));
+        List<FragmentPlan> fragments = new ArrayList<>();
+        Map<Request, Integer> fragmentIndexes = new HashMap<>();
+        for (Group group : mode == SharingMode.NONE ? groups : GroupMerger.mergeContained(groups, costModel)) {
+            for (Request part : group.requests()) {
+                fragmentIndexes.put(part, fragments.size());
+                fragments.add(new FragmentPlan(part.getFragment(), covers.size()));
+            }
+            covers.add(createCover(group));
         }
-        List<FragmentPlan> fragments = requests.stream()
-                .map(request ->
-                        new FragmentPlan(request.getFragment(), Objects.requireNonNull(coverIndexes.get(request))))
-                .toList();
+
+        Placement placement = new Placement(view);
+        List<QueryPlan> queryPlans = new ArrayList<>();
+        for (QueryDemand query : queries) {
+            List<Request> inputs = queryRequests.get(queryPlans.size());
+            queryPlans.add(new QueryPlan(
+                    query.queryId(),
+                    inputs.stream()
+                            .map(request -> request.getParts().stream()
+                                    .map(part -> Objects.requireNonNull(fragmentIndexes.get(part)))
+                                    .toList())
+                            .toList(),
+                    placement.placeMerge(
+                            inputs.stream().map(Request::getFragment).toList(), costModel::getBytes),
+                    Math.round(inputs.stream().mapToDouble(Request::getOwnBytes).sum())));
+        }
         return new WindowPlan(covers, fragments, queryPlans, placement.getSiteAssignment());
     }
 
@@ -130,10 +140,13 @@ public final class Planner {
     /** Calibrates the cost model with the bytes that a cover transferred. */
     public void observeTransfer(Cover cover, long actualBytes) {
         search.completeTransfer(cover.slice());
-        costModel
-                .getEstimate(cover.slice().definition())
-                .observe((double) cover.estimatedBytes(), (double) actualBytes, (int)
-                        cover.slice().sites().getSize());
+        Double plannedFactor = cover.estimatedBytes() > 0 ? plannedFactors.remove(cover.slice()) : null;
+        if (plannedFactor != null) {
+            int siteCount = (int) cover.slice().sites().getSize();
+            costModel
+                    .getEstimate(cover.slice().definition())
+                    .observe((double) cover.estimatedBytes(), plannedFactor, (double) actualBytes, siteCount);
+        }
     }
 
     /** Stops counting on a cover whose transfer may have been abandoned, unless the hubs report it. */
@@ -157,11 +170,24 @@ public final class Planner {
         }
     }
 
-    private Collection<List<Group>> collectByCover(List<Group> groups) {
-        return mode == SharingMode.NONE
-                ? groups.stream().map(List::of).toList()
-                : groups.stream()
-                        .collect(Collectors.groupingBy(Group::cover, LinkedHashMap::new, Collectors.toList()))
-                        .values();
+    private Cover createCover(Group group) {
+        Cover cover = new Cover(
+                group.cover(),
+                group.requests().stream()
+                        .flatMap(request -> request.getQueryIds().stream())
+                        .distinct()
+                        .sorted()
+                        .toList(),
+                Math.round(group.bytes()));
+        // A cover is released when its readers are done, so the bytes of sites that none reads may be incomplete.
+        if (cover.estimatedBytes() > 0 && group.isReadAtAllSites()) {
+            plannedFactors.put(
+                    cover.slice(),
+                    costModel.getEstimate(cover.slice().definition()).getCalibrationFactor());
+            if (plannedFactors.size() > MAX_OBSERVED_COVER_COUNT) {
+                plannedFactors.pollFirstEntry();
+            }
+        }
+        return cover;
     }
 }

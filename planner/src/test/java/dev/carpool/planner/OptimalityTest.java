@@ -44,13 +44,12 @@ class OptimalityTest {
         double totalPlanned = 0;
         double totalOptimal = 0;
         double worstRatio = 0;
-        for (int round = 0; round < 30; round++) {
+        for (int round = 0; round < 60; round++) {
             List<Slice> fragments = Stream.generate(() -> createRandomFragment(random, 16))
                     .filter(fragment -> fragment.definition().isAdditive())
                     .limit(FRAGMENT_COUNT)
                     .toList();
-            WindowPlan plan = new Planner(CATALOG, SharingMode.WINDOW)
-                    .plan(PlannerTest.toQueries(fragments), VIEW, Duration.ofMinutes(1));
+            WindowPlan plan = createPlanner().plan(PlannerTest.toQueries(fragments), VIEW, Duration.ofMinutes(1));
             double planned = plan.covers().stream()
                     .mapToDouble(WindowPlan.Cover::estimatedBytes)
                     .sum();
@@ -61,7 +60,19 @@ class OptimalityTest {
         }
         System.out.printf(
                 "planned over optimal bytes: total=%.3f, worst=%.3f%n", totalPlanned / totalOptimal, worstRatio);
-        assertThat(totalPlanned).isBetween(totalOptimal * 0.99, totalOptimal * 1.1);
+        assertThat(totalPlanned).isGreaterThan(totalOptimal * 0.99);
+        assertThat(worstRatio).isLessThan(1.1);
+    }
+
+    /** The optimum counts no reference columns, so the sites must have them already. */
+    private static Planner createPlanner() {
+        Planner planner = new Planner(CATALOG, SharingMode.WINDOW);
+        for (Expression attribute : List.of(TestingWarehouse.CATEGORY, TestingWarehouse.BRAND)) {
+            Slice wholeTable =
+                    TestingWarehouse.sumBy(IntRanges.range(1, 17), 400, List.of(), attribute, TestingWarehouse.DAY);
+            planner.plan(PlannerTest.toQueries(List.of(wholeTable)), VIEW, Duration.ZERO);
+        }
+        return planner;
     }
 
     private double findOptimalBytes(List<Slice> fragments, WindowPlan plan) {

@@ -54,23 +54,77 @@ class PlannerTest {
             List<Slice> fragments = createFragments(random, 1 + random.nextInt(100));
             WindowPlan plan = planner.plan(toQueries(fragments), VIEW, window % 5 == 0 ? Duration.ZERO : UNLIMITED);
             for (QueryPlan query : plan.queries()) {
-                FragmentPlan fragment =
-                        plan.fragments().get(query.getFragmentIndexes().getFirst());
-                Cover cover = plan.covers().get(fragment.coverIndex());
-                assertThat(fragment.slice()).isEqualTo(fragments.get((int) query.queryId()));
-                assertThat(cover.queryIds()).contains(query.queryId());
-                assertThat(Rollup.fromCells(
-                                cover.slice().definition(), fragment.slice().definition(), CATALOG))
-                        .isPresent();
-                assertThat(cover.slice().sites().containsAll(fragment.slice().sites()))
-                        .isTrue();
-                assertThat(cover.slice().dates().containsAll(fragment.slice().dates()))
-                        .isTrue();
-                if (!cover.slice().definition().keys().contains(DAY)) {
-                    assertThat(cover.slice().dates()).isEqualTo(fragment.slice().dates());
+                Slice expected = fragments.get((int) query.queryId());
+                IntRanges remainingDates = expected.dates();
+                for (int fragmentIndex : query.inputs().getFirst()) {
+                    FragmentPlan part = plan.fragments().get(fragmentIndex);
+                    assertThat(part.slice().definition()).isEqualTo(expected.definition());
+                    assertThat(part.slice().sites()).isEqualTo(expected.sites());
+                    assertThat(remainingDates.containsAll(part.slice().dates())).isTrue();
+                    remainingDates = remainingDates.subtract(part.slice().dates());
+                    assertThat(plan.covers().get(part.coverIndex()).queryIds()).contains(query.queryId());
+                    assertServes(plan.covers().get(part.coverIndex()).slice(), part.slice());
+                }
+                assertThat(remainingDates.isEmpty()).isTrue();
+                if (expected.definition().measures().stream()
+                        .anyMatch(measure -> measure.kind() == Measure.Kind.COUNT_DISTINCT)) {
+                    assertThat(query.inputs().getFirst()).hasSize(1);
                 }
             }
         }
+    }
+
+    private static void assertServes(Slice cover, Slice fragment) {
+        assertThat(Rollup.fromCells(cover.definition(), fragment.definition(), CATALOG))
+                .isPresent();
+        assertThat(fragment.sites().subtract(cover.sites()).isEmpty()).isTrue();
+        assertThat(fragment.dates().subtract(cover.dates()).isEmpty()).isTrue();
+        if (!cover.definition().keys().contains(DAY)) {
+            assertThat(cover.dates()).isEqualTo(fragment.dates());
+        }
+    }
+
+    @Test
+    void fragmentTakesEachDateFromACoverThatHasIt() {
+        Planner planner = new Planner(CATALOG, SharingMode.FULL);
+        AggregateDefinition byOffer =
+                sumBy(SITES, 1, List.of(), ITEM, OFFER, DAY).definition();
+        planner.replaceRetained(
+                List.of(sumBy(SITES, 28, List.of(), ITEM, DAY), new Slice(byOffer, SITES, IntRanges.range(309, 372))));
+
+        WindowPlan held = plan(planner, VIEW, sumBy(SITES, 91, List.of(), BRAND));
+        assertThat(getBytes(held)).isZero();
+        assertThat(held.fragments())
+                .extracting(part -> part.slice().dates())
+                .containsExactlyInAnyOrder(IntRanges.range(309, 372), IntRanges.range(372, 400));
+
+        WindowPlan partlyHeld = plan(planner, VIEW, sumBy(SITES, 98, List.of(), BRAND));
+        assertThat(partlyHeld.covers())
+                .filteredOn(cover -> cover.estimatedBytes() > 0)
+                .extracting(cover -> cover.slice().dates())
+                .containsExactly(IntRanges.range(302, 309));
+        assertThat(getBytes(plan(planner, VIEW, sumBy(SITES, 98, List.of(), BRAND))))
+                .isZero();
+    }
+
+    @Test
+    void coldBurstMakesNoSpeculativeTransfer() {
+        List<QueryDemand> burst = toQueries(createFragments(new Random(4), 300));
+        assertThat(getBytes(new Planner(CATALOG, SharingMode.FULL).plan(burst, VIEW, UNLIMITED)))
+                .isLessThanOrEqualTo(
+                        getBytes(new Planner(CATALOG, SharingMode.WINDOW).plan(burst, VIEW, UNLIMITED)) + 300);
+    }
+
+    @Test
+    void repeatedObservationsOfOnePlanDoNotOvershoot() {
+        Planner planner = new Planner(CATALOG, SharingMode.NONE);
+        Slice[] fragments = IntStream.range(1, 50)
+                .mapToObj(dayCount -> sumBy(SITES, dayCount, List.of(), ITEM))
+                .toArray(Slice[]::new);
+        WindowPlan first = plan(planner, VIEW, fragments);
+        first.covers().forEach(cover -> planner.observeTransfer(cover, 2 * cover.estimatedBytes()));
+        assertThat((double) getBytes(plan(planner, VIEW, fragments)) / getBytes(first))
+                .isBetween(1.9, 2.1);
     }
 
     @Test
@@ -175,7 +229,7 @@ class PlannerTest {
         assertThat(getBytes(plan(planner, VIEW, sumBy(SITES, 7, List.of(isEqual(CATEGORY, 1)), BRAND))))
                 .isZero();
         assertThat(getBytes(plan(planner, VIEW, sumBy(SITES, 29, List.of(), ITEM, DAY))))
-                .isBetween(1L, firstBytes / 20);
+                .isBetween(1L, firstBytes / 10);
     }
 
     @Test

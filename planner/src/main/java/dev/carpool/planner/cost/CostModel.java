@@ -1,7 +1,6 @@
 package dev.carpool.planner.cost;
 
 import dev.carpool.core.aggregate.AggregateDefinition;
-import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
@@ -11,7 +10,6 @@ import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expression.Lookup;
 import dev.carpool.core.expression.Expressions;
 import dev.carpool.core.statistics.TableStatistics;
-import dev.carpool.planner.cost.SizeEstimate.Calibration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -20,12 +18,13 @@ import java.util.stream.Stream;
 
 /** Estimates the compressed bytes that cross site links, from the sites' statistics and observed transfers. */
 public final class CostModel {
-    private static final int MAX_CACHED_ESTIMATES = 100_000;
+    private static final int MAX_CALIBRATION_COUNT = 20_000;
 
     private final Catalog catalog;
     private final Map<String, TableProfile> profiles = new HashMap<>();
     private final Map<TableProfile, ExpressionEstimator> estimators = new HashMap<>();
-    private final Map<AggregateDefinition, SizeEstimate> estimates = new HashMap<>();
+    private final DefinitionCache<SizeEstimate> estimates = new DefinitionCache<>(this::createEstimate);
+    private final Map<CalibrationKey, Calibration> parentCalibrations = new HashMap<>();
     private final Map<CalibrationKey, Calibration> calibrations = new HashMap<>();
     private Map<Integer, Map<String, TableStatistics>> statistics = Map.of();
 
@@ -35,10 +34,10 @@ public final class CostModel {
 
     /** Replaces the statistics, and returns whether they changed. */
     public boolean updateStatistics(Map<Integer, Map<String, TableStatistics>> newStatistics) {
-        if (statistics.equals(newStatistics) && estimates.size() < MAX_CACHED_ESTIMATES) {
+        if (statistics.equals(newStatistics) && calibrations.size() < MAX_CALIBRATION_COUNT) {
             return false;
         }
-        if (calibrations.size() >= MAX_CACHED_ESTIMATES) {
+        if (calibrations.size() >= MAX_CALIBRATION_COUNT) {
             calibrations.clear();
         }
         statistics = newStatistics;
@@ -68,15 +67,18 @@ public final class CostModel {
     }
 
     public double getBytes(Slice slice) {
+        return getCost(slice, 0);
+    }
+
+    /** Returns the bytes plus scanWeight of the price of the scans. */
+    public double getCost(Slice slice, double scanWeight) {
         TableProfile profile = getProfile(slice.definition().source());
         return getEstimate(slice.definition())
-                .getBytes(
-                        profile.getVolume(slice.sites()),
-                        profile.toDayIndexes(slice.dates()).cardinality());
+                .getCost(profile.getVolume(slice.sites()), profile.countDays(slice.dates()), scanWeight);
     }
 
     public SizeEstimate getEstimate(AggregateDefinition definition) {
-        return estimates.computeIfAbsent(definition, this::createEstimate);
+        return estimates.get(definition);
     }
 
     /** Returns the bytes that sending one reference column to one site costs. */
@@ -109,23 +111,41 @@ public final class CostModel {
                 otherKeys.add(key);
             }
         }
-        double rowFraction = 1.0 / profile.getSpanDays();
-        double cellFraction = 1;
-        for (Expression conjunct : definition.predicate()) {
-            if (Rollup.isComputable(conjunct, definition.keys(), catalog)) {
-                cellFraction *= estimator.getSelectivity(conjunct);
-            } else {
-                rowFraction *= estimator.getSelectivity(conjunct);
-            }
-        }
         return new SizeEstimate(
-                estimator.getJointDistribution(otherKeys),
+                estimator.getKeyModel(otherKeys),
+                estimator.getSelection(definition.predicate(), definition.keys(), catalog),
                 daysPerGroup,
-                rowFraction,
-                cellFraction,
                 definition.measures().size(),
-                calibrations.computeIfAbsent(
-                        new CalibrationKey(definition.source(), definition.keys()), _ -> new Calibration()));
+                definition.source() instanceof Source.Derived derived ? derived.maxRowCount() : Long.MAX_VALUE,
+                getCalibration(definition));
+    }
+
+    /** Definitions that differ only in constants and measures share one. Unfiltered ones with the date also share a parent, so that
+     * a wide aggregate that was never fetched stays comparable with one that was. */
+    private Calibration getCalibration(AggregateDefinition definition) {
+        List<Expression> operands = definition.predicate().stream()
+                .map(conjunct -> conjunct.getChildren().isEmpty()
+                        ? conjunct
+                        : conjunct.getChildren().getFirst())
+                .toList();
+        Calibration parent = definition.predicate().isEmpty()
+                        && definition.source() instanceof Source.Table
+                        && hasDateKey(definition)
+                ? parentCalibrations.computeIfAbsent(
+                        new CalibrationKey(
+                                definition.source(),
+                                List.of(),
+                                List.of(),
+                                definition.measures().isEmpty()),
+                        _ -> new Calibration(null))
+                : null;
+        return calibrations.computeIfAbsent(
+                new CalibrationKey(
+                        definition.source(),
+                        definition.keys(),
+                        operands,
+                        definition.measures().isEmpty()),
+                _ -> new Calibration(parent));
     }
 
     /** Most functions of a date are weeks, months or weekdays. */
@@ -133,5 +153,6 @@ public final class CostModel {
         return key.toString().contains("month") ? 30 : 10;
     }
 
-    private record CalibrationKey(Source source, List<Expression> keys) {}
+    private record CalibrationKey(
+            Source source, List<Expression> keys, List<Expression> filterOperands, boolean hasNoMeasure) {}
 }

@@ -26,7 +26,7 @@ final class Distribution {
     }
 
     /** Fits a Zipf distribution to the non-null values of a column. */
-    static Distribution fit(TableStatistics.ColumnStatistics column) {
+    static Distribution fitNonNull(TableStatistics.ColumnStatistics column) {
         double nullFraction = Math.min(column.nullFraction(), 0.999);
         double valueCount = Math.max(1, column.distinctCount() - (nullFraction > 0 ? 1 : 0));
         double low = 0;
@@ -39,7 +39,7 @@ final class Distribution {
                 high = exponent;
             }
         }
-        return zipf(valueCount, low).withNulls(nullFraction);
+        return zipf(valueCount, low);
     }
 
     private static Distribution zipf(double valueCount, double exponent) {
@@ -84,10 +84,20 @@ final class Distribution {
         for (int index = 0; index < CLASS_COUNT; index++) {
             if (masses[index] > 0) {
                 double rowsPerValue = rowCount * masses[index] / valueCounts[index];
-                distinctCount += valueCounts[index] * (rowsPerValue > 8 ? 1 : -Math.expm1(-rowsPerValue));
+                distinctCount += valueCounts[index]
+                        * (rowsPerValue > 8 ? 1 : rowsPerValue < 0.01 ? rowsPerValue : 1 - Math.exp(-rowsPerValue));
             }
         }
         return distinctCount;
+    }
+
+    /** Returns the probability that two rows have the same value. */
+    double getCollisionProbability() {
+        double probability = 0;
+        for (int index = 0; index < CLASS_COUNT; index++) {
+            probability += masses[index] > 0 ? masses[index] * masses[index] / valueCounts[index] : 0;
+        }
+        return probability;
     }
 
     double getEntropyBits() {

@@ -1,6 +1,8 @@
 package dev.carpool.planner.cost;
 
 import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.Rollup;
+import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Call;
@@ -10,6 +12,10 @@ import dev.carpool.core.expression.Expression.Lookup;
 import dev.carpool.core.expression.Expressions;
 import dev.carpool.core.statistics.TableStatistics;
 import dev.carpool.core.statistics.TableStatistics.ColumnStatistics;
+import dev.carpool.core.statistics.TableStatistics.PairCounts;
+import dev.carpool.planner.cost.SizeEstimate.Selection;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,56 +23,174 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Estimates the value distributions and selectivities of expressions over one table. */
 final class ExpressionEstimator {
     private static final double UNKNOWN_DISTINCT_COUNT = 100;
     private static final double FUNCTION_DISTINCT_COUNT = 24;
     private static final double UNKNOWN_SELECTIVITY = 0.3;
+    private static final double DOMAIN_BIT_SHARE = 0.9;
     private static final Distribution BOOLEAN = Distribution.CONSTANT.withNulls(0.2);
 
     private final TableProfile profile;
     private final Map<String, TableStatistics> referenceStatistics;
     private final Map<ColumnStatistics, Distribution> fitted = new HashMap<>();
-    private final Map<List<Expression>, Distribution> joints = new HashMap<>();
+    private final Map<List<Expression>, KeyModel> keyModels = new HashMap<>();
 
     ExpressionEstimator(TableProfile profile, Map<String, TableStatistics> referenceStatistics) {
         this.profile = profile;
         this.referenceStatistics = referenceStatistics;
     }
 
-    /** Keys that derive from the same columns are correlated: only the finest counts in full. */
-    Distribution getJointDistribution(List<Expression> keys) {
-        return joints.computeIfAbsent(keys, _ -> {
-            Map<Set<Column>, Distribution> finestByRoot = new LinkedHashMap<>();
-            for (Expression key : keys) {
-                finestByRoot.merge(
-                        Expressions.streamColumns(key).collect(Collectors.toSet()),
-                        getDistribution(key),
-                        ExpressionEstimator::combineCorrelated);
-            }
-            return finestByRoot.values().stream().reduce(Distribution.CONSTANT, Distribution::multiply);
+    KeyModel getKeyModel(List<Expression> keys) {
+        return keyModels.computeIfAbsent(keys, _ -> {
+            Distribution joint = getJointDistribution(keys);
+            Optional<Expression> finest = keys.stream()
+                    .max(Comparator.comparingDouble(key -> getDistribution(key).getEntropyBits()));
+            double logClustering = getLogDailyCorrection(finest.stream().toList());
+            double logDependence = getLogDailyCorrection(keys) - logClustering;
+            // The values of a large domain are sparse, whatever their entropy.
+            double domainBits = finest.flatMap(this::findStatistics)
+                    .map(column -> DOMAIN_BIT_SHARE * Distribution.log2(Math.max(1, column.distinctCount())))
+                    .orElse(0.0);
+            return new KeyModel(
+                    joint,
+                    Math.max(joint.getEntropyBits() + 2 * logDependence / Math.log(2), domainBits),
+                    logClustering,
+                    logDependence,
+                    profile.getSpanDays(),
+                    finest.filter(Column.class::isInstance)
+                            .map(this::getDistribution)
+                            .orElse(null));
         });
     }
 
-    private static Distribution combineCorrelated(Distribution left, Distribution right) {
-        double coarserBits = Math.min(left.getEntropyBits(), right.getEntropyBits());
-        Distribution finer = left.getEntropyBits() > coarserBits ? left : right;
-        return finer.multiply(Distribution.uniform(Math.pow(2, coarserBits / 2)));
+    /** Returns the share of cells, and of each cell's rows, that a predicate keeps. */
+    Selection getSelection(List<Expression> predicate, List<Expression> keys, Catalog catalog) {
+        double rowFraction = 1;
+        double cellFraction = 1;
+        for (Expression conjunct : predicate) {
+            double selectivity = getSelectivity(conjunct);
+            double valuesPerCell = Rollup.isComputable(conjunct, keys, catalog)
+                    ? 1
+                    : keys.stream()
+                            .mapToDouble(key -> getValuesPerKey(
+                                    key,
+                                    conjunct instanceof Call call
+                                                    && !call.arguments().isEmpty()
+                                            ? call.arguments().getFirst()
+                                            : conjunct))
+                            .min()
+                            .orElse(Double.POSITIVE_INFINITY);
+            double keptCellFraction = Math.min(1, selectivity * valuesPerCell);
+            cellFraction *= keptCellFraction;
+            rowFraction *= selectivity / keptCellFraction;
+        }
+        return new Selection(rowFraction, cellFraction);
     }
 
-    double getSelectivity(Expression conjunct) {
+    /** Keys that derive from the same columns are correlated: only the finest counts in full. */
+    private Distribution getJointDistribution(List<Expression> keys) {
+        Map<Set<Column>, List<Expression>> keysByRoot = new LinkedHashMap<>();
+        for (Expression key : keys) {
+            keysByRoot
+                    .computeIfAbsent(Expressions.streamColumns(key).collect(Collectors.toSet()), _ -> new ArrayList<>())
+                    .add(key);
+        }
+        Distribution joint = Distribution.CONSTANT;
+        for (List<Expression> correlated : keysByRoot.values()) {
+            correlated.sort(
+                    Comparator.comparingDouble(key -> -getDistribution(key).getEntropyBits()));
+            joint = joint.multiply(getDistribution(correlated.getFirst()));
+            for (int index = 1; index < correlated.size(); index++) {
+                double valueCount =
+                        Math.pow(2, getDistribution(correlated.get(index)).getEntropyBits() / 2);
+                for (Expression finer : correlated.subList(0, index)) {
+                    valueCount = Math.min(valueCount, getValuesPerKey(finer, correlated.get(index)));
+                }
+                joint = valueCount < 1.5 ? joint : joint.multiply(Distribution.uniform(valueCount));
+            }
+        }
+        return joint;
+    }
+
+    /** Returns how many values of one looked-up column occur with a value of another; infinity if that is unknown. */
+    private double getValuesPerKey(Expression key, Expression other) {
+        if (key instanceof Lookup first
+                && other instanceof Lookup second
+                && first.table().equals(second.table())
+                && first.key().equals(second.key())) {
+            TableStatistics table = referenceStatistics.get(first.table());
+            PairCounts pairs = table == null ? PairCounts.NONE : table.pairCounts();
+            if (pairs.columns().containsAll(List.of(first.column(), second.column()))) {
+                return (double) pairs.getCount(first.column(), second.column())
+                        / pairs.getCount(first.column(), first.column());
+            }
+        }
+        return Double.POSITIVE_INFINITY;
+    }
+
+    /**
+     * Compares the model with the site's counts, for the keys that are columns. Each column multiplies the count by
+     * as little as it does with any finer one.
+     */
+    private double getLogDailyCorrection(List<Expression> keys) {
+        PairCounts pairs = getPairCounts();
+        List<String> names = keys.stream()
+                .flatMap(key -> key instanceof Column column ? Stream.of(column.name()) : Stream.empty())
+                .filter(pairs.columns()::contains)
+                .sorted(Comparator.comparingLong(name -> -pairs.getCount(name, name)))
+                .toList();
+        if (names.isEmpty() || pairs.rowCount() == 0) {
+            return 0;
+        }
+        double measuredCount = (double) pairs.getCount(names.getFirst(), names.getFirst());
+        for (int index = 1; index < names.size(); index++) {
+            String name = names.get(index);
+            measuredCount *= names.subList(0, index).stream()
+                    .mapToDouble(finer -> (double) pairs.getCount(finer, name) / pairs.getCount(finer, finer))
+                    .min()
+                    .orElseThrow();
+        }
+        double rowCount = (double) pairs.rowCount();
+        double modelledCount = getJointDistribution(keys.stream()
+                        .filter(key -> key instanceof Column column && names.contains(column.name()))
+                        .toList())
+                .estimateDistinctCount(rowCount);
+        return Math.log(Math.min(measuredCount, rowCount) / modelledCount);
+    }
+
+    private PairCounts getPairCounts() {
+        return profile.findStatistics().map(TableStatistics::pairCounts).orElse(PairCounts.NONE);
+    }
+
+    /** Queries ask for a value in proportion to its rows, and on the dates on which it occurs. */
+    private double getEqualitySelectivity(Expression operand) {
+        double probability = findStatistics(operand)
+                .map(this::getNonNullDistribution)
+                .orElseGet(() -> getDistribution(operand))
+                .getCollisionProbability();
+        if (operand instanceof Column column && getPairCounts().columns().contains(column.name())) {
+            probability = Math.max(probability, 1.0 / getPairCounts().getCount(column.name(), column.name()));
+        }
+        return probability * (1 - getNullFraction(operand));
+    }
+
+    private Distribution getNonNullDistribution(ColumnStatistics column) {
+        return fitted.computeIfAbsent(column, Distribution::fitNonNull);
+    }
+
+    private double getSelectivity(Expression conjunct) {
         if (!(conjunct instanceof Call call)) {
-            return UNKNOWN_SELECTIVITY;
+            return findStatistics(conjunct).isPresent() ? getEqualitySelectivity(conjunct) : UNKNOWN_SELECTIVITY;
         }
         List<Expression> arguments = call.arguments();
         double selectivity = switch (call.name()) {
             case "and" -> arguments.stream().mapToDouble(this::getSelectivity).reduce(1, (a, b) -> a * b);
             case "or" -> arguments.stream().mapToDouble(this::getSelectivity).sum();
             case "not" -> 1 - getSelectivity(arguments.getFirst());
-            case "=", "in" ->
-                (arguments.size() - 1)
-                        / Math.pow(2, getDistribution(arguments.getFirst()).getEntropyBits());
+            case "=", "in" -> (arguments.size() - 1) * getEqualitySelectivity(arguments.getFirst());
             case "<>" -> 0.8;
             case "is_null" -> getNullFraction(arguments.getFirst());
             case "is_not_null" -> 1 - getNullFraction(arguments.getFirst());
@@ -98,7 +222,8 @@ final class ExpressionEstimator {
             return isTimeBucket ? Distribution.uniform(FUNCTION_DISTINCT_COUNT) : input;
         }
         Distribution values = findStatistics(expression)
-                .map(statistics -> fitted.computeIfAbsent(statistics, Distribution::fit))
+                .map(statistics ->
+                        getNonNullDistribution(statistics).withNulls(Math.min(statistics.nullFraction(), 0.999)))
                 .orElseGet(() -> Distribution.uniform(UNKNOWN_DISTINCT_COUNT));
         return expression instanceof Lookup ? values.withNulls(getNullFraction(expression)) : values;
     }

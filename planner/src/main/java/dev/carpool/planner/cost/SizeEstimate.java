@@ -1,46 +1,58 @@
 package dev.carpool.planner.cost;
 
 import dev.carpool.planner.cost.TableProfile.SiteVolume;
+import org.jspecify.annotations.Nullable;
 
-/** The size of one definition's transfers, as a function of the sites and days. */
+/** The size and the cost of one definition's transfers, as functions of the sites and days. */
 public final class SizeEstimate {
     /** The request and the framing of one site's transfer. */
-    private static final double OVERHEAD_BYTES = 40;
+    private static final double OVERHEAD_BYTES = 60;
 
-    /** The bits of a measure over one row. The codec predicts further measures from the first. */
-    private static final double FIRST_MEASURE_BITS = 6;
+    /** The link bytes that one row scanned at a site is worth. Among plans of similar size, it picks fewer scans. */
+    private static final double SCAN_BYTES_PER_ROW = 0.0005;
 
-    private static final double FURTHER_MEASURE_BITS = 2;
+    /** The bits of a measure over one row, when the codec has seen the cell's keys on an earlier date. */
+    private static final double FIRST_MEASURE_BITS = 1.5;
 
-    private final Distribution keys;
-    private final double keyBits;
+    private static final double FURTHER_MEASURE_BITS = 0.3;
+
+    /** The additional bits of a measure in the first cell with its keys, which nothing predicts. */
+    private static final double UNPREDICTED_FIRST_BITS = 7;
+
+    private static final double UNPREDICTED_FURTHER_BITS = 2.5;
+
+    /** The size of a cell of a site-local query with a LIMIT. */
+    private static final double LIMITED_CELL_BYTES = 5;
+
+    private static final int MEMO_SIZE = 64;
+
+    private final KeyModel keys;
+    private final Selection selection;
     private final double daysPerGroup;
-    private final double dailyRowFraction;
-    private final double cellFraction;
     private final int measureCount;
+    private final double maxSiteBytes;
     private final Calibration calibration;
 
+    /** Concurrent readers may overwrite each other's entries, which are immutable. */
+    private final @Nullable Memo[] memos = new Memo[MEMO_SIZE];
+
     /**
-     * Creates an estimate.
+     * The effect of a predicate.
      *
-     * @param keys the joint distribution of the keys that do not derive from the date
-     * @param daysPerGroup how many days the date-derived keys put into one group
-     * @param dailyRowFraction the share of a site's rows that one day contributes after filtering
-     * @param cellFraction the share of the cells that filters on the keys keep
+     * @param rowFraction the share of each cell's rows that it keeps
+     * @param cellFraction the share of the cells that it keeps
      */
-    SizeEstimate(
-            Distribution keys,
-            double daysPerGroup,
-            double dailyRowFraction,
-            double cellFraction,
-            int measureCount,
-            Calibration calibration) {
+    record Selection(double rowFraction, double cellFraction) {}
+
+    private record Memo(double siteRowCount, int dayCount, double siteBytes) {}
+
+    /** {@code daysPerGroup} is how many days the date-derived keys put into one group. */
+    SizeEstimate(KeyModel keys, Selection selection, double daysPerGroup, int measureCount, long maxCellCount, Calibration calibration) {
         this.keys = keys;
-        this.keyBits = keys.getEntropyBits();
+        this.selection = selection;
         this.daysPerGroup = daysPerGroup;
-        this.dailyRowFraction = dailyRowFraction;
-        this.cellFraction = cellFraction;
         this.measureCount = measureCount;
+        maxSiteBytes = LIMITED_CELL_BYTES * maxCellCount;
         this.calibration = calibration;
     }
 
@@ -50,37 +62,56 @@ public final class SizeEstimate {
         if (volume.nonEmptySiteCount() == 0 || dayCount == 0) {
             return bytes;
         }
+        double siteRowCount = volume.rowCount() / volume.nonEmptySiteCount();
+        int slot = (((int) siteRowCount + dayCount) * 0x9E3779B9 >>> 16) % MEMO_SIZE;
+        Memo memo = memos[slot];
+        if (memo == null || memo.dayCount != dayCount || memo.siteRowCount != siteRowCount) {
+            memo = new Memo(siteRowCount, dayCount, Math.min(maxSiteBytes, computeSiteBytes(siteRowCount, dayCount)));
+            memos[slot] = memo;
+        }
+        return bytes + volume.nonEmptySiteCount() * memo.siteBytes * calibration.getFactor();
+    }
+
+    /** Returns what the planner minimizes: the bytes, plus the price of the sites' scans in bytes. */
+    public double getCost(SiteVolume volume, int dayCount) {
+        return getCost(volume, dayCount, 1);
+    }
+
+    /** Returns the cost with only scanWeight, from 0 to 1, of the price of the scans. */
+    public double getCost(SiteVolume volume, int dayCount, double scanWeight) {
+        return getBytes(volume, dayCount)
+                + scanWeight * SCAN_BYTES_PER_ROW * volume.rowCount() * dayCount / keys.spanDays();
+    }
+
+    /** Returns the factor by which observations currently correct the model. */
+    public double getCalibrationFactor() {
+        return calibration.getFactor();
+    }
+
+    /** Corrects later estimates of similar definitions, from an estimate made at plannedFactor and the observed size. */
+    public void observe(double estimatedBytes, double plannedFactor, double actualBytes, int siteCount) {
+        double modelledBytes = estimatedBytes - siteCount * OVERHEAD_BYTES;
+        // Fixed costs, such as a chunk's header or a delta, would distort the ratio of a small transfer.
+        if (modelledBytes > 5 * siteCount * OVERHEAD_BYTES && actualBytes > 0) {
+            calibration.observe(plannedFactor * actualBytes / modelledBytes);
+        }
+    }
+
+    private double computeSiteBytes(double siteRowCount, int dayCount) {
+        double rowCount = siteRowCount * selection.rowFraction * dayCount / keys.spanDays();
         double groupCount = Math.max(1, dayCount / daysPerGroup);
-        double groupRows = volume.rowCount() / volume.nonEmptySiteCount() * dailyRowFraction * dayCount / groupCount;
-        double groupCells = keys.estimateDistinctCount(groupRows);
+        double groupRows = rowCount / groupCount;
+        double groupCells = keys.estimateCellCount(groupRows, dayCount / groupCount);
+        double cellCount = groupCount * groupCells;
+        double unpredictedShare = Math.min(1, keys.estimateUnpredictedCount(rowCount, dayCount) / cellCount);
         double magnitudeBits = Distribution.log2(Math.max(1, groupRows / groupCells));
-        double cellBits = Math.max(1, keyBits - Distribution.log2(Math.max(1, groupCells)) + 2)
-                + (1 + magnitudeBits / 2)
-                + Math.min(1, measureCount) * (FIRST_MEASURE_BITS + magnitudeBits)
-                + Math.max(0, measureCount - 1) * (FURTHER_MEASURE_BITS + 1.3 * magnitudeBits);
-        double cellCount = volume.nonEmptySiteCount() * groupCount * groupCells * cellFraction;
-        return bytes + cellCount * cellBits / 8 * calibration.getFactor();
-    }
-
-    /** Corrects later estimates of definitions with these keys, from an estimate and the observed size. */
-    public void observe(double estimatedBytes, double actualBytes, int siteCount) {
-        double overhead = siteCount * OVERHEAD_BYTES;
-        // Fixed costs, such as a reference column or a delta, would distort the ratio of a small transfer.
-        if (estimatedBytes > 50 * overhead && actualBytes > overhead) {
-            calibration.observe((actualBytes - overhead) / (estimatedBytes - overhead));
-        }
-    }
-
-    /** The ratio of observed to modelled bytes, which absorbs the correlations between keys. */
-    static final class Calibration {
-        private double factor = 1;
-
-        double getFactor() {
-            return factor;
-        }
-
-        void observe(double ratio) {
-            factor = Math.clamp(factor * Math.pow(Math.clamp(ratio, 0.25, 4), 0.25), 0.1, 10);
-        }
+        double keyBits = keys.valueBits() - Distribution.log2(Math.max(1, groupCells * selection.cellFraction)) + 1;
+        double cellBits = Math.max(1, keyBits)
+                + (1 + magnitudeBits)
+                + Math.min(1, measureCount)
+                        * (FIRST_MEASURE_BITS + UNPREDICTED_FIRST_BITS * unpredictedShare + magnitudeBits)
+                + Math.max(0, measureCount - 1)
+                        * (FURTHER_MEASURE_BITS + UNPREDICTED_FURTHER_BITS * unpredictedShare + magnitudeBits);
+        return cellCount * selection.cellFraction * cellBits / 8;
     }
 }

@@ -73,6 +73,10 @@ public final class TableProfile {
         return days;
     }
 
+    public int countDays(IntRanges dates) {
+        return toDayIndexes(dates).cardinality();
+    }
+
     public double getRowCount(int siteId) {
         return rowCounts.getOrDefault(siteId, largest == null ? DEFAULT_ROW_COUNT : largest.rowCount());
     }

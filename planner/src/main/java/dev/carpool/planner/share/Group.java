@@ -1,5 +1,6 @@
 package dev.carpool.planner.share;
 
+import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.Slice;
 import java.util.List;
 
@@ -11,5 +12,12 @@ import java.util.List;
 public record Group(Slice cover, List<Request> requests, double bytes) {
     static Group ofOwnCover(Request request) {
         return new Group(request.ownCover, List.of(request), request.ownBytes);
+    }
+
+    public boolean isReadAtAllSites() {
+        return requests.stream()
+                .map(request -> request.fragment.sites())
+                .reduce(cover.sites(), IntRanges::subtract)
+                .isEmpty();
     }
 }

@@ -12,6 +12,7 @@ import dev.carpool.core.expression.Expression.Literal;
 import dev.carpool.core.expression.Expression.Lookup;
 import dev.carpool.core.expression.Expressions;
 import dev.carpool.planner.cost.CostModel;
+import dev.carpool.planner.cost.DefinitionCache;
 import dev.carpool.planner.cost.TableProfile;
 import dev.carpool.planner.share.Need.Family;
 import java.util.ArrayList;
@@ -29,11 +30,11 @@ import java.util.stream.Stream;
 
 /** Derives the need of a fragment, and builds cover definitions from keys and measures. */
 final class NeedAnalyzer {
-    private static final int MAX_CACHED_DEFINITIONS = 50_000;
+    private static final int MAX_INTERNED_NEEDS = 50_000;
 
     private final CostModel costModel;
     private final PushDown pushDown;
-    private final Map<AggregateDefinition, Optional<Need>> needs = new HashMap<>();
+    private final DefinitionCache<Optional<Need>> needs = new DefinitionCache<>(this::analyze);
     private final Map<Need, Need> internedNeeds = new HashMap<>();
     private final Set<Source> sourcesWithViolation = new HashSet<>();
 
@@ -44,10 +45,10 @@ final class NeedAnalyzer {
 
     /** Returns empty for a fragment whose cover cannot be widened. */
     Optional<Need> findNeed(Request request) {
-        if (needs.size() > MAX_CACHED_DEFINITIONS) {
+        if (internedNeeds.size() > MAX_INTERNED_NEEDS) {
             invalidate();
         }
-        return needs.computeIfAbsent(request.fragment.definition(), this::analyze);
+        return needs.get(request.fragment.definition());
     }
 
     void invalidate() {
@@ -93,7 +94,9 @@ final class NeedAnalyzer {
                 .map(measure -> measure.kind() == Measure.Kind.MAX ? Measure.Kind.MIN : measure.kind())
                 .collect(Collectors.toSet());
         boolean hasDistinctCount = nonAdditiveKinds.contains(Measure.Kind.COUNT_DISTINCT);
-        Predicate<Expression> isWidenable = hasDistinctCount ? getDeterminedTest(fragment) : _ -> true;
+        // A join with a site table would make every commit to that table cost a diff of the whole wide cover.
+        Predicate<Expression> isWidenable =
+                hasDistinctCount ? getDeterminedTest(fragment) : expression -> !pushDown.hasSiteJoin(expression);
         Column dateColumn = costModel.getProfile(fragment.source()).getDateColumn();
         if (dateColumn != null && !isWidenable.test(dateColumn)) {
             return Optional.empty();

@@ -10,6 +10,7 @@ import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Lookup;
 import dev.carpool.core.expression.Expressions;
 import dev.carpool.planner.cost.CostModel;
+import dev.carpool.planner.cost.DefinitionCache;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -23,11 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds the cover of a single fragment, and places its reference joins at the sites or at the hubs. */
 final class PushDown {
-    private static final int MAX_CACHED_DEFINITIONS = 50_000;
-
     private final Catalog catalog;
     private final CostModel costModel;
-    private final Map<AggregateDefinition, Alternatives> alternatives = new HashMap<>();
+    private final DefinitionCache<Alternatives> alternatives = new DefinitionCache<>(this::createAlternatives);
     private final Map<ReferenceColumn, Replica> replicas = new HashMap<>();
 
     PushDown(Catalog catalog, CostModel costModel) {
@@ -36,17 +35,14 @@ final class PushDown {
     }
 
     Request createRequest(Slice fragment) {
-        if (alternatives.size() > MAX_CACHED_DEFINITIONS) {
-            alternatives.clear();
-        }
-        Alternatives choice = alternatives.computeIfAbsent(fragment.definition(), this::createAlternatives);
-        Request atSites = new Request(fragment, withDefinition(fragment, choice.joinedAtSites()), costModel);
+        Alternatives choice = alternatives.get(fragment.definition());
+        Request atSites = createRequest(fragment, choice.joinedAtSites());
         double missingBytes = getMissingReferenceBytes(choice.lookups(), fragment.sites());
         if (missingBytes == 0 || choice.joinedAtHubs() == null) {
             return atSites;
         }
         // A reference column is sent once and then stays, so shipping keys instead counts as rent towards it.
-        Request atHubs = new Request(fragment, withDefinition(fragment, choice.joinedAtHubs()), costModel);
+        Request atHubs = createRequest(fragment, choice.joinedAtHubs());
         double excessBytes = atHubs.ownBytes - atSites.ownBytes;
         double rentBytes = choice.lookups().stream()
                 .mapToDouble(lookup -> getReplica(lookup).rentBytes)
@@ -61,6 +57,15 @@ final class PushDown {
             }
         }
         return isJoinedAtSites ? atSites : atHubs;
+    }
+
+    Request createRequest(Slice fragment, AggregateDefinition ownCover) {
+        return new Request(
+                fragment,
+                withDefinition(fragment, ownCover),
+                costModel.getProfile(ownCover.source()),
+                costModel.getEstimate(ownCover),
+                new ArrayList<>());
     }
 
     /** Drops every key that hubs can compute from the site id and the other keys. */
@@ -87,6 +92,10 @@ final class PushDown {
             return Stream.of(expression);
         }
         return expression.getChildren().stream().flatMap(this::streamJoinInputs);
+    }
+
+    boolean hasSiteJoin(Expression expression) {
+        return !Expressions.streamLookups(expression).allMatch(this::isReferenceJoin);
     }
 
     private boolean isReferenceJoin(Lookup lookup) {
@@ -143,10 +152,15 @@ final class PushDown {
     }
 
     private double getMissingReferenceBytes(List<Lookup> lookups, IntRanges sites) {
-        return lookups.stream()
-                .mapToDouble(lookup -> costModel.getReferenceColumnBytes(lookup)
-                        * sites.subtract(getReplica(lookup).sites).getSize())
-                .sum();
+        double bytes = 0;
+        for (Lookup lookup : lookups) {
+            IntRanges replicaSites = getReplica(lookup).sites;
+            if (!replicaSites.containsAll(sites)) {
+                bytes += costModel.getReferenceColumnBytes(lookup)
+                        * sites.subtract(replicaSites).getSize();
+            }
+        }
+        return bytes;
     }
 
     private Replica getReplica(Lookup lookup) {

@@ -1,21 +1,30 @@
 package dev.carpool.planner.share;
 
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.planner.cost.DefinitionCache;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collection;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The bytes that one family's fragments have cost outside wide covers, by need and day. */
 final class RentLedger {
-    private final Map<Need, Account> accounts = new LinkedHashMap<>();
+    private final Map<Need, Account> accountsByNeed = new HashMap<>();
+    private final List<Account> accounts = new ArrayList<>();
+    private final DefinitionCache<Offer> offers;
     private final int spanStart;
     private IntRanges sites = IntRanges.EMPTY;
 
-    RentLedger(int spanStart) {
+    private double demandBytes;
+
+    RentLedger(int spanStart, Catalog catalog) {
+        offers = new DefinitionCache<>(definition -> new Offer(definition, accounts, catalog));
         this.spanStart = spanStart;
     }
 
@@ -29,31 +38,43 @@ final class RentLedger {
     }
 
     double getDemandBytes() {
-        return accounts.values().stream()
-                .mapToDouble(account -> account.demandBytes)
-                .sum();
+        return demandBytes;
     }
 
-    Collection<Account> getAccounts() {
-        return accounts.values();
+    List<Account> getAccounts() {
+        return accounts;
+    }
+
+    /** Returns -1 if the need has no account. */
+    int indexOf(Need need) {
+        return accounts.indexOf(accountsByNeed.get(need));
+    }
+
+    Offer getOffer(AggregateDefinition definition) {
+        return offers.get(definition);
     }
 
     /** Spreads the bytes that a request is about to cost evenly over its days. */
-    void charge(Need need, Request request, double bytes) {
-        sites = sites.union(request.fragment.sites());
-        Account account = accounts.computeIfAbsent(need, Account::new);
+    void charge(Need need, IntRanges readSites, BitSet days, double bytes) {
+        sites = sites.containsAll(readSites) ? sites : sites.union(readSites);
+        Account account = accountsByNeed.computeIfAbsent(need, _ -> {
+            accounts.add(new Account(need));
+            return accounts.getLast();
+        });
+        demandBytes += bytes;
         account.demandBytes += bytes;
-        if (account.dailyBytes.length < request.days.length()) {
-            account.dailyBytes = Arrays.copyOf(account.dailyBytes, request.days.length());
+        if (account.dailyBytes.length < days.length()) {
+            account.dailyBytes = Arrays.copyOf(account.dailyBytes, days.length());
         }
-        double dailyBytes = bytes / Math.max(1, request.days.cardinality());
-        request.days.stream().forEach(day -> account.dailyBytes[day] += dailyBytes);
+        double dailyBytes = bytes / Math.max(1, days.cardinality());
+        days.stream().forEach(day -> account.dailyBytes[day] += dailyBytes);
         account.cumulativeBytes = null;
     }
 
     /** Halves all history, so that the ledger follows a drifting workload. */
     void decay() {
-        for (Account account : accounts.values()) {
+        demandBytes /= 2;
+        for (Account account : accounts) {
             account.demandBytes /= 2;
             Arrays.setAll(account.dailyBytes, day -> account.dailyBytes[day] / 2);
             account.cumulativeBytes = null;
@@ -61,11 +82,11 @@ final class RentLedger {
     }
 
     void keepHeaviest(int maxAccountCount) {
-        accounts.values().stream()
-                .sorted(Comparator.comparingDouble(account -> -account.demandBytes))
-                .skip(maxAccountCount)
-                .toList()
-                .forEach(account -> accounts.remove(account.need));
+        accounts.sort(Comparator.comparingDouble(account -> -account.demandBytes));
+        while (accounts.size() > maxAccountCount) {
+            accountsByNeed.remove(accounts.removeLast().need);
+        }
+        offers.clear();
     }
 
     /** The rent of one need. */

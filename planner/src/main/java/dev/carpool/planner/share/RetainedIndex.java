@@ -1,6 +1,5 @@
 package dev.carpool.planner.share;
 
-import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.aggregate.Slice;
@@ -8,15 +7,15 @@ import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.planner.cost.CostModel;
-import dev.carpool.planner.cost.TableProfile;
+import dev.carpool.planner.cost.DefinitionCache;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.function.Predicate;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -30,29 +29,48 @@ final class RetainedIndex {
     /** For how many reports a completed cover is kept, since a report may be older than the completion. */
     private static final int COMPLETED_REPORT_COUNT = 4;
 
+    /** The index is built anew once it has this many emptied holdings, or this many buckets without a holding. */
+    private static final int MAX_UNUSED_COUNT = 100_000;
+
     private final Catalog catalog;
     private final CostModel costModel;
-    private final Map<Identity, Holding> holdings = new HashMap<>();
-    private final Map<Bucket, List<Holding>> buckets = new HashMap<>();
+    private final Map<AggregateDefinition, Holding> holdings = new HashMap<>();
+
+    /** Buckets only grow, so that a fragment's definition is compared with each holding once. */
+    private final Map<BucketKey, List<Holding>> buckets = new HashMap<>();
+
+    private final DefinitionCache<Matches> matches = new DefinitionCache<>(Matches::new);
     private final Map<Slice, Integer> remainingReportCounts = new LinkedHashMap<>();
+    private final Set<Source> sourcesWithViolation = new HashSet<>();
 
     private List<Slice> reported = List.of();
     private boolean isOutdated;
+
+    /** A holding is in the bucket of one of its conjuncts, or in the one without a conjunct. */
+    private record BucketKey(Source source, List<Expression> conjunct) {}
 
     RetainedIndex(Catalog catalog, CostModel costModel) {
         this.catalog = catalog;
         this.costModel = costModel;
     }
 
-    /** Records a cover that has been planned. */
-    void add(Slice cover) {
-        if (getHolding(cover).add(cover)) {
+    /** Records a cover that has been planned, and returns the bytes that it adds. */
+    double add(Slice cover) {
+        Holding holding = getHolding(cover.definition());
+        double bytes = holding.getMissing(cover.sites(), cover.dates()).bytes();
+        if (bytes > 0) {
+            holding.add(cover.sites(), cover.dates());
+            holding.inFlightDates = holding.inFlightDates.union(cover.dates());
             remainingReportCounts.put(cover, IN_FLIGHT_REPORT_COUNT);
         }
+        return bytes;
     }
 
     void complete(Slice cover) {
-        remainingReportCounts.computeIfPresent(cover, (_, _) -> COMPLETED_REPORT_COUNT);
+        if (remainingReportCounts.replace(cover, COMPLETED_REPORT_COUNT) != null) {
+            Holding holding = getHolding(cover.definition());
+            holding.inFlightDates = holding.inFlightDates.subtract(cover.dates());
+        }
     }
 
     /** Returns the number of covers that are assumed to be in flight. */
@@ -69,151 +87,102 @@ final class RetainedIndex {
         isOutdated |= remainingReportCounts.remove(cover) != null;
     }
 
-    /** Applies the removals of planned covers, and returns whether there were any. */
-    boolean rebuildIfOutdated() {
-        boolean wasOutdated = isOutdated;
-        if (wasOutdated) {
-            rebuildHoldings();
-        }
-        return wasOutdated;
-    }
-
     void replace(List<Slice> retained) {
         reported = retained;
         remainingReportCounts.replaceAll((_, count) -> count - 1);
         remainingReportCounts.values().removeIf(count -> count < 0);
-        rebuildHoldings();
+        isOutdated = true;
     }
 
-    /** Forgets the covers of a source that rely on determined keys. */
-    void removeDetermined(Source source) {
-        Predicate<AggregateDefinition> isRejected =
-                definition -> definition.source().equals(source)
-                        && !definition.determinedKeys().isEmpty();
-        remainingReportCounts.keySet().removeIf(slice -> isRejected.test(slice.definition()));
-        removeIf(holding -> isRejected.test(holding.definition));
+    /** Ignores the covers of a source that rely on determined keys, from now on. */
+    void rejectDeterminedKeys(Source source) {
+        isOutdated |= sourcesWithViolation.add(source);
     }
 
-    private void removeIf(Predicate<Holding> isRemoved) {
-        if (holdings.values().removeIf(isRemoved)) {
-            buckets.values().forEach(bucket -> bucket.removeIf(isRemoved));
-            buckets.values().removeIf(List::isEmpty);
+    /** Applies the reports and removals since the last call. */
+    void refresh() {
+        if (buckets.size() > holdings.size() + MAX_UNUSED_COUNT
+                || holdings.size() > reported.size() + remainingReportCounts.size() + MAX_UNUSED_COUNT / 10) {
+            holdings.clear();
+            buckets.clear();
+            matches.clear();
+            isOutdated = true;
+        }
+        if (isOutdated) {
+            isOutdated = false;
+            holdings.values().forEach(Holding::clear);
+            Stream.concat(reported.stream(), remainingReportCounts.keySet().stream())
+                    .filter(slice -> slice.definition().determinedKeys().isEmpty()
+                            || !sourcesWithViolation.contains(slice.definition().source()))
+                    .forEach(slice -> getHolding(slice.definition()).add(slice.sites(), slice.dates()));
+            remainingReportCounts.forEach((slice, count) -> {
+                if (count > COMPLETED_REPORT_COUNT) {
+                    Holding holding = getHolding(slice.definition());
+                    holding.inFlightDates = holding.inFlightDates.union(slice.dates());
+                }
+            });
         }
     }
 
-    /**
-     * Returns the holdings that can compute the fragment, whether or not they have its sites and dates yet. Only
-     * holdings without a predicate, or whose first conjunct the fragment has, are examined.
-     */
-    List<Holding> findCovering(Slice fragment) {
-        AggregateDefinition definition = fragment.definition();
-        List<Holding> result = new ArrayList<>();
-        for (IntRanges dates : List.of(IntRanges.EMPTY, fragment.dates())) {
-            result.addAll(buckets.getOrDefault(new Bucket(definition.source(), List.of(), dates), List.of()));
-            for (Expression conjunct : definition.predicate()) {
-                result.addAll(
-                        buckets.getOrDefault(new Bucket(definition.source(), List.of(conjunct), dates), List.of()));
-            }
-        }
-        result.removeIf(holding ->
-                Rollup.fromCells(holding.definition, definition, catalog).isEmpty());
+    /** Returns the holdings that can compute a definition, whatever sites and dates they have. */
+    List<Holding> findCovering(AggregateDefinition fragment) {
+        return matches.get(fragment).getHoldings();
+    }
+
+    /** Returns the holdings of a source that have exactly this predicate. */
+    List<Holding> findByPredicate(Source source, List<Expression> predicate) {
+        List<Holding> result = new ArrayList<>(predicate.isEmpty() ? getBucket(source, predicate) : List.of());
+        predicate.forEach(conjunct -> result.addAll(getBucket(source, List.of(conjunct))));
+        result.removeIf(
+                holding -> holding.isEmpty() || !holding.definition.predicate().equals(predicate));
         return result;
     }
 
-    Optional<Holding> find(Slice cover) {
-        return Optional.ofNullable(holdings.get(getIdentity(cover)));
-    }
-
-    private void rebuildHoldings() {
-        isOutdated = false;
-        holdings.values().forEach(holding -> holding.sitesByDates = new HashMap<>());
-        Stream.concat(reported.stream(), remainingReportCounts.keySet().stream())
-                .forEach(slice -> getHolding(slice).add(slice));
-        removeIf(holding -> holding.sitesByDates.isEmpty());
-    }
-
-    private Holding getHolding(Slice cover) {
-        return holdings.computeIfAbsent(getIdentity(cover), identity -> {
-            Holding holding = new Holding(cover.definition());
+    private Holding getHolding(AggregateDefinition definition) {
+        return holdings.computeIfAbsent(definition, _ -> {
+            Holding holding = new Holding(definition, costModel);
             // The conjunct with the fewest holdings is the most selective index key.
-            Bucket bucket = cover.definition().predicate().stream()
-                    .map(conjunct -> new Bucket(cover.definition().source(), List.of(conjunct), identity.exactDates()))
-                    .min(Comparator.comparingInt(
-                            key -> buckets.getOrDefault(key, List.of()).size()))
-                    .orElse(new Bucket(cover.definition().source(), List.of(), identity.exactDates()));
-            buckets.computeIfAbsent(bucket, _ -> new ArrayList<>()).add(holding);
+            definition.predicate().stream()
+                    .map(conjunct -> getBucket(definition.source(), List.of(conjunct)))
+                    .min(Comparator.comparingInt(List::size))
+                    .orElseGet(() -> getBucket(definition.source(), List.of()))
+                    .add(holding);
             return holding;
         });
     }
 
-    private Identity getIdentity(Slice cover) {
-        return new Identity(
-                cover.definition(), costModel.hasDateKey(cover.definition()) ? IntRanges.EMPTY : cover.dates());
+    private List<Holding> getBucket(Source source, List<Expression> conjunct) {
+        return buckets.computeIfAbsent(new BucketKey(source, conjunct), _ -> new ArrayList<>());
     }
 
-    /** A definition without the date key serves only its exact dates; exactDates is empty for one with it. */
-    private record Identity(AggregateDefinition definition, IntRanges exactDates) {}
+    /** The holdings that can compute one definition, among those in its buckets that have been tested. */
+    private final class Matches {
+        private final AggregateDefinition fragment;
+        private final List<List<Holding>> candidateBuckets = new ArrayList<>();
+        private final int[] testedCounts;
+        private final List<Holding> covering = new ArrayList<>();
 
-    private record Bucket(Source source, List<Expression> conjunct, IntRanges exactDates) {}
-
-    /** The sites and dates of one definition that are held. */
-    final class Holding {
-        final AggregateDefinition definition;
-
-        /** Disjoint site sets, by the dates that they hold. */
-        private Map<IntRanges, IntRanges> sitesByDates = new HashMap<>();
-
-        private Holding(AggregateDefinition definition) {
-            this.definition = definition;
+        Matches(AggregateDefinition fragment) {
+            this.fragment = fragment;
+            candidateBuckets.add(getBucket(fragment.source(), List.of()));
+            fragment.predicate()
+                    .forEach(conjunct -> candidateBuckets.add(getBucket(fragment.source(), List.of(conjunct))));
+            testedCounts = new int[candidateBuckets.size()];
         }
 
-        /** Returns the dates that some site holds. */
-        IntRanges getDates() {
-            return sitesByDates.keySet().stream().reduce(IntRanges.EMPTY, IntRanges::union);
-        }
-
-        double getMissingBytes(IntRanges sites, IntRanges dates) {
-            TableProfile profile = costModel.getProfile(definition.source());
-            Map<IntRanges, IntRanges> sitesByMissingDates = new HashMap<>();
-            IntRanges remainingSites = sites;
-            for (var entry : sitesByDates.entrySet()) {
-                IntRanges commonSites = entry.getValue().intersect(remainingSites);
-                if (!commonSites.isEmpty()) {
-                    sitesByMissingDates.merge(dates.subtract(entry.getKey()), commonSites, IntRanges::union);
-                    remainingSites = remainingSites.subtract(commonSites);
+        List<Holding> getHoldings() {
+            for (int index = 0; index < testedCounts.length; index++) {
+                List<Holding> bucket = candidateBuckets.get(index);
+                while (testedCounts[index] < bucket.size()) {
+                    Holding holding = bucket.get(testedCounts[index]++);
+                    if (Rollup.fromCells(holding.definition, fragment, catalog).isPresent()) {
+                        covering.add(holding);
+                    }
                 }
             }
-            sitesByMissingDates.merge(dates, remainingSites, IntRanges::union);
-            double bytes = 0;
-            for (var entry : sitesByMissingDates.entrySet()) {
-                if (!entry.getKey().isEmpty() && !entry.getValue().isEmpty()) {
-                    bytes += costModel
-                            .getEstimate(definition)
-                            .getBytes(
-                                    profile.getVolume(entry.getValue()),
-                                    profile.toDayIndexes(entry.getKey()).cardinality());
-                }
-            }
-            return bytes;
-        }
-
-        /** Returns whether the slice added anything. */
-        private boolean add(Slice slice) {
-            Map<IntRanges, IntRanges> updated = new HashMap<>();
-            IntRanges newSites = slice.sites();
-            for (var entry : sitesByDates.entrySet()) {
-                updated.merge(entry.getKey(), entry.getValue().subtract(slice.sites()), IntRanges::union);
-                updated.merge(
-                        entry.getKey().union(slice.dates()),
-                        entry.getValue().intersect(slice.sites()),
-                        IntRanges::union);
-                newSites = newSites.subtract(entry.getValue());
-            }
-            updated.merge(slice.dates(), newSites, IntRanges::union);
-            updated.values().removeIf(IntRanges::isEmpty);
-            boolean isChanged = !updated.equals(sitesByDates);
-            sitesByDates = updated;
-            return isChanged;
+            List<Holding> result = new ArrayList<>(covering);
+            result.removeIf(Holding::isEmpty);
+            return result;
         }
     }
 }

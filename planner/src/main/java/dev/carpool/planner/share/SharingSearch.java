@@ -1,35 +1,33 @@
 package dev.carpool.planner.share;
 
+import dev.carpool.core.IntRanges;
 import dev.carpool.core.SharingMode;
-import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.config.SiteLink;
-import dev.carpool.core.expression.Expressions;
 import dev.carpool.planner.ClusterView;
 import dev.carpool.planner.cost.CostModel;
 import dev.carpool.planner.share.Need.Family;
-import dev.carpool.planner.share.RetainedIndex.Holding;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 
-/** Assigns a cover to every fragment of a window: match what is retained, invest, then share within the window. */
+/** Assigns covers to every fragment of a window: match what is retained, invest, then share within the window. */
 public final class SharingSearch {
-    /** Speculation may exceed the savings so far by this share of the unshared bytes. */
-    private static final double SPECULATION_ALLOWANCE = 0.02;
+    /** A few scans do not load a site, so a small window minimizes bytes alone, and a burst also counts its scans. */
+    private static final int FREE_SCAN_COUNT = 20;
+
+    private static final int FULL_PRICE_SCAN_COUNT = 200;
 
     private final Catalog catalog;
     private final SharingMode mode;
+    private final Set<Mechanism> mechanisms;
     private final CostModel costModel;
     private final PushDown pushDown;
     private final NeedAnalyzer analyzer;
@@ -37,23 +35,18 @@ public final class SharingSearch {
     private final RetainedIndex retained;
     private final Investor investor;
     private final GroupMerger merger;
-    private final Set<Source> sourcesWithViolation = new HashSet<>();
+    private Budget budget = Budget.EMPTY;
 
-    /**
-     * The bytes saved so far against planning each query alone. Only savings pay for speculation, so a workload
-     * without overlap costs hardly more than it would without sharing.
-     */
-    private double creditBytes;
-
-    public SharingSearch(Catalog catalog, SharingMode mode, CostModel costModel) {
+    public SharingSearch(Catalog catalog, SharingMode mode, Set<Mechanism> mechanisms, CostModel costModel) {
         this.catalog = catalog;
         this.mode = mode;
+        this.mechanisms = mechanisms;
         this.costModel = costModel;
         pushDown = new PushDown(catalog, costModel);
         analyzer = new NeedAnalyzer(costModel, pushDown);
         generator = new CandidateGenerator(catalog, costModel, pushDown, analyzer);
         retained = new RetainedIndex(catalog, costModel);
-        investor = new Investor(catalog, costModel, generator, retained);
+        investor = new Investor(new Market.Context(catalog, costModel, generator, retained));
         merger = new GroupMerger(catalog, costModel, pushDown);
     }
 
@@ -61,9 +54,10 @@ public final class SharingSearch {
         return pushDown.createRequest(fragment);
     }
 
+    /** Returns the bytes that a fragment would transfer now, if it were alone in its window and made no investment. */
     public double getMissingBytes(Slice fragment) {
-        return findCheapest(new Request(fragment, fragment, costModel), retained.findCovering(fragment))
-                .bytes();
+        retained.refresh();
+        return match(pushDown.createRequest(fragment, fragment.definition()), true).getBytes();
     }
 
     /** Drops what was derived from earlier statistics. */
@@ -77,15 +71,14 @@ public final class SharingSearch {
 
     public void replaceRetained(List<Slice> slices) {
         retained.replace(slices);
-        sourcesWithViolation.forEach(retained::removeDetermined);
     }
 
     /** Returns an action that takes back the covers and the credit of the searches that follow. */
     public Runnable saveState() {
-        double savedCreditBytes = creditBytes;
+        Budget savedBudget = budget;
         int plannedCount = retained.getPlannedCount();
         return () -> {
-            creditBytes = savedCreditBytes;
+            budget = savedBudget;
             retained.truncatePlanned(plannedCount);
         };
     }
@@ -95,157 +88,166 @@ public final class SharingSearch {
     }
 
     public void rejectDeterminedKeys(Source source) {
-        sourcesWithViolation.add(source);
         analyzer.rejectDeterminedKeys(source);
-        retained.removeDetermined(source);
+        retained.rejectDeterminedKeys(source);
     }
 
-    /** Returns a partition of the requests into groups. Once isExpired holds, the remaining requests stay unshared. */
+    /**
+     * Returns a partition of the requests' parts into groups. Once isExpired holds, the requests that nothing retained
+     * serves stay unshared.
+     */
     public List<Group> search(List<Request> requests, ClusterView view, BooleanSupplier isExpired) {
-        if (retained.rebuildIfOutdated()) {
-            sourcesWithViolation.forEach(retained::removeDetermined);
+        if (mode == SharingMode.NONE) {
+            return requests.stream().map(Group::ofOwnCover).toList();
         }
-        WaitLimit waitLimit = WaitLimit.forTopology(view.topology());
-        if (view.connectedSites().values().stream().anyMatch(sites -> sites.contains(SiteLink.REFERENCE_SITE_ID))) {
-            return share(requests, waitLimit, isExpired);
+        retained.refresh();
+        Window window = new Window(view, isExpired);
+        if (mode == SharingMode.WINDOW) {
+            return window.share(requests);
         }
-        // While site 0 is offline, a cover with a lookup would make a fragment without one stale.
-        List<Group> groups = new ArrayList<>();
-        List<Request> withLookups = new ArrayList<>();
-        for (Request request : requests) {
-            if (hasLookup(request.fragment.definition())) {
-                withLookups.add(request);
-            } else {
-                groups.add(findCheapest(
-                        request,
-                        retained.findCovering(request.fragment).stream()
-                                .filter(holding -> !hasLookup(holding.definition))
-                                .toList()));
-            }
-        }
-        groups.addAll(share(withLookups, waitLimit, isExpired));
+        List<Group> groups = window.shareWithRetained(requests);
+        budget = budget.add(
+                requests.stream()
+                        .mapToDouble(request ->
+                                request.ownBytes * request.getQueryIds().size())
+                        .sum(),
+                groups.stream().mapToDouble(Group::bytes).sum(),
+                requests.size());
         return groups;
     }
 
-    private static boolean hasLookup(AggregateDefinition definition) {
-        return definition
-                .streamExpressions()
-                .flatMap(Expressions::streamLookups)
-                .findAny()
-                .isPresent();
+    private Match match(Request request, boolean allowsLookups) {
+        List<Holding> holdings = retained.findCovering(request.fragment.definition());
+        if (!allowsLookups) {
+            holdings.removeIf(holding -> holding.hasLookup);
+        }
+        return new Match(request, holdings, mechanisms.contains(Mechanism.SPLITTING));
     }
 
-    private List<Group> share(List<Request> requests, WaitLimit waitLimit, BooleanSupplier isExpired) {
-        return switch (mode) {
-            case NONE -> requests.stream().map(Group::ofOwnCover).toList();
-            case WINDOW -> shareWithinWindow(requests, waitLimit, isExpired);
-            case FULL -> shareWithRetained(requests, waitLimit, isExpired);
-        };
-    }
+    /** The search of one window. */
+    private final class Window {
+        private final Market.Terms terms;
+        private final BooleanSupplier isExpired;
+        private final List<Group> groups = new ArrayList<>();
+        private final List<Request> unserved = new ArrayList<>();
 
-    private List<Group> shareWithinWindow(List<Request> requests, WaitLimit waitLimit, BooleanSupplier isExpired) {
-        List<Group> groups = new ArrayList<>();
-        Map<Family, Map<Request, Need>> families = new LinkedHashMap<>();
-        for (Request request : requests) {
-            Need need =
-                    isExpired.getAsBoolean() ? null : analyzer.findNeed(request).orElse(null);
-            if (need == null) {
-                groups.add(Group.ofOwnCover(request));
-            } else {
-                families.computeIfAbsent(need.family(), _ -> new LinkedHashMap<>())
-                        .put(request, need);
+        /** This window's own savings are not included, so a cold burst does not wait for speculation. */
+        private double creditBytes = budget.getCreditBytes();
+
+        Window(ClusterView view, BooleanSupplier isExpired) {
+            this.isExpired = isExpired;
+            terms = new Market.Terms(
+                    budget.getRentMultiplier(),
+                    WaitLimit.forTopology(view.topology()),
+                    view.connectedSites().values().stream().reduce(IntRanges.EMPTY, IntRanges::union));
+        }
+
+        List<Group> shareWithRetained(List<Request> requests) {
+            // All rent is charged before the first purchase, which then reflects the whole window.
+            List<Match> misses = new ArrayList<>();
+            for (Request request : requests) {
+                Match match = match(request, allowsLookups(request));
+                Optional<Need> need = match.getCost() > 0 ? findInvestableNeed(request) : Optional.empty();
+                if (need.isPresent()) {
+                    investor.charge(need.get(), request.fragment.sites(), match.gap, match.getCost());
+                    misses.add(match);
+                } else {
+                    rent(match);
+                }
             }
-        }
-        families.forEach((family, needs) ->
-                groups.addAll(new WindowCoverSearch(catalog, costModel, analyzer, waitLimit, family, needs)
-                        .search(generator, isExpired)));
-        return merger.merge(groups, isExpired);
-    }
-
-    private List<Group> shareWithRetained(List<Request> requests, WaitLimit waitLimit, BooleanSupplier isExpired) {
-        List<Group> groups = new ArrayList<>();
-        List<Request> misses = new ArrayList<>();
-        for (Request request : requests) {
-            creditBytes += request.ownBytes * request.queryIds.size() * (1 + SPECULATION_ALLOWANCE);
-            Group match = findCheapest(
-                    request, isExpired.getAsBoolean() ? List.of() : retained.findCovering(request.fragment));
-            if (match.bytes() == 0) {
-                groups.add(match);
-            } else {
-                misses.add(request);
-                analyzer.findNeed(request).ifPresent(need -> investor.charge(need, request, match.bytes()));
+            misses.sort(Comparator.comparingDouble(match -> -match.getCost()));
+            int plannedCount = retained.getPlannedCount();
+            for (Match miss : misses) {
+                Match match = retained.getPlannedCount() == plannedCount ? miss : match(miss.request, true);
+                if (!buy(match)) {
+                    rent(match);
+                }
             }
+            share(unserved).forEach(group -> addGroup(group.cover(), group.requests()));
+            return groups;
         }
 
-        // What the misses would cost without speculation is set aside first, and returned as each one is served.
-        List<Group> shared = shareWithinWindow(misses, waitLimit, isExpired);
-        Map<Request, Double> reservedBytes = new HashMap<>();
-        for (Group group : shared) {
-            double ownBytes = group.requests().stream()
-                    .mapToDouble(request -> request.ownBytes)
-                    .sum();
-            group.requests()
-                    .forEach(request ->
-                            reservedBytes.put(request, group.bytes() * request.ownBytes / Math.max(1, ownBytes)));
-            creditBytes -= group.bytes();
-        }
-
-        List<Request> unserved = new ArrayList<>();
-        misses.sort(Comparator.comparingDouble(request -> -request.ownBytes));
-        for (Request request : misses) {
-            double reserved = reservedBytes.getOrDefault(request, 0.0);
-            Group group = isExpired.getAsBoolean() ? null : findRetainedCover(request, reserved, waitLimit, isExpired);
-            if (group == null) {
-                unserved.add(request);
-            } else {
-                creditBytes += reserved - group.bytes();
-                retained.add(group.cover());
-                groups.add(group);
+        List<Group> share(List<Request> requests) {
+            if (!mechanisms.contains(Mechanism.WINDOW_SHARING)) {
+                return requests.stream().map(Group::ofOwnCover).toList();
             }
-        }
-        for (Group group :
-                unserved.size() == misses.size() ? shared : shareWithinWindow(unserved, waitLimit, isExpired)) {
-            retained.add(group.cover());
-            groups.add(group);
-        }
-        return groups;
-    }
-
-    /** Returns a purchase, or the extension of a retained aggregate; null if the request is cheaper without. */
-    private @Nullable Group findRetainedCover(
-            Request request, double reservedBytes, WaitLimit waitLimit, BooleanSupplier isExpired) {
-
-        List<Holding> holdings = retained.findCovering(request.fragment);
-        Group cheapest = findCheapest(request, holdings);
-        Need need = analyzer.findNeed(request).orElse(null);
-        if (cheapest.bytes() > 0 && need != null) {
-            Optional<Group> purchase = investor.getMarket(need.family(), isExpired)
-                    .findPurchase(need, request, holdings, waitLimit, creditBytes + reservedBytes);
-            if (purchase.isPresent()) {
-                return purchase.get();
+            double scanWeight = Math.clamp(
+                    (double) (requests.size() - FREE_SCAN_COUNT) / (FULL_PRICE_SCAN_COUNT - FREE_SCAN_COUNT), 0, 1);
+            List<Group> shared = new ArrayList<>();
+            List<Group> withoutLookups = new ArrayList<>();
+            Map<Family, Map<Request, Need>> families = new LinkedHashMap<>();
+            for (Request request : requests) {
+                Optional<Need> need = isExpired.getAsBoolean() ? Optional.empty() : analyzer.findNeed(request);
+                if (!allowsLookups(request)) {
+                    withoutLookups.add(Group.ofOwnCover(request));
+                } else if (need.isEmpty()) {
+                    shared.add(Group.ofOwnCover(request));
+                } else {
+                    families.computeIfAbsent(need.get().family(), _ -> new LinkedHashMap<>())
+                            .put(request, need.get());
+                }
             }
+            families.forEach((family, needs) -> shared.addAll(
+                    new WindowCoverSearch(catalog, costModel, analyzer, terms.waitLimit(), scanWeight, family, needs)
+                            .search(generator, isExpired)));
+            withoutLookups.addAll(merger.merge(shared, scanWeight, isExpired));
+            return withoutLookups;
         }
-        return cheapest.bytes() < request.ownBytes ? cheapest : null;
-    }
 
-    /** Returns the cover with the fewest missing bytes. Among complete ones, the smallest is the cheapest to roll up. */
-    private Group findCheapest(Request request, List<Holding> holdings) {
-        Group best = Group.ofOwnCover(request);
-        double bestSize = Double.POSITIVE_INFINITY;
-        for (Holding holding : holdings) {
-            double missingBytes = holding.getMissingBytes(request.fragment.sites(), request.fragment.dates());
-            if (missingBytes <= best.bytes()) {
-                double size =
-                        costModel.getEstimate(holding.definition).getBytes(request.volume, request.days.cardinality());
-                if (missingBytes < best.bytes() || size < bestSize) {
-                    best = new Group(
-                            PushDown.withDefinition(request.fragment, holding.definition),
-                            List.of(request),
-                            missingBytes);
-                    bestSize = size;
+        /** While site 0 is offline, a cover with a lookup would make a fragment without one stale. */
+        private boolean allowsLookups(Request request) {
+            return terms.connectedSites().contains(SiteLink.REFERENCE_SITE_ID)
+                    || Holding.hasLookup(request.fragment.definition());
+        }
+
+        private Optional<Need> findInvestableNeed(Request request) {
+            return mechanisms.contains(Mechanism.INVESTMENT) && !isExpired.getAsBoolean() && allowsLookups(request)
+                    ? analyzer.findNeed(request)
+                    : Optional.empty();
+        }
+
+        /** A request that needs no transfer does not wait for a purchase, and one that needs an offline site cannot. */
+        private boolean buy(Match match) {
+            if (match.getBytes() == 0
+                    || creditBytes <= 0
+                    || !terms.connectedSites().containsAll(match.request.fragment.sites())) {
+                return false;
+            }
+            double budgetBytes = creditBytes + match.getBytes();
+            Optional<Slice> purchase = findInvestableNeed(match.request)
+                    .filter(_ -> !match.gap.isEmpty())
+                    .flatMap(need ->
+                            investor.getMarket(need.family(), isExpired).findPurchase(need, match, terms, budgetBytes));
+            purchase.ifPresent(cover -> {
+                match.assignHeldDates(match.gap, groups::add);
+                creditBytes -= Math.max(
+                        0, addGroup(cover, List.of(match.request.createPart(cover.dates()))) - match.getBytes());
+                IntRanges rentedDates = match.gap.subtract(cover.dates());
+                if (!rentedDates.isEmpty()) {
+                    unserved.add(match.request.createPart(rentedDates));
+                }
+            });
+            return purchase.isPresent();
+        }
+
+        private void rent(Match match) {
+            Match.Rental rental = match.rental;
+            match.assignHeldDates(rental == null ? IntRanges.EMPTY : rental.dates(), groups::add);
+            if (rental != null) {
+                Request part = match.request.createPart(rental.dates());
+                Holding holding = rental.holding();
+                if (holding == null) {
+                    unserved.add(part);
+                } else {
+                    addGroup(PushDown.withDefinition(part.fragment, holding.definition), List.of(part));
                 }
             }
         }
-        return best;
+
+        /** Returns the bytes that the cover adds to what is retained. */
+        private double addGroup(Slice cover, List<Request> requests) {
+            groups.add(new Group(cover, requests, retained.add(cover)));
+            return groups.getLast().bytes();
+        }
     }
 }

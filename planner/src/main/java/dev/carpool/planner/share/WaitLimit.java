@@ -3,10 +3,13 @@ package dev.carpool.planner.share;
 import dev.carpool.core.config.SiteLink;
 import dev.carpool.core.config.Topology;
 
-/** Keeps a small fragment from waiting for a huge cover on a thin link. */
+/** Keeps a small fragment from waiting for a huge cover, on a thin link or at a site with one core. */
 record WaitLimit(double bytesPerSite) {
     private static final double MAX_TRANSFER_SECONDS = 10;
     private static final double MAX_SLOWDOWN = 4;
+
+    /** The compressed bytes that a site of mean size may produce a second, so that a larger one needs only one core. */
+    private static final double PRODUCED_BYTES_PER_SECOND = 250_000;
 
     static WaitLimit forTopology(Topology topology) {
         double slowestMbit = topology.sites().stream()
@@ -14,12 +17,12 @@ record WaitLimit(double bytesPerSite) {
                 .mapToDouble(SiteLink::bandwidthMbit)
                 .min()
                 .orElse(Double.POSITIVE_INFINITY);
-        return new WaitLimit(slowestMbit * 1e6 / 8 * MAX_TRANSFER_SECONDS);
+        return new WaitLimit(MAX_TRANSFER_SECONDS / (8 / (slowestMbit * 1e6) + 1 / PRODUCED_BYTES_PER_SECOND));
     }
 
-    /** Returns whether the request may wait for coverBytes to arrive from its own sites. */
-    boolean allows(Request request, double coverBytes) {
-        return coverBytes <= bytesPerSite * Math.max(1, request.volume.nonEmptySiteCount())
-                || coverBytes <= MAX_SLOWDOWN * request.ownBytes;
+    /** Returns the bytes from its own sites for which the request may wait. */
+    double getMaxBytes(Request request) {
+        return Math.max(
+                bytesPerSite * Math.max(1, request.volume.nonEmptySiteCount()), MAX_SLOWDOWN * request.ownBytes);
     }
 }

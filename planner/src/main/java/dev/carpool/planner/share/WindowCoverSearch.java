@@ -7,12 +7,15 @@ import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.planner.cost.CostModel;
+import dev.carpool.planner.cost.DefinitionCache;
 import dev.carpool.planner.cost.SizeEstimate;
 import dev.carpool.planner.cost.TableProfile;
-import dev.carpool.planner.cost.TableProfile.SiteVolume;
 import dev.carpool.planner.share.CandidateGenerator.Candidate;
+import dev.carpool.planner.share.CoverOption.Choice;
+import dev.carpool.planner.share.CoverOption.Member;
 import dev.carpool.planner.share.Need.Family;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
@@ -23,250 +26,197 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
 
 /**
  * Chooses widened covers for the requests of one family in one window, by lazy greedy weighted set cover. Every
  * request starts on its own cover, so the plan is valid whenever the search stops.
  */
 final class WindowCoverSearch {
+    private static final int MIN_PARALLEL_MEMBER_COUNT = 200;
+
     private final Catalog catalog;
     private final CostModel costModel;
     private final NeedAnalyzer analyzer;
-    private final WaitLimit waitLimit;
     private final Family family;
-    private final Map<Request, Need> needs;
-    private final Set<Request> assigned = new HashSet<>();
-    private final Map<Request, BitSet> siteSets = new HashMap<>();
+    private final double scanWeight;
+    private final List<Member> members = new ArrayList<>();
+    private final Map<Need, List<Member>> membersByNeed = new LinkedHashMap<>();
+    private final Map<IntRanges, List<Member>> membersByDates = new LinkedHashMap<>();
+    private final double[] siteRowCounts;
 
     WindowCoverSearch(
             Catalog catalog,
             CostModel costModel,
             NeedAnalyzer analyzer,
             WaitLimit waitLimit,
+            double scanWeight,
             Family family,
             Map<Request, Need> needs) {
         this.catalog = catalog;
         this.costModel = costModel;
         this.analyzer = analyzer;
-        this.waitLimit = waitLimit;
         this.family = family;
-        this.needs = needs;
+        this.scanWeight = scanWeight;
+        TableProfile profile = costModel.getProfile(family.source());
+        Map<IntRanges, long[]> siteMasks = new HashMap<>();
+        int[] siteIds = needs.keySet().stream()
+                .map(request -> request.fragment.sites())
+                .distinct()
+                .reduce(IntRanges.EMPTY, IntRanges::union)
+                .stream()
+                .toArray();
+        siteRowCounts = Arrays.stream(siteIds).mapToDouble(profile::getRowCount).toArray();
+        needs.forEach((request, need) -> {
+            long[] sites = siteMasks.computeIfAbsent(request.fragment.sites(), ranges -> {
+                BitSet indexes = new BitSet();
+                ranges.stream().forEach(siteId -> indexes.set(Arrays.binarySearch(siteIds, siteId)));
+                return toMask(indexes, siteIds.length);
+            });
+            Member member = new Member(
+                    request,
+                    need,
+                    sites,
+                    toMask(request.days, profile.getSpanDays()),
+                    scanWeight,
+                    waitLimit.getMaxBytes(request));
+            members.add(member);
+            membersByNeed.computeIfAbsent(need, _ -> new ArrayList<>()).add(member);
+            membersByDates
+                    .computeIfAbsent(request.fragment.dates(), _ -> new ArrayList<>())
+                    .add(member);
+        });
+        membersByDates.values().removeIf(sameDates -> sameDates.size() < 2);
     }
 
     /** Returns a partition of the requests into groups. */
     List<Group> search(CandidateGenerator generator, BooleanSupplier isExpired) {
         List<Group> groups = new ArrayList<>();
-        PriorityQueue<Choice> queue = new PriorityQueue<>(
-                Comparator.comparingDouble(Choice::getSaving).reversed());
-        if (needs.size() > 1) {
-            Map<Need, Double> weights = new LinkedHashMap<>();
-            needs.forEach((request, need) -> weights.merge(need, request.ownBytes, Double::sum));
-            for (Candidate candidate : generator.generate(family, weights, isExpired)) {
-                if (!isExpired.getAsBoolean()) {
-                    addOptions(candidate, queue);
-                }
-            }
+        PriorityQueue<Choice> queue =
+                new PriorityQueue<>(Comparator.comparingDouble(Choice::saving).reversed());
+        if (members.size() > 1) {
+            queue.addAll(evaluateCandidates(generator, isExpired));
         }
-        while (!queue.isEmpty() && !isExpired.getAsBoolean()) {
-            Choice choice = evaluate(queue.remove().option());
+        // Past the deadline, the choices already evaluated are still taken, but none is evaluated twice.
+        while (!queue.isEmpty()) {
+            Choice choice = queue.remove().option().evaluate();
             if (choice == null) {
                 continue;
             }
             Choice runnerUp = queue.peek();
-            if (runnerUp == null || choice.getSaving() >= runnerUp.getSaving()) {
-                Group group = createGroup(choice);
-                if (group == null) {
+            boolean isLate = isExpired.getAsBoolean();
+            if (runnerUp == null || choice.saving() >= runnerUp.saving() || isLate) {
+                Optional<Group> group = createGroup(choice);
+                group.ifPresent(groups::add);
+                if (group.isEmpty() || isLate) {
                     continue;
                 }
-                groups.add(group);
-                assigned.addAll(group.requests());
             }
             queue.add(choice);
         }
-        needs.keySet().stream()
-                .filter(request -> !assigned.contains(request))
-                .map(Group::ofOwnCover)
-                .forEach(groups::add);
+        members.stream()
+                .filter(member -> !member.isAssigned)
+                .forEach(member -> groups.add(Group.ofOwnCover(member.request)));
         return groups;
     }
 
+    private List<Choice> evaluateCandidates(CandidateGenerator generator, BooleanSupplier isExpired) {
+        Map<Need, Double> weights = new LinkedHashMap<>();
+        membersByNeed.forEach((need, sameNeed) -> weights.put(
+                need, sameNeed.stream().mapToDouble(member -> member.ownCost).sum()));
+        List<CoverOption> options = new ArrayList<>();
+        for (Candidate candidate : generator.generate(family, weights, isExpired)) {
+            if (!isExpired.getAsBoolean()) {
+                addOptions(candidate, options);
+            }
+        }
+        return (members.size() >= MIN_PARALLEL_MEMBER_COUNT ? options.parallelStream() : options.stream())
+                .map(option -> {
+                    option.rankMembers();
+                    return option.evaluate();
+                })
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
     /** A candidate is one option with the date key, and one without it for each date range that recurs. */
-    private void addOptions(Candidate candidate, PriorityQueue<Choice> queue) {
-        List<Request> members = needs.keySet().stream()
-                .filter(request -> candidate.covers(getNeed(request).attributes()))
-                .toList();
-        addOption(candidate, members, true, queue);
-        members.stream()
-                .filter(request -> candidate.coversWithoutDate(getNeed(request).attributes()))
-                .collect(Collectors.groupingBy(
-                        request -> request.fragment.dates(), LinkedHashMap::new, Collectors.toList()))
-                .values()
-                .forEach(sameDates -> addOption(candidate, sameDates, false, queue));
-    }
-
-    private void addOption(Candidate candidate, List<Request> requests, boolean isDated, PriorityQueue<Choice> queue) {
-        if (requests.size() < 2) {
-            return;
-        }
-        Set<Measure> measures = getMeasures(requests);
-        SizeEstimate estimate = candidate.getEstimate(measures, isDated);
-        List<Member> ranked = new ArrayList<>();
-        double totalShare = 0;
-        for (Request request : requests) {
-            double coverBytes = estimate.getBytes(request.volume, request.days.cardinality());
-            if (waitLimit.allows(request, coverBytes)) {
-                ranked.add(new Member(request, request.ownBytes / Math.max(1, coverBytes)));
-                totalShare += ranked.getLast().share();
+    private void addOptions(Candidate candidate, List<CoverOption> options) {
+        List<Member> covered = new ArrayList<>();
+        Set<Need> undatedNeeds = Collections.newSetFromMap(new IdentityHashMap<>());
+        membersByNeed.forEach((need, sameNeed) -> {
+            if (candidate.covers(need.attributes())) {
+                covered.addAll(sameNeed);
+                if (candidate.coversWithoutDate(need.attributes())) {
+                    undatedNeeds.add(sameNeed.getFirst().need);
+                }
             }
-        }
-        // A cover is at least as large as its part for any one member, so it pays only if the shares exceed 1.
-        if (totalShare <= 1) {
-            return;
-        }
-        ranked.sort(Comparator.comparingDouble(member -> -member.share()));
-        List<Request> members = ranked.stream().map(Member::request).toList();
-        Choice choice = evaluate(new Option(candidate, isDated, estimate, members));
-        if (choice != null) {
-            queue.add(choice);
+        });
+        addOption(candidate, covered, true, options);
+        for (List<Member> sameDates : undatedNeeds.isEmpty() ? List.<List<Member>>of() : membersByDates.values()) {
+            List<Member> undated = new ArrayList<>();
+            for (Member member : sameDates) {
+                if (undatedNeeds.contains(member.need)) {
+                    undated.add(member);
+                }
+            }
+            addOption(candidate, undated, false, options);
         }
     }
 
-    /** Takes the prefix of the members that saves most, then every member that it contains at no further cost. */
-    private @Nullable Choice evaluate(Option option) {
-        TableProfile profile = costModel.getProfile(family.source());
-        BitSet days = new BitSet();
-        BitSet sites = new BitSet();
-        SiteVolume volume = SiteVolume.NONE;
-        double coverBytes = 0;
-        List<Extent> extents = new ArrayList<>();
-        List<Request> members = option.members().stream()
-                .filter(request -> !assigned.contains(request))
-                .toList();
-        for (Request request : members) {
-            if (!extents.isEmpty() && containsAll(days, request.days) && containsAll(sites, getSites(request))) {
-                continue;
-            }
-            BitSet newSites = (BitSet) getSites(request).clone();
-            newSites.andNot(sites);
-            int dayCount = days.cardinality();
-            days.or(request.days);
-            if (!newSites.isEmpty() || days.cardinality() > dayCount) {
-                sites.or(newSites);
-                volume = newSites.stream()
-                        .mapToObj(siteId -> SiteVolume.of(profile.getRowCount(siteId)))
-                        .reduce(volume, SiteVolume::add);
-                coverBytes = option.estimate().getBytes(volume, days.cardinality());
-                extents.add(new Extent((BitSet) sites.clone(), (BitSet) days.clone(), coverBytes));
+    private void addOption(Candidate candidate, List<Member> covered, boolean isDated, List<CoverOption> options) {
+        // The estimate without measures is a lower bound that needs no new definition.
+        if (covered.size() > 1 && CoverOption.canPay(candidate.getEstimate(Set.of(), isDated), covered)) {
+            SizeEstimate estimate = candidate.getEstimate(getMeasures(covered), isDated);
+            if (CoverOption.canPay(estimate, covered)) {
+                options.add(new CoverOption(candidate, isDated, estimate, covered, siteRowCounts));
             }
         }
-        // The extents are nested, so each member is contained in all of them from some index on.
-        double[] gains = new double[extents.size() + 1];
-        int[] firstExtents = new int[members.size()];
-        for (int index = 0; index < members.size(); index++) {
-            firstExtents[index] = findFirstContaining(extents, members.get(index));
-            gains[firstExtents[index]] += members.get(index).ownBytes;
-        }
-        int best = -1;
-        double bestSaving = 0;
-        double gain = 0;
-        for (int index = 0; index < extents.size(); index++) {
-            gain += gains[index];
-            if (gain - extents.get(index).bytes() > bestSaving) {
-                best = index;
-                bestSaving = gain - extents.get(index).bytes();
-            }
-        }
-        int lastExtent = best;
-        List<Request> chosen = IntStream.range(0, members.size())
-                .filter(index -> firstExtents[index] <= lastExtent)
-                .mapToObj(members::get)
-                .toList();
-        return chosen.size() < 2 ? null : new Choice(option, chosen, bestSaving);
     }
 
-    private int findFirstContaining(List<Extent> extents, Request request) {
-        int low = 0;
-        int high = extents.size();
-        while (low < high) {
-            int middle = (low + high) >>> 1;
-            Extent extent = extents.get(middle);
-            if (containsAll(extent.days(), request.days) && containsAll(extent.sites(), getSites(request))) {
-                high = middle;
-            } else {
-                low = middle + 1;
-            }
-        }
-        return low;
-    }
-
-    private static boolean containsAll(BitSet set, BitSet subset) {
-        BitSet rest = (BitSet) subset.clone();
-        rest.andNot(set);
-        return rest.isEmpty();
-    }
-
-    /** Narrows the cover to the measures of the chosen requests. Returns null if it then saves nothing. */
-    private @Nullable Group createGroup(Choice choice) {
+    /** Narrows the cover to the measures of the chosen requests, and assigns them if it then saves anything. */
+    private Optional<Group> createGroup(Choice choice) {
         AggregateDefinition definition = analyzer.createDefinition(
-                family,
-                choice.option().candidate().keys,
-                getMeasures(choice.requests()),
-                choice.option().isDated());
-        List<Request> requests = choice.requests().stream()
-                .filter(request -> isServed(request, definition))
+                family, choice.option().candidate.keys, getMeasures(choice.members()), choice.option().isDated);
+        DefinitionCache<Boolean> isServed = new DefinitionCache<>(
+                fragment -> Rollup.fromCells(definition, fragment, catalog).isPresent());
+        List<Member> served = choice.members().stream()
+                .filter(member -> isServed.get(member.request.fragment.definition()))
                 .toList();
-        Slice cover = new Slice(
-                definition,
-                requests.stream().map(request -> request.fragment.sites()).reduce(IntRanges.EMPTY, IntRanges::union),
-                requests.stream().map(request -> request.fragment.dates()).reduce(IntRanges.EMPTY, IntRanges::union));
-        double bytes = costModel.getBytes(cover);
-        return bytes
-                        < requests.stream()
-                                .mapToDouble(request -> request.ownBytes)
-                                .sum()
-                ? new Group(cover, requests, bytes)
-                : null;
-    }
-
-    private boolean isServed(Request request, AggregateDefinition cover) {
-        return Rollup.fromCells(cover, request.fragment.definition(), catalog).isPresent();
-    }
-
-    private Set<Measure> getMeasures(List<Request> requests) {
-        Set<Set<Measure>> visited = Collections.newSetFromMap(new IdentityHashMap<>());
-        return requests.stream()
-                .map(request -> getNeed(request).measures())
-                .filter(visited::add)
-                .flatMap(Set::stream)
-                .collect(Collectors.toSet());
-    }
-
-    private Need getNeed(Request request) {
-        return Objects.requireNonNull(needs.get(request));
-    }
-
-    private BitSet getSites(Request request) {
-        return siteSets.computeIfAbsent(
-                request, _ -> request.fragment.sites().stream().collect(BitSet::new, BitSet::set, BitSet::or));
-    }
-
-    /** A cover that might be chosen, with the requests that it can serve, those that fill most of it first. */
-    private record Option(Candidate candidate, boolean isDated, SizeEstimate estimate, List<Request> members) {}
-
-    /** {@code share} is the request's own bytes over the bytes of the cover on the request's sites and dates. */
-    private record Member(Request request, double share) {}
-
-    private record Extent(BitSet sites, BitSet days, double bytes) {}
-
-    private record Choice(Option option, List<Request> requests, double saving) {
-        double getSaving() {
-            return saving;
+        List<Request> requests = served.stream().map(member -> member.request).toList();
+        Slice cover = new Slice(definition, unite(requests, Slice::sites), unite(requests, Slice::dates));
+        if (costModel.getCost(cover, scanWeight)
+                >= served.stream().mapToDouble(member -> member.ownCost).sum()) {
+            return Optional.empty();
         }
+        served.forEach(member -> member.isAssigned = true);
+        return Optional.of(new Group(cover, requests, costModel.getBytes(cover)));
+    }
+
+    private static IntRanges unite(List<Request> requests, Function<Slice, IntRanges> getRanges) {
+        IntRanges union = IntRanges.EMPTY;
+        for (Request request : requests) {
+            IntRanges ranges = getRanges.apply(request.fragment);
+            union = union.containsAll(ranges) ? union : union.union(ranges);
+        }
+        return union;
+    }
+
+    private static Set<Measure> getMeasures(List<Member> covered) {
+        Set<Need> visited = Collections.newSetFromMap(new IdentityHashMap<>());
+        Set<Measure> measures = new HashSet<>();
+        for (Member member : covered) {
+            if (visited.add(member.need)) {
+                measures.addAll(member.need.measures());
+            }
+        }
+        return measures;
+    }
+
+    private static long[] toMask(BitSet bits, int bitCount) {
+        return Arrays.copyOf(bits.toLongArray(), Math.ceilDiv(bitCount, Long.SIZE));
     }
 }

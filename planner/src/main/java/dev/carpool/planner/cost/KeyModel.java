@@ -1,0 +1,40 @@
+package dev.carpool.planner.cost;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The keys of a definition that do not derive from the date.
+ *
+ * @param distribution their joint distribution over all dates, if they were independent
+ * @param valueBits the bits that identify one combination of values
+ * @param logClustering the logarithm of measured over modelled values of the finest column in one day's rows
+ * @param logDependence the logarithm of the further factor by which the other columns' dependence on it reduces cells
+ * @param spanDays the number of days over which clustering vanishes, and dependence is halved
+ * @param finestColumn the distribution of the finest key, if that is a column
+ */
+record KeyModel(
+        Distribution distribution,
+        double valueBits,
+        double logClustering,
+        double logDependence,
+        int spanDays,
+        @Nullable Distribution finestColumn) {
+    /** Returns the number of cells of rowCount rows that come from dayCount days. */
+    double estimateCellCount(double rowCount, double dayCount) {
+        double weight = getDailyWeight(dayCount);
+        double cellCount = distribution.estimateDistinctCount(rowCount)
+                * Math.exp(logClustering * weight + logDependence * (1 + weight) / 2);
+        return Math.min(rowCount, Math.max(cellCount, 1));
+    }
+
+    /** Returns how many cells the codec cannot predict from an earlier one with the same value of the finest column. */
+    double estimateUnpredictedCount(double rowCount, double dayCount) {
+        return finestColumn == null
+                ? Double.POSITIVE_INFINITY
+                : finestColumn.estimateDistinctCount(rowCount) * Math.exp(logClustering * getDailyWeight(dayCount));
+    }
+
+    private double getDailyWeight(double dayCount) {
+        return spanDays <= 1 ? 1 : Math.max(0, 1 - Math.log(dayCount) / Math.log(spanDays));
+    }
+}

@@ -1,0 +1,136 @@
+package dev.carpool.planner.share;
+
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.Source;
+import dev.carpool.core.expression.Expressions;
+import dev.carpool.planner.cost.CostModel;
+import dev.carpool.planner.cost.SizeEstimate;
+import dev.carpool.planner.cost.TableProfile;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+
+/** The sites and dates of one definition that are held or in flight. */
+final class Holding {
+    final AggregateDefinition definition;
+
+    /** With the date as a key, it serves any subset of its dates. Otherwise each date set serves only itself. */
+    final boolean isDated;
+
+    final boolean hasLookup;
+
+    /** Whether some changes cost a cell diff, because the site's shared change log cannot apply them. */
+    final boolean needsDiffs;
+
+    /** The dates of the planned transfers that have not completed. */
+    IntRanges inFlightDates = IntRanges.EMPTY;
+
+    private final CostModel costModel;
+
+    /** If isDated, the site sets are disjoint. */
+    private Map<IntRanges, IntRanges> sitesByDates = new LinkedHashMap<>();
+
+    Holding(AggregateDefinition definition, CostModel costModel) {
+        this.definition = definition;
+        this.costModel = costModel;
+        isDated = costModel.hasDateKey(definition);
+        hasLookup = hasLookup(definition);
+        needsDiffs = hasLookup || !definition.isAdditive() || definition.source() instanceof Source.Derived;
+    }
+
+    static boolean hasLookup(AggregateDefinition definition) {
+        return definition
+                .streamExpressions()
+                .anyMatch(expression ->
+                        Expressions.streamLookups(expression).findAny().isPresent());
+    }
+
+    boolean isEmpty() {
+        return sitesByDates.isEmpty();
+    }
+
+    void clear() {
+        sitesByDates.clear();
+        inFlightDates = IntRanges.EMPTY;
+    }
+
+    SizeEstimate getEstimate() {
+        return costModel.getEstimate(definition);
+    }
+
+    /** Returns the date sets of a holding that is not dated. */
+    Set<IntRanges> getDateSets() {
+        return sitesByDates.keySet();
+    }
+
+    /** Returns the dates that a dated holding has for every one of the sites. */
+    IntRanges getCompleteDates(IntRanges sites) {
+        IntRanges dates = IntRanges.ALL;
+        IntRanges remainingSites = sites;
+        for (var entry : sitesByDates.entrySet()) {
+            if (entry.getValue().containsAll(remainingSites)) {
+                return dates.intersect(entry.getKey());
+            }
+            IntRanges otherSites = remainingSites.subtract(entry.getValue());
+            if (otherSites.getSize() < remainingSites.getSize()) {
+                dates = dates.intersect(entry.getKey());
+                remainingSites = otherSites;
+            }
+        }
+        return IntRanges.EMPTY;
+    }
+
+    /** The bytes and the cost of a transfer. */
+    record Missing(double bytes, double cost) {
+        static final Missing NOTHING = new Missing(0, 0);
+    }
+
+    Missing getMissing(IntRanges sites, IntRanges dates) {
+        if (!isDated) {
+            IntRanges heldSites = sitesByDates.getOrDefault(dates, IntRanges.EMPTY);
+            return heldSites.containsAll(sites)
+                    ? Missing.NOTHING
+                    : addMissing(Missing.NOTHING, sites.subtract(heldSites), dates);
+        }
+        Missing missing = Missing.NOTHING;
+        IntRanges remainingSites = sites;
+        for (var entry : sitesByDates.entrySet()) {
+            if (entry.getValue().containsAll(remainingSites)) {
+                return addMissing(missing, remainingSites, dates.subtract(entry.getKey()));
+            }
+            missing = addMissing(missing, entry.getValue().intersect(remainingSites), dates.subtract(entry.getKey()));
+            remainingSites = remainingSites.subtract(entry.getValue());
+        }
+        return addMissing(missing, remainingSites, dates);
+    }
+
+    void add(IntRanges sites, IntRanges dates) {
+        if (!isDated) {
+            sitesByDates.merge(dates, sites, IntRanges::union);
+            return;
+        }
+        Map<IntRanges, IntRanges> updated = new LinkedHashMap<>();
+        IntRanges newSites = sites;
+        for (var entry : sitesByDates.entrySet()) {
+            updated.merge(entry.getKey(), entry.getValue().subtract(sites), IntRanges::union);
+            updated.merge(entry.getKey().union(dates), entry.getValue().intersect(sites), IntRanges::union);
+            newSites = newSites.subtract(entry.getValue());
+        }
+        updated.merge(dates, newSites, IntRanges::union);
+        updated.values().removeIf(IntRanges::isEmpty);
+        sitesByDates = updated;
+    }
+
+    private Missing addMissing(Missing missing, IntRanges sites, IntRanges dates) {
+        if (sites.isEmpty() || dates.isEmpty()) {
+            return missing;
+        }
+        TableProfile profile = costModel.getProfile(definition.source());
+        TableProfile.SiteVolume volume = profile.getVolume(sites);
+        int dayCount = profile.countDays(dates);
+        return new Missing(
+                missing.bytes + getEstimate().getBytes(volume, dayCount),
+                missing.cost + getEstimate().getCost(volume, dayCount));
+    }
+}
