@@ -7,11 +7,14 @@ import dev.carpool.bench.planning.SimulatedChain;
 import dev.carpool.bench.workload.TraceQuery;
 import dev.carpool.bench.workload.WorkloadGenerator;
 import dev.carpool.core.config.Settings;
+import dev.carpool.planner.share.Mechanism;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -20,8 +23,7 @@ import picocli.CommandLine.Option;
 /** Runs the compiler and the planner on a trace, without a cluster. */
 @Command(
         name = "simulate",
-        description = "Plans a workload without a cluster, and prints planning times and estimated bytes. "
-                + "With --sharing window and one window for the whole trace, it finds a cover with hindsight.",
+        description = "Plans a workload without a cluster, and prints planning times and estimated bytes.",
         showDefaultValues = true)
 final class SimulateCommand implements Callable<Integer> {
     @Option(names = "--data", required = true, paramLabel = "DATA_DIR", description = "A generated chain.")
@@ -42,6 +44,18 @@ final class SimulateCommand implements Callable<Integer> {
     @Option(names = "--budget-ms", split = ",", paramLabel = "N", description = "The search's time limits.")
     private List<Long> budgetsMs = List.of(700L);
 
+    @Option(
+            names = "--without",
+            split = ",",
+            paramLabel = "MECHANISM",
+            description = "Leaves out some of: ${COMPLETION-CANDIDATES}.")
+    private List<Mechanism> omittedMechanisms = List.of();
+
+    @Option(
+            names = "--hindsight",
+            description = "Also plans with wide aggregates chosen in knowledge of the whole trace.")
+    private boolean includesHindsight;
+
     @Mixin
     private WorkloadOptions workload = new WorkloadOptions();
 
@@ -50,27 +64,40 @@ final class SimulateCommand implements Callable<Integer> {
         List<TraceQuery> trace =
                 WorkloadGenerator.generate(new Chain(ChainSpec.read(dataDirectory)), workload.toSpec());
         try (SimulatedChain chain = new SimulatedChain(dataDirectory, siteCount, linkMbit)) {
+            Set<Mechanism> mechanisms = EnumSet.allOf(Mechanism.class);
+            omittedMechanisms.forEach(mechanisms::remove);
             for (String mode : sharingModes) {
                 for (long budgetMs : budgetsMs) {
-                    PlanningSimulation.Report report = PlanningSimulation.run(
-                            chain,
-                            trace,
-                            new Settings(Map.of("sharing", mode)).getSharingMode(),
-                            Math.max(1, windowMs),
-                            Duration.ofMillis(budgetMs));
+                    PlanningSimulation.Report report = createSimulation(chain, trace, budgetMs)
+                            .run(new Settings(Map.of("sharing", mode)).getSharingMode(), mechanisms);
                     System.out.printf(
-                            "sharing=%s budget_ms=%d: slowest window %d ms (compile %d, plan %d); estimated kB by hour %s%n",
+                            "sharing=%s budget_ms=%d: slowest window %d ms (compile %d, plan %d); %d transfers; estimated kB %d, by hour %s%n",
                             mode,
                             budgetMs,
                             report.maxWindowMs(),
                             report.maxCompilationMs(),
                             report.maxPlanningMs(),
+                            report.transferCount(),
+                            report.getTotalBytes() / 1000,
                             report.hourlyBytes().stream()
                                     .map(bytes -> bytes / 1000)
                                     .toList());
                 }
             }
+            if (includesHindsight) {
+                PlanningSimulation.Hindsight hindsight =
+                        createSimulation(chain, trace, budgetsMs.getLast()).runWithHindsight();
+                System.out.printf(
+                        "hindsight: estimated kB %d, of which %d for %d aggregates fetched at the start%n",
+                        (hindsight.prefetchedBytes() + hindsight.remainingBytes()) / 1000,
+                        hindsight.prefetchedBytes() / 1000,
+                        hindsight.aggregateCount());
+            }
         }
         return 0;
+    }
+
+    private PlanningSimulation createSimulation(SimulatedChain chain, List<TraceQuery> trace, long budgetMs) {
+        return new PlanningSimulation(chain, trace, Math.max(1, windowMs), Duration.ofMillis(budgetMs));
     }
 }

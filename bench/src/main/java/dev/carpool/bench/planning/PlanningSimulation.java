@@ -2,17 +2,24 @@ package dev.carpool.bench.planning;
 
 import dev.carpool.bench.workload.TraceQuery;
 import dev.carpool.core.SharingMode;
+import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.core.query.QueryContext;
 import dev.carpool.planner.Planner;
 import dev.carpool.planner.QueryDemand;
 import dev.carpool.planner.WindowPlan;
+import dev.carpool.planner.share.HindsightSearch;
+import dev.carpool.planner.share.Mechanism;
 import dev.carpool.sql.SqlCompiler;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -20,27 +27,62 @@ import java.util.stream.IntStream;
 public final class PlanningSimulation {
     private static final long HOUR_MS = 3_600_000;
 
-    private PlanningSimulation() {}
+    private final SimulatedChain chain;
+    private final Collection<List<TraceQuery>> windows;
+    private final Duration budget;
 
     /**
      * The outcome of one pass with a new compiler and planner.
      *
+     * @param transferCount the covers that cross site links
      * @param maxWindowMs the slowest window's compilation and planning; the evaluation of filters is a hub's work
      */
-    public record Report(List<Long> hourlyBytes, long maxCompilationMs, long maxPlanningMs, long maxWindowMs) {}
+    public record Report(
+            List<Long> hourlyBytes, long transferCount, long maxCompilationMs, long maxPlanningMs, long maxWindowMs) {
+        public long getTotalBytes() {
+            return hourlyBytes.stream().mapToLong(Long::longValue).sum();
+        }
+    }
 
-    public static Report run(
-            SimulatedChain chain, List<TraceQuery> trace, SharingMode mode, long windowMs, Duration budget) {
+    /** The bytes of a plan that knows the trace: wide aggregates fetched at the start, and the transfers that remain. */
+    public record Hindsight(int aggregateCount, long prefetchedBytes, long remainingBytes) {}
+
+    public PlanningSimulation(SimulatedChain chain, List<TraceQuery> trace, long windowMs, Duration budget) {
+        this.chain = chain;
+        this.budget = budget;
+        windows = trace.stream()
+                .collect(Collectors.groupingBy(query -> query.timeMs() / windowMs, TreeMap::new, Collectors.toList()))
+                .values();
+    }
+
+    public Report run(SharingMode mode, Set<Mechanism> mechanisms) {
+        return run(new Planner(chain.getCatalog(), mode, mechanisms), _ -> {});
+    }
+
+    /** Records the rent of one pass without investment, chooses a cover for it, and plans the trace again on top of that. */
+    public Hindsight runWithHindsight() {
+        Set<Mechanism> mechanisms = EnumSet.complementOf(EnumSet.of(Mechanism.INVESTMENT));
+        HindsightSearch search = new HindsightSearch(chain.getCatalog(), chain.getView());
+        run(new Planner(chain.getCatalog(), SharingMode.FULL, mechanisms), search::addRents);
+        Map<Slice, Double> cover = search.findCover();
+        Planner planner = new Planner(chain.getCatalog(), SharingMode.FULL, mechanisms);
+        planner.replaceRetained(List.copyOf(cover.keySet()));
+        return new Hindsight(
+                cover.size(),
+                Math.round(
+                        cover.values().stream().mapToDouble(Double::doubleValue).sum()),
+                run(planner, _ -> {}).getTotalBytes());
+    }
+
+    private Report run(Planner planner, Consumer<WindowPlan> observer) {
         SqlCompiler compiler = new SqlCompiler(chain.getCatalog());
-        Planner planner = new Planner(chain.getCatalog(), mode);
         QueryContext context = new QueryContext(0, "UTC", List.of());
         Map<Long, Long> hourlyBytes = new TreeMap<>();
+        long transferCount = 0;
         long maxCompilationMs = 0;
         long maxPlanningMs = 0;
         long maxWindowMs = 0;
-        for (List<TraceQuery> window : trace.stream()
-                .collect(Collectors.groupingBy(query -> query.timeMs() / windowMs, TreeMap::new, Collectors.toList()))
-                .values()) {
+        for (List<TraceQuery> window : windows) {
             long startNanos = System.nanoTime();
             List<CompiledQuery> compiled = window.parallelStream()
                     .map(query -> compiler.compile(query.sql(), context))
@@ -55,14 +97,16 @@ public final class PlanningSimulation {
             maxCompilationMs = Math.max(maxCompilationMs, compilationMs);
             maxPlanningMs = Math.max(maxPlanningMs, planningMs);
             maxWindowMs = Math.max(maxWindowMs, compilationMs + planningMs);
-            hourlyBytes.merge(
-                    window.getFirst().timeMs() / HOUR_MS,
-                    plan.covers().stream()
-                            .mapToLong(WindowPlan.Cover::estimatedBytes)
-                            .sum(),
-                    Long::sum);
+            for (WindowPlan.Cover cover : plan.covers()) {
+                hourlyBytes.merge(window.getFirst().timeMs() / HOUR_MS, cover.estimatedBytes(), Long::sum);
+                transferCount += cover.estimatedBytes() > 0 ? 1 : 0;
+                // The transfer completes, and its size of 0 does not calibrate the model.
+                planner.observeTransfer(cover, 0);
+            }
+            observer.accept(plan);
         }
-        return new Report(List.copyOf(hourlyBytes.values()), maxCompilationMs, maxPlanningMs, maxWindowMs);
+        return new Report(
+                List.copyOf(hourlyBytes.values()), transferCount, maxCompilationMs, maxPlanningMs, maxWindowMs);
     }
 
     private static long getElapsedMs(long startNanos) {

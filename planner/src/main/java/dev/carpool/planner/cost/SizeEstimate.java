@@ -47,7 +47,13 @@ public final class SizeEstimate {
     private record Memo(double siteRowCount, int dayCount, double siteBytes) {}
 
     /** {@code daysPerGroup} is how many days the date-derived keys put into one group. */
-    SizeEstimate(KeyModel keys, Selection selection, double daysPerGroup, int measureCount, long maxCellCount, Calibration calibration) {
+    SizeEstimate(
+            KeyModel keys,
+            Selection selection,
+            double daysPerGroup,
+            int measureCount,
+            long maxCellCount,
+            Calibration calibration) {
         this.keys = keys;
         this.selection = selection;
         this.daysPerGroup = daysPerGroup;

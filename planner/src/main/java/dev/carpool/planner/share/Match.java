@@ -66,7 +66,7 @@ final class Match {
     }
 
     /** Distinct counts, and the rows of a site-local query, need not add across dates. */
-    private static boolean isSplittable(AggregateDefinition fragment) {
+    static boolean isSplittable(AggregateDefinition fragment) {
         return fragment.source() instanceof Source.Table
                 && fragment.measures().stream().noneMatch(measure -> measure.kind() == Measure.Kind.COUNT_DISTINCT);
     }

@@ -57,7 +57,8 @@ public final class SharingSearch {
     /** Returns the bytes that a fragment would transfer now, if it were alone in its window and made no investment. */
     public double getMissingBytes(Slice fragment) {
         retained.refresh();
-        return match(pushDown.createRequest(fragment, fragment.definition()), true).getBytes();
+        return match(pushDown.createRequest(fragment, fragment.definition()), true)
+                .getBytes();
     }
 
     /** Drops what was derived from earlier statistics. */
