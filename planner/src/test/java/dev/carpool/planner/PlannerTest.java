@@ -108,6 +108,18 @@ class PlannerTest {
     }
 
     @Test
+    void coverThatHoldsAnOfflineSiteIsExtendedAtAnyPrice() {
+        Planner planner = new Planner(CATALOG, SharingMode.FULL);
+        planner.replaceRetained(List.of(sumBy(IntRanges.of(1), 28, List.of(), ITEM, DAY)));
+        Slice total = sumBy(SITES, 28, List.of());
+        ClusterView offline = new ClusterView(
+                VIEW.topology(), Map.of("hub-1", IntRanges.range(0, 17).subtract(IntRanges.of(1))), VIEW.statistics());
+        assertThat(getCoverKeys(planner.explain(toQueries(List.of(total)), VIEW, UNLIMITED)))
+                .isEmpty();
+        assertThat(getCoverKeys(plan(planner, offline, total))).containsExactlyInAnyOrder(ITEM, DAY);
+    }
+
+    @Test
     void coldBurstMakesNoSpeculativeTransfer() {
         List<QueryDemand> burst = toQueries(createFragments(new Random(4), 300));
         assertThat(getBytes(new Planner(CATALOG, SharingMode.FULL).plan(burst, VIEW, UNLIMITED)))

@@ -18,6 +18,9 @@ final class Match {
     /** The expected link bytes for each site of a read that may need a cell diff. */
     private static final double DIFF_BYTES = 30;
 
+    /** Exceeds any transfer, since a cover that lacks an offline site's cells cannot answer at an older version. */
+    private static final double OFFLINE_COST = 1e15;
+
     final Request request;
     final List<Holding> holdings;
 
@@ -29,6 +32,7 @@ final class Match {
     /** Null if the dated holdings are the cheapest source of all dates. */
     final @Nullable Rental rental;
 
+    private final IntRanges offlineSites;
     private final boolean awaitsTransfer;
     private final List<Supply> supplies = new ArrayList<>();
 
@@ -42,8 +46,14 @@ final class Match {
 
     private record Supply(Holding holding, IntRanges dates) {}
 
-    /** {@code holdings} are those that can compute the request. */
-    Match(Request request, List<Holding> holdings, boolean allowsSplit) {
+    /**
+     * Finds the match.
+     *
+     * @param holdings those that can compute the request
+     * @param offlineSites those of the request's sites that no live hub reaches
+     */
+    Match(Request request, List<Holding> holdings, IntRanges offlineSites, boolean allowsSplit) {
+        this.offlineSites = offlineSites;
         this.request = request;
         this.holdings = holdings;
         isSplittable = allowsSplit && isSplittable(request.fragment.definition());
@@ -53,6 +63,7 @@ final class Match {
         for (Holding holding : holdings) {
             if (holding.isDated) {
                 IntRanges heldDates = holding.getCompleteDates(request.fragment.sites());
+                heldDates = offlineSites.isEmpty() ? heldDates : heldDates.subtract(holding.inFlightDates);
                 if (isSplittable || heldDates.containsAll(dates)) {
                     supplies.add(new Supply(holding, heldDates));
                     missingDates = missingDates.subtract(heldDates);
@@ -69,6 +80,10 @@ final class Match {
     static boolean isSplittable(AggregateDefinition fragment) {
         return fragment.source() instanceof Source.Table
                 && fragment.measures().stream().noneMatch(measure -> measure.kind() == Measure.Kind.COUNT_DISTINCT);
+    }
+
+    boolean hasOfflineSite() {
+        return !offlineSites.isEmpty();
     }
 
     double getCost() {
@@ -107,7 +122,7 @@ final class Match {
         IntRanges dates = request.fragment.dates();
         Rental best = null;
         if (!gap.isEmpty() || dates.isEmpty()) {
-            double cost = request.getOwnCost(gap);
+            double cost = request.getOwnCost(gap) + (offlineSites.isEmpty() ? 0 : OFFLINE_COST);
             best = new Rental(null, gap, request.getOwnBytes(gap), cost + getDiffCost(), Double.POSITIVE_INFINITY);
         }
         for (Holding holding : holdings) {
@@ -131,6 +146,11 @@ final class Match {
         Holding.Missing missing = holding.getMissing(request.fragment.sites(), dates);
         // The diffs of a dated holding serve all of its readers.
         double cost = missing.cost() + (holding.needsDiffs && !holding.isDated ? getDiffCost() : 0);
+        if (!offlineSites.isEmpty()
+                && (holding.getMissing(offlineSites, dates).bytes() > 0
+                        || !holding.inFlightDates.intersect(dates).isEmpty())) {
+            cost += OFFLINE_COST;
+        }
         // A cover that is already held is worth a diff, if the dated holdings would wait for a transfer.
         double bestCost = best != null ? best.cost : awaitsTransfer ? getDiffCost() : 0;
         if (cost > bestCost) {

@@ -57,7 +57,7 @@ public final class SharingSearch {
     /** Returns the bytes that a fragment would transfer now, if it were alone in its window and made no investment. */
     public double getMissingBytes(Slice fragment) {
         retained.refresh();
-        return match(pushDown.createRequest(fragment, fragment.definition()), true)
+        return match(pushDown.createRequest(fragment, fragment.definition()), IntRanges.ALL, true)
                 .getBytes();
     }
 
@@ -117,12 +117,14 @@ public final class SharingSearch {
         return groups;
     }
 
-    private Match match(Request request, boolean allowsLookups) {
+    private Match match(Request request, IntRanges connectedSites, boolean allowsLookups) {
         List<Holding> holdings = retained.findCovering(request.fragment.definition());
         if (!allowsLookups) {
             holdings.removeIf(holding -> holding.hasLookup);
         }
-        return new Match(request, holdings, mechanisms.contains(Mechanism.SPLITTING));
+        IntRanges sites = request.fragment.sites();
+        IntRanges offlineSites = connectedSites.containsAll(sites) ? IntRanges.EMPTY : sites.subtract(connectedSites);
+        return new Match(request, holdings, offlineSites, mechanisms.contains(Mechanism.SPLITTING));
     }
 
     /** The search of one window. */
@@ -147,8 +149,9 @@ public final class SharingSearch {
             // All rent is charged before the first purchase, which then reflects the whole window.
             List<Match> misses = new ArrayList<>();
             for (Request request : requests) {
-                Match match = match(request, allowsLookups(request));
-                Optional<Need> need = match.getCost() > 0 ? findInvestableNeed(request) : Optional.empty();
+                Match match = match(request, terms.connectedSites(), allowsLookups(request));
+                Optional<Need> need =
+                        match.getCost() > 0 && !match.hasOfflineSite() ? findInvestableNeed(request) : Optional.empty();
                 if (need.isPresent()) {
                     investor.charge(need.get(), request.fragment.sites(), match.gap, match.getCost());
                     misses.add(match);
@@ -159,7 +162,9 @@ public final class SharingSearch {
             misses.sort(Comparator.comparingDouble(match -> -match.getCost()));
             int plannedCount = retained.getPlannedCount();
             for (Match miss : misses) {
-                Match match = retained.getPlannedCount() == plannedCount ? miss : match(miss.request, true);
+                Match match = retained.getPlannedCount() == plannedCount
+                        ? miss
+                        : match(miss.request, terms.connectedSites(), true);
                 if (!buy(match)) {
                     rent(match);
                 }
@@ -207,11 +212,9 @@ public final class SharingSearch {
                     : Optional.empty();
         }
 
-        /** A request that needs no transfer does not wait for a purchase, and one that needs an offline site cannot. */
+        /** A request that needs no transfer does not wait for a purchase. */
         private boolean buy(Match match) {
-            if (match.getBytes() == 0
-                    || creditBytes <= 0
-                    || !terms.connectedSites().containsAll(match.request.fragment.sites())) {
+            if (match.getBytes() == 0 || creditBytes <= 0) {
                 return false;
             }
             double budgetBytes = creditBytes + match.getBytes();
