@@ -45,6 +45,9 @@ final class DerivedRollups {
     private final List<DerivedTable> tables = new ArrayList<>();
     private CompletableFuture<?> builds = CompletableFuture.completedFuture(true);
 
+    /** The snapshot of the latest scan that had one since the builds started. */
+    private volatile @Nullable ReferenceSnapshot buildReferences;
+
     /** Its owner's lock guards the mutable fields. */
     private static final class DerivedTable {
         private final CellTable cells;
@@ -180,20 +183,22 @@ final class DerivedRollups {
         }
         advisor.recordScan(scan.rollup(), rowCount);
         synchronized (this) {
+            if (builds.isDone() || scan.references() != null) {
+                buildReferences = scan.references();
+            }
             if (builds.isDone()) {
-                builds = CompletableFuture.runAsync(() -> buildWhileDue(scan.references()), store.executor);
+                builds = CompletableFuture.runAsync(this::buildWhileDue, store.executor);
             }
         }
     }
 
-    private void buildWhileDue(@Nullable ReferenceSnapshot references) {
-        for (boolean isDue = true; isDue; ) {
+    private void buildWhileDue() {
+        while (true) {
             try (Pin pin = cover.pinBaseSegments()) {
-                isDue = !pin.segments.isEmpty()
-                        && advisor.isBuildDue(Segment.countRows(pin.segments), references != null);
-                if (isDue) {
-                    build(pin.segments, references);
+                if (pin.segments.isEmpty() || !advisor.isChoiceDue(Segment.countRows(pin.segments))) {
+                    return;
                 }
+                buildBestRollup(pin.segments, buildReferences);
             } catch (RuntimeException e) {
                 LOG.warn("Cannot derive a roll-up, so fragments read the cover: keys={}", cover.definition.keys(), e);
                 return;
@@ -205,10 +210,12 @@ final class DerivedRollups {
         return term.partial() != null && term.kind() == Measure.Kind.COUNT_DISTINCT;
     }
 
-    private void build(List<Segment> bases, @Nullable ReferenceSnapshot references) {
+    private void buildBestRollup(List<Segment> bases, @Nullable ReferenceSnapshot references) {
         Segment largest = Collections.max(bases, Comparator.comparingLong(Segment::rowCount));
-        AggregateDefinition definition =
-                advisor.chooseRollup(references != null, candidate -> sampleSizeRatio(candidate, largest, references));
+        AggregateDefinition definition = advisor.chooseRollup(
+                Segment.countRows(bases),
+                references != null,
+                candidate -> sampleSizeRatio(candidate, largest, references));
         if (definition == null) {
             return;
         }
@@ -223,9 +230,13 @@ final class DerivedRollups {
                         .toList();
             }
             PreparedRollup prepared = new PreparedRollup(store, rollup, cover.table.layout, references);
-            List<Segment> mirrors = store.workers.callEach(missing, segment -> {
-                Segment mirror = table.cells.addBatches(
-                        segment, prepared.compute(cover.table.selectRows(List.of(segment), IntRanges.ALL)));
+            // Half of the workers stay free for the reads that do not wait for this table.
+            List<Segment> mirrors = store.workers.callEach(missing, store.settings.workerCount() / 2, segment -> {
+                List<ColumnBatch> cells = new ArrayList<>();
+                for (IntRanges dates : splitDates(segment)) {
+                    cells.addAll(prepared.compute(cover.table.selectRows(List.of(segment), dates)));
+                }
+                Segment mirror = table.cells.addBatches(segment, ColumnBatches.coalesce(cells));
                 synchronized (this) {
                     table.segments.put(mirror.id(), mirror);
                 }
@@ -246,8 +257,8 @@ final class DerivedRollups {
         Rollup rollup =
                 Rollup.fromCells(cover.definition, candidate, store.catalog).orElseThrow();
 
-        return store.workers.call(0, () -> {
-            IntRanges dates = chooseSampleDates(segment);
+        return store.workers.callFirst(() -> {
+            IntRanges dates = splitDates(segment).getFirst();
             List<BlockRange> sample = cover.table.selectRows(List.of(segment), dates);
             long rowCount = sample.stream()
                     .mapToLong(range -> range.block().get().countRows(dates))
@@ -258,14 +269,21 @@ final class DerivedRollups {
         });
     }
 
-    /** Returns the newest dates of a segment that have about SAMPLE_ROWS rows together. */
-    private IntRanges chooseSampleDates(Segment segment) {
+    /**
+     * Divides a segment's dates, newest first, into ranges of about SAMPLE_ROWS rows. The date is a key of every derived
+     * table, so each range is aggregated by itself, with groups that fit the processor's cache.
+     */
+    private List<IntRanges> splitDates(Segment segment) {
         if (cover.table.dateKey == null) {
-            return IntRanges.ALL;
+            return List.of(IntRanges.ALL);
         }
         int[] dates = cover.table.getDates(List.of(segment)).stream().toArray();
-        int dateCount = Math.clamp((long) dates.length * SAMPLE_ROWS / segment.rowCount(), 1, dates.length);
-        return IntRanges.range(dates[dates.length - dateCount], Integer.MAX_VALUE);
+        int step = Math.clamp((long) dates.length * SAMPLE_ROWS / segment.rowCount(), 1, dates.length);
+        List<IntRanges> ranges = new ArrayList<>();
+        for (int end = dates.length; end > 0; end -= step) {
+            ranges.add(IntRanges.range(dates[Math.max(0, end - step)], dates[end - 1] + 1));
+        }
+        return ranges;
     }
 
     private synchronized DerivedTable openTable(Rollup rollup, @Nullable ReferenceSnapshot references) {

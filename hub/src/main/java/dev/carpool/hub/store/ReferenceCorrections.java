@@ -118,7 +118,7 @@ final class ReferenceCorrections {
             AffectedCells cells = affectedCells.get(difference);
             if (cells == null) {
                 Expression isAffected = store.workers
-                        .call(0, () -> findAffectedCondition(difference, scan, baseline))
+                        .callFirst(() -> findAffectedCondition(difference, scan, baseline))
                         .orElse(null);
                 if (isAffected == null) {
                     baselineVersion = scan.version();
@@ -226,6 +226,7 @@ final class ReferenceCorrections {
             cells.hasFailed = true;
             List<Segment> copies = store.workers.callEach(
                     missing,
+                    store.settings.workerCount(),
                     segment -> cells.table.addBatches(
                             segment, copy.compute(cover.table.selectRows(List.of(segment), IntRanges.ALL))));
             cells.hasFailed = false;

@@ -9,6 +9,7 @@ import dev.carpool.core.expression.Expression.Call;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expression.Lookup;
 import dev.carpool.core.expression.Expressions;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -23,18 +24,25 @@ import org.jspecify.annotations.Nullable;
  * a roll-up would have served reach the cost of building it.
  */
 final class RollupAdvisor {
-    /** Building groups and writes, so it costs about this many scans. */
-    private static final int BUILD_COST_IN_SCANS = 2;
+    /** A build finds a group for every cell, so it costs about this many typical scans, which skip or filter some. */
+    private static final int BUILD_COST_IN_SCANS = 3;
 
-    private static final double MAX_SIZE_RATIO = 1.0 / 3;
+    /** Producing and packing a cell costs as much as scanning about this many. */
+    private static final int OUTPUT_COST_IN_CELLS = 40;
+
+    private static final double MAX_SIZE_RATIO = 1.0 / 6;
     private static final double NEGLIGIBLE_SIZE_RATIO = 1.0 / 50;
-    private static final int MAX_WIDENING_TRIALS = 8;
+    private static final int MAX_WIDENING_TRIALS = 12;
     private static final int MAX_CANDIDATES = 1024;
 
     private final AggregateDefinition cover;
     private final @Nullable Column dateColumn;
     private final Map<Set<Expression>, Long> scannedRowsByKeys = new HashMap<>();
-    private final Set<Set<Expression>> rejectedKeys = new HashSet<>();
+
+    /** The sampled size of each candidate, in cells for each cell of the cover. Only the building thread uses it. */
+    private final Map<Set<Expression>, Double> sizeRatios = new HashMap<>();
+
+    private long rowsSinceChoice;
 
     RollupAdvisor(AggregateDefinition cover, DefinitionInputs inputs) {
         this.cover = cover;
@@ -47,59 +55,80 @@ final class RollupAdvisor {
         Stream.ofNullable(dateColumn).forEach(keys::add);
         rollup.streamExpressions().map(this::toSourceExpression).forEach(expression -> addKeys(expression, keys));
         if (!keys.containsAll(cover.keys())
-                && !rejectedKeys.contains(keys)
-                && scannedRowsByKeys.size() < MAX_CANDIDATES) {
+                && (scannedRowsByKeys.size() < MAX_CANDIDATES || scannedRowsByKeys.containsKey(keys))) {
             scannedRowsByKeys.merge(keys, rowCount, Long::sum);
+            rowsSinceChoice += rowCount;
         }
     }
 
-    /** Without canLookUp, only the candidates that need no reference table count. */
-    synchronized boolean isBuildDue(long coverRowCount, boolean canLookUp) {
-        return streamCandidates(canLookUp).mapToLong(Map.Entry::getValue).sum()
-                >= BUILD_COST_IN_SCANS * Math.max(1, coverRowCount);
+    /** Returns whether enough was scanned since {@link #chooseRollup} last found nothing worth building. */
+    synchronized boolean isChoiceDue(long coverRowCount) {
+        return rowsSinceChoice >= coverRowCount;
     }
 
     /**
-     * Returns the roll-up that would have saved the most, widened by other candidates while it stays small; null if it
-     * is nearly as large as the cover. A build must be due.
+     * Returns the roll-up whose past savings exceed the cost of its build by the most, or null if none has paid for it.
+     * A candidate is widened by others while that raises its net gain and it stays small. Calls must not overlap.
      *
      * @param canLookUp whether the reference tables are at hand
-     * @param sizeRatio estimates the cells of a roll-up for each cell of the cover
+     * @param sampler estimates the cells of a roll-up for each cell of the cover
      */
     @Nullable
-    AggregateDefinition chooseRollup(boolean canLookUp, ToDoubleFunction<AggregateDefinition> sizeRatio) {
-        List<Set<Expression>> candidates;
+    AggregateDefinition chooseRollup(
+            long coverRowCount, boolean canLookUp, ToDoubleFunction<AggregateDefinition> sampler) {
+        Map<Set<Expression>, Long> rents = new HashMap<>();
         synchronized (this) {
-            candidates = streamCandidates(canLookUp)
-                    .sorted(Map.Entry.<Set<Expression>, Long>comparingByValue().reversed())
-                    .map(Map.Entry::getKey)
-                    .limit(1 + MAX_WIDENING_TRIALS)
-                    .toList();
-            scannedRowsByKeys.remove(candidates.getFirst());
+            rents.putAll(scannedRowsByKeys);
+            rowsSinceChoice = 0;
         }
-        Set<Expression> keys = candidates.getFirst();
-        double ratio = sizeRatio.applyAsDouble(define(keys));
-        if (ratio > MAX_SIZE_RATIO) {
-            synchronized (this) {
-                rejectedKeys.add(keys);
-            }
+        rents.keySet().removeIf(keys -> !canLookUp && needsLookups(keys));
+        if (sizeRatios.size() > MAX_CANDIDATES) {
+            sizeRatios.clear();
+        }
+        ToDoubleFunction<Set<Expression>> sizeRatio =
+                keys -> sizeRatios.computeIfAbsent(keys, _ -> sampler.applyAsDouble(define(keys)));
+        ToDoubleFunction<Set<Expression>> gain =
+                keys -> estimateGain(keys, sizeRatio.applyAsDouble(keys), rents, coverRowCount);
+        List<Set<Expression>> candidates = rents.entrySet().stream()
+                .sorted(Map.Entry.<Set<Expression>, Long>comparingByValue().reversed())
+                .map(Map.Entry::getKey)
+                .filter(keys -> sizeRatio.applyAsDouble(keys) <= MAX_SIZE_RATIO)
+                .limit(1 + MAX_WIDENING_TRIALS)
+                .toList();
+        Set<Expression> best =
+                candidates.stream().max(Comparator.comparingDouble(gain)).orElse(null);
+        if (best == null) {
             return null;
         }
-        double maxRatio = Math.clamp(2 * ratio, NEGLIGIBLE_SIZE_RATIO, MAX_SIZE_RATIO);
+        double maxRatio = Math.clamp(2 * sizeRatio.applyAsDouble(best), NEGLIGIBLE_SIZE_RATIO, MAX_SIZE_RATIO);
         for (Set<Expression> candidate : candidates) {
-            Set<Expression> union = new HashSet<>(keys);
-            if (union.addAll(candidate) && sizeRatio.applyAsDouble(define(union)) <= maxRatio) {
-                keys = union;
+            Set<Expression> union = new HashSet<>(best);
+            if (union.addAll(candidate)
+                    && sizeRatio.applyAsDouble(union) <= maxRatio
+                    && gain.applyAsDouble(union) > gain.applyAsDouble(best)) {
+                best = union;
             }
         }
-        synchronized (this) {
-            scannedRowsByKeys.keySet().removeIf(keys::containsAll);
+        if (gain.applyAsDouble(best) < 0) {
+            return null;
         }
-        return define(keys);
+        synchronized (this) {
+            scannedRowsByKeys.keySet().removeIf(best::containsAll);
+            // Another candidate may have paid for its build too.
+            rowsSinceChoice = coverRowCount;
+        }
+        return define(best);
     }
 
-    private Stream<Map.Entry<Set<Expression>, Long>> streamCandidates(boolean canLookUp) {
-        return scannedRowsByKeys.entrySet().stream().filter(entry -> canLookUp || !needsLookups(entry.getKey()));
+    /** Returns the scanned cells that a roll-up would have saved, minus the cost of building it. */
+    private static double estimateGain(
+            Set<Expression> keys, double sizeRatio, Map<Set<Expression>, Long> rents, long coverRowCount) {
+        long servedRowCount = rents.entrySet().stream()
+                .filter(rent -> keys.containsAll(rent.getKey()))
+                .mapToLong(Map.Entry::getValue)
+                .sum();
+        return servedRowCount * (1 - sizeRatio)
+                - coverRowCount * (BUILD_COST_IN_SCANS + OUTPUT_COST_IN_CELLS * sizeRatio);
     }
 
     private boolean needsLookups(Set<Expression> keys) {

@@ -1,11 +1,13 @@
 package dev.carpool.hub.store;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.PriorityBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -45,10 +47,23 @@ final class SqlWorkers implements AutoCloseable {
         return await(submit(inputRowCount, work));
     }
 
-    /** Runs a task for each input, ahead of scans, and blocks until all have ended, even if one fails. */
-    <T, R> List<R> callEach(List<T> inputs, Function<T, R> work) {
-        List<CompletableFuture<R>> results =
-                inputs.stream().map(input -> submit(0, () -> work.apply(input))).toList();
+    /** Runs work that many reads wait for ahead of everything that is queued, and blocks until it has run. */
+    <T> T callFirst(Supplier<T> work) {
+        Task<T> task = new Task<>(0, work);
+        executor.execute(task);
+        return await(task.result);
+    }
+
+    /** Runs work for each input like {@link #callFirst}, on at most maxWorkerCount workers. All calls end, even if one fails. */
+    <T, R> List<R> callEach(List<T> inputs, int maxWorkerCount, Function<T, R> work) {
+        Semaphore permits = new Semaphore(Math.max(1, maxWorkerCount));
+        List<CompletableFuture<R>> results = new ArrayList<>();
+        for (T input : inputs) {
+            permits.acquireUninterruptibly();
+            Task<R> task = new Task<>(0, () -> work.apply(input));
+            executor.execute(task);
+            results.add(task.result.whenComplete((_, _) -> permits.release()));
+        }
         await(CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new)));
         return results.stream().map(CompletableFuture::join).toList();
     }

@@ -87,7 +87,7 @@ final class StoreMaintenance {
     private static void expireRevisions(StoredAggregate aggregate, IntRanges connectedSites) {
         Set<Long> awaitedVersions = aggregate.getAwaitedVersions();
         aggregate.visitPartitions((partition, newest) -> {
-            if (connectedSites.contains(partition.siteId)) {
+            if (partition.revisions.size() > 1 && connectedSites.contains(partition.siteId)) {
                 Set<Long> keptVersions = partition.revisions.values().stream()
                         .filter(revision -> System.nanoTime() - revision.usedNanos() < REVISION_TIMEOUT_NANOS)
                         .sorted(Comparator.comparingLong(revision -> newest.usedNanos() - revision.usedNanos()))

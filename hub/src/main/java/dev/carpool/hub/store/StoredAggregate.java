@@ -33,6 +33,9 @@ final class StoredAggregate {
     private final Map<Long, Segment> storedSegments = new HashMap<>();
     private final Set<Pin> pins = new HashSet<>();
 
+    /** The result of {@link #getSlices}; null after a partition was added or removed. */
+    private @Nullable List<Slice> slices;
+
     /** Keeps segments in the table until it is closed. */
     final class Pin implements AutoCloseable {
         final List<Segment> segments;
@@ -126,6 +129,7 @@ final class StoredAggregate {
     /** Ends an update without a revision. */
     synchronized void abort(Update update) {
         update.partition.updates.remove(update.context.version, update);
+        slices = null;
     }
 
     /** Adds a revision that another hub computed, unless other partitions have some of its dates. */
@@ -263,8 +267,15 @@ final class StoredAggregate {
                         .allMatch(siteId -> getPartitions(siteId).isEmpty());
     }
 
-    /** Returns what is held or in flight. */
+    /** Returns what is held or in flight. The loss of a partition shows after the next read or maintenance pass. */
     synchronized List<Slice> getSlices() {
+        if (slices == null) {
+            slices = findSlices();
+        }
+        return slices;
+    }
+
+    private List<Slice> findSlices() {
         Map<IntRanges, List<Integer>> sitesByDates = new HashMap<>();
         partitionsBySite.keySet().forEach(siteId -> {
             Stream<IntRanges> dates = getPartitions(siteId).stream().map(partition -> partition.dates);
@@ -351,6 +362,7 @@ final class StoredAggregate {
         if (!missingDates.isEmpty()) {
             partitions.add(new Partition(siteId, missingDates));
             partitionsBySite.computeIfAbsent(siteId, _ -> new ArrayList<>()).add(partitions.getLast());
+            slices = null;
         }
         return partitions;
     }
@@ -375,7 +387,9 @@ final class StoredAggregate {
                 partition.revisions.clear();
             }
         }
-        partitions.removeIf(partition -> partition.revisions.isEmpty() && partition.updates.isEmpty());
+        if (partitions.removeIf(partition -> partition.revisions.isEmpty() && partition.updates.isEmpty())) {
+            slices = null;
+        }
         return partitions;
     }
 

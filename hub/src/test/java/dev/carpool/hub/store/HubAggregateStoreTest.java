@@ -296,8 +296,9 @@ class HubAggregateStoreTest {
     void repeatedScansBuyARollupThatServesOtherFragmentsAndSurvivesAReferenceChange() {
         startHub(TestingHub.RETAINING);
         IntStream.range(0, 1500).forEach(index -> sources.insert(1 + index % 3, index / 3 % TestingSources.DAY_COUNT));
-        for (int end = 6; end < 12; end++) {
-            hub.verifyRead(FINE_SLICE, new Slice(DAILY_CATEGORY, SITES, IntRanges.range(0, end)), sources.getVersion());
+        for (int index = 0; index < 24; index++) {
+            hub.verifyRead(
+                    FINE_SLICE, new Slice(DAILY_CATEGORY, SITES, IntRanges.range(0, 12 + index)), sources.getVersion());
             hub.store.getRegistry().getEntries().forEach(entry -> entry.rollups.awaitBuilds());
         }
         SimpleMeterRegistry meters = new SimpleMeterRegistry();

@@ -57,9 +57,11 @@ public final class ColumnBlock {
                 layout.getDictionary(BlockLayout.SITE_INDEX).encode(ColumnVector.Longs.of(siteId))[0]);
         for (int index = 1; index < numbers.length; index++) {
             ColumnVector vector = batch.columns().get(index - 1);
-            long[] values = layout.isKey(index) ? null : toNumbers(vector);
+            long[] values = layout.isKey(index) ? null : toNumbers(vector, sortedRows);
             if (values != null) {
-                numbers[index] = PackedColumn.pack(reorder(values, sortedRows));
+                numbers[index] = PackedColumn.pack(values);
+            } else if (index == layout.dateIndex) {
+                codes[index] = PackedColumn.pack(runs.encodeDates(layout.getDictionary(index)));
             } else {
                 codes[index] =
                         PackedColumn.pack(reorder(layout.getDictionary(index).encode(vector), sortedRows));
@@ -212,18 +214,20 @@ public final class ColumnBlock {
     }
 
     /** Returns null if a value is text, or equals {@link PackedColumn#NULL}. */
-    private static long @Nullable [] toNumbers(ColumnVector vector) {
+    private static long @Nullable [] toNumbers(ColumnVector vector, int @Nullable [] sortedRows) {
         if (!(vector instanceof ColumnVector.Longs longs)) {
             return null;
         }
         long[] values = new long[longs.size()];
         boolean hasNullValue = false;
         for (int row = 0; row < values.length; row++) {
-            values[row] = longs.get(row);
+            values[row] = longs.get(sortedRows == null ? row : sortedRows[row]);
             hasNullValue |= values[row] == PackedColumn.NULL;
         }
-        for (int row = longs.findNextNull(0); row >= 0; row = longs.findNextNull(row + 1)) {
-            values[row] = PackedColumn.NULL;
+        if (longs.findNextNull(0) >= 0) {
+            Arrays.setAll(
+                    values,
+                    row -> longs.isNull(sortedRows == null ? row : sortedRows[row]) ? PackedColumn.NULL : values[row]);
         }
         return hasNullValue ? null : values;
     }

@@ -73,6 +73,17 @@ final class DateRuns {
         return new DateRuns(dates, starts);
     }
 
+    /** Returns the code of each row's date. */
+    long[] encodeDates(ValueDictionary dictionary) {
+        long[] runCodes = dictionary.encode(
+                ColumnVector.Longs.of(Arrays.stream(dates).asLongStream().toArray()));
+        long[] codes = new long[starts[dates.length]];
+        for (int run = 0; run < dates.length; run++) {
+            Arrays.fill(codes, starts[run], starts[run + 1], runCodes[run]);
+        }
+        return codes;
+    }
+
     /** Returns the first run in a range of {@code ranges}. */
     int findStartRun(IntRanges ranges, int rangeIndex) {
         return findRun(ranges.getStart(rangeIndex));

@@ -37,11 +37,13 @@ final class PackedColumn {
     static PackedColumn pack(long[] values) {
         long minimum = Long.MAX_VALUE;
         long maximum = NULL;
-        boolean hasNulls = false;
         for (long value : values) {
-            hasNulls |= value == NULL;
-            minimum = Math.min(minimum, value == NULL ? Long.MAX_VALUE : value);
+            minimum = Math.min(minimum, value);
             maximum = Math.max(maximum, value);
+        }
+        boolean hasNulls = minimum == NULL;
+        if (hasNulls) {
+            minimum = Arrays.stream(values).filter(value -> value != NULL).min().orElse(NULL);
         }
         if (maximum == NULL || (minimum == maximum && !hasNulls)) {
             return createConstant(maximum);
