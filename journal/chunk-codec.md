@@ -90,6 +90,8 @@ The chunks that two realistic stores and a warehouse sent in a cold burst of 1,0
 | More | 11 | 2,010,241 | 0.96 |
 | Change log | 50 | 6,669 | 0.96 |
 
+In a new JVM with a site's compiler thresholds, one store's 630 chunks (1.2 million cells) take 3.1, 3.3 and 4.1 s of process CPU, against 4.6, 4.6 and 5.0 s with the old codec. Much of that is compilation and code that is not optimized yet: with only the first compiler they take 2.6 to 2.8 s, but the main cover then takes twice as long, so the site keeps both compilers.
+
 ### The entropy estimate
 
 It adds up the generator's random draws for the rows at hand:

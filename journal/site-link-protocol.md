@@ -43,3 +43,47 @@ first. They now use the fast codec.
 
 With site 0's process stopped, a query waited 18.8 s for the failure detectors before it fell back on the distributed
 version. A hub that has a copy now waits at most 5 s.
+
+## Bytes by kind
+
+Two realistic stores, a warehouse and one hub on loopback; standard templates, seed 3; single runs of
+`bench/links/link_usage.py`. The second column is the first 150 s of the mixed workload at 12,000 queries an hour, after the burst.
+
+| Kind | Cold burst of 1,000 | Then 399 queries |
+| --- | --- | --- |
+| Cells | 5,739,158 | 3,735,215 |
+| Reference columns, to the sites | 456,404 | 0 |
+| Reference tables, from site 0 | 413,432 | 0 |
+| Framing, TLS and keepalives | 93,760 | 57,281 |
+| Requests | 22,976 | 6,215 |
+| Diffs | 0 | 5,649 |
+| Change log | 90 | 3,616 |
+| Statistics | 1,856 | 0 |
+
+The sites received 499,248 bytes in the burst, against 850,405 before three changes: the second chunk codec, deflated
+request packets, and reference columns that are predicted from those that the site holds. The planner changed between
+the two runs too. By itself, the codec takes 12% off the reference columns; the other two were not measured apart.
+Dense keys needed no work: a key column of consecutive ids costs a few bytes.
+
+A table's columns are now copied one at a time, which costs a round trip for each. Only the rows at the start of a
+copy, 10 minutes before the version that is read, are predicted; later changes are sent as before.
+
+Not built: replicas that survive a restart (a restart fetches the columns again), and less framing for deltas. Framing is
+several times the diffs and the change log together, although part of it belongs to the cells.
+
+## Utilization
+
+`cluster up --wan PROFILE --set sharing=none` with one realistic store, and `link_usage.py --sql` for its (date, product,
+channel) sums. The clock starts when the hub learns of the spooled payload. The sockets ask for BBR, the MTU is 1500,
+and the machine's load was 116 to 195 on 32 cores, which also delays the shaper.
+
+| Link | Payload | Time | Utilization |
+| --- | --- | --- | --- |
+| 20 Mbit/s, 80 ms, 0.5% loss | 0.47 MB, the connection's first | 0.61 s | 31% |
+| The same | 5.4 MB | 2.39 s | 91% |
+| 200 Mbit/s, 80 ms, 0.5% loss | 5.4 MB, three in turn on a new connection | 1.21, 0.74 and 0.56 s | 18%, 29% and 39% |
+| Raised from 20 to 200 Mbit/s on an open connection | 5.4 MB | 1.99 s | 11% |
+
+At 200 Mbit/s and 80 ms this payload is 2.7 bandwidth-delay products, so the hub's request alone limits it to 73%. The
+rising figures suggest that BBR's rate estimate explains the rest; that was not confirmed. Sending while encoding was not
+built. It could save at most the times above, in queries that took 20 to 32 s under this load.
