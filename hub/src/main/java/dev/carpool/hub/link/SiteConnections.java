@@ -50,6 +50,7 @@ final class SiteConnections implements ConnectionListener {
     private final HighWaterMarks highWaterMarks;
     private final HighWaterMarkExchange markExchange;
     private final long markIntervalNanos;
+    private final AtomicLong closedVersion = new AtomicLong();
     private final AtomicLong latestCommitVersion = new AtomicLong();
     private final Map<Integer, Long> markedAtNanos = new ConcurrentHashMap<>();
     private final Map<String, Integer> siteIdsByName = new ConcurrentHashMap<>();
@@ -131,6 +132,7 @@ final class SiteConnections implements ConnectionListener {
         return submitRequest(siteId, request, response -> {
             ChangeReport report = ChangeReport.decode(response.payload(), catalog, toVersion);
             observeState(siteId, new SiteState(response.incarnation(), report.latestCommitVersion()));
+            closedVersion.accumulateAndGet(toVersion, Math::max);
             refreshStatistics(siteId, response.incarnation());
             // The site measured the age after the request was sent, so the difference errs on the side of age.
             long completeAtNanos = response.sentAtNanos() - TimeUnit.MILLISECONDS.toNanos(report.omittedAgeMs());
@@ -225,7 +227,10 @@ final class SiteConnections implements ConnectionListener {
     /** Retries while the connection is open, since a site refuses the handshake until it can serve reads. */
     private void performHandshake(int siteId, RpcConnection connection, Duration backoff) {
         Handshake handshake = new Handshake(
-                LinkProtocol.VERSION, highWaterMarks.getState(siteId), markExchange.collectPeerMarks(siteId));
+                LinkProtocol.VERSION,
+                highWaterMarks.getState(siteId),
+                markExchange.collectPeerMarks(siteId),
+                closedVersion.get());
         SiteState state;
         try {
             state = connection

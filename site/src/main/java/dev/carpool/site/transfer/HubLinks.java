@@ -192,6 +192,7 @@ public final class HubLinks implements AutoCloseable {
         }
         Stream.concat(Stream.of(handshake.highWaterMark()), handshake.peerMarks().stream())
                 .forEach(seen -> store.verifyHighWaterMark(seen.incarnation(), seen.latestCommitVersion()));
+        store.advanceClock(handshake.closedVersion());
         firstHandshake.complete(true);
         store.findUnavailableReason().ifPresent(reason -> {
             throw new CarpoolException(ErrorCode.CANNOT_CONNECT_NOW, reason);

@@ -108,6 +108,13 @@ final class CommitQueue {
         clock.advanceTo(version);
     }
 
+    /** Like {@link #closeVersion}, but ignores an implausible version. */
+    synchronized void advanceClock(long version) {
+        if (clock.isPlausible(version)) {
+            clock.advanceTo(version);
+        }
+    }
+
     synchronized long getCompleteAtNanos(long version) {
         return timeline.findFirstCommitNanosAfter(version).orElseGet(completeAtNanos);
     }

@@ -232,6 +232,14 @@ public final class VersionedStore implements AutoCloseable {
         }
     }
 
+    /** Keeps later commits above a version that the cluster has read, which a rolled-back store may have forgotten. */
+    public void advanceClock(long version) {
+        // A replica's versions follow the commit times of its source, whose stream may be behind.
+        if (source == null) {
+            queue.advanceClock(version);
+        }
+    }
+
     /** Stops all reads and writes, also across restarts, until a new incarnation starts. */
     public void fence(String reason) {
         if (fenceReason == null) {

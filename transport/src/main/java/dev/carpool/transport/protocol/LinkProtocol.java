@@ -45,8 +45,15 @@ public final class LinkProtocol {
 
     private LinkProtocol() {}
 
-    /** The hub's protocol version, and the latest state of the site that it has seen; zeros if none. peerMarks are those of other hubs. */
-    public record Handshake(int protocolVersion, SiteState highWaterMark, List<SiteState> peerMarks) {}
+    /**
+     * The hub's protocol version, and what the cluster remembers of the site.
+     *
+     * @param highWaterMark the latest state of the site that this hub has seen; zeros if none
+     * @param peerMarks those of the other hubs
+     * @param closedVersion the highest version that any site has confirmed to this hub, or 0
+     */
+    public record Handshake(
+            int protocolVersion, SiteState highWaterMark, List<SiteState> peerMarks, long closedVersion) {}
 
     /** A history of a site, and its last commit. */
     public record SiteState(long incarnation, long latestCommitVersion) {}
