@@ -43,6 +43,9 @@ final class PendingQuery {
     /** Set from the query's first key query until its outcome or its next failed attempt. */
     KeyRounds.@Nullable State rounds;
 
+    /** Whether the query runs only with one of its user's {@link LargeResultSlots}. */
+    boolean needsLargeResultSlot;
+
     int retryCount;
     int errorCount;
     int rerunCount;

@@ -42,6 +42,7 @@ final class QueryTracker {
     private final VersionSequence versions;
     private final WindowGatherer gatherer;
     private final KeyRounds rounds;
+    private final LargeResultSlots largeResultSlots = new LargeResultSlots();
     /** The attempts that an identical query may join: those running, and those completed at the current version. */
     private final Map<Attempt.Key, Attempt> sharedAttempts = new HashMap<>();
 
@@ -176,6 +177,13 @@ final class QueryTracker {
                     enqueue(query);
                 }
             }
+            case TransferLimit.AwaitSlot(CompiledQuery original) -> {
+                for (PendingQuery query : finishAttempt(attempt, Duration.ZERO)) {
+                    query.compiled = original;
+                    query.needsLargeResultSlot = true;
+                    enqueue(query);
+                }
+            }
             case TransferLimit.CountFirst(CompiledQuery countQuery, CompiledQuery original) -> {
                 attempt.members.forEach(query -> query.deferred = original);
                 replaceQuery(attempt, countQuery);
@@ -259,6 +267,7 @@ final class QueryTracker {
             query.compiled = query.deferred;
             query.explainMode = query.request.explainMode();
             query.deferred = null;
+            query.needsLargeResultSlot = true;
             enqueue(query);
             return;
         }
@@ -275,13 +284,14 @@ final class QueryTracker {
 
     private void enqueue(PendingQuery query) {
         query.isBlocked = false;
-        if (!query.outcome.isDone()) {
+        if (!query.outcome.isDone() && (!query.needsLargeResultSlot || largeResultSlots.tryAcquire(query))) {
             gatherer.add(query);
         }
     }
 
     private void waitForSites(PendingQuery query, long startNanos) {
         query.isBlocked = true;
+        largeResultSlots.release(query).ifPresent(this::enqueue);
         loop.schedule(SITE_POLL_INTERVAL, () -> {
             if (monitor.getConnectedSites().containsAll(query.laggingSites)
                     || (sharing == SharingMode.FULL && loop.getNanos() - startNanos >= SITE_RETRY_INTERVAL.toNanos())) {
@@ -295,6 +305,7 @@ final class QueryTracker {
     /** Drops a query that has its outcome. An attempt runs on while it has another member. */
     private void removeQuery(PendingQuery query) {
         gatherer.remove(query);
+        largeResultSlots.release(query).ifPresent(this::enqueue);
         Attempt attempt = query.attempt;
         query.attempt = null;
         if (attempt != null && attempt.members.remove(query) && attempt.members.isEmpty()) {

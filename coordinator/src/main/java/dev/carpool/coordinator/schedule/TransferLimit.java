@@ -29,6 +29,9 @@ record TransferLimit(long maxSiteMib, long maxFragmentMib, long maxResultMib) {
     /** Rows are counted first once their compressed size may be this share of the largest result. */
     private static final int COUNT_THRESHOLD_DIVISOR = 16;
 
+    /** From this share of the largest result, a query needs one of the {@link LargeResultSlots}. */
+    private static final int SLOT_THRESHOLD_DIVISOR = 1024;
+
     /** What to do with a query instead of planning it. */
     sealed interface Verdict {}
 
@@ -39,6 +42,9 @@ record TransferLimit(long maxSiteMib, long maxFragmentMib, long maxResultMib) {
 
     /** Runs a query that counts the rows and fails if there are too many, and then the original. */
     record CountFirst(CompiledQuery countQuery, CompiledQuery original) implements Verdict {}
+
+    /** Runs the original once its user has a slot for a large result. */
+    record AwaitSlot(CompiledQuery original) implements Verdict {}
 
     static TransferLimit from(Settings settings) {
         return new TransferLimit(
@@ -74,7 +80,17 @@ record TransferLimit(long maxSiteMib, long maxFragmentMib, long maxResultMib) {
                                                 : "hub.max_fragment_mib=" + maxFragmentMib))));
             }
         }
-        return Optional.empty();
+        boolean hasLargeResult = query.returnsEveryRow()
+                && fragments.stream()
+                        .anyMatch(fragment -> planner.findEstimateAbove(
+                                        fragment, view, (maxResultMib << 20) / SLOT_THRESHOLD_DIVISOR)
+                                .isPresent());
+        return hasLargeResult ? Optional.of(new AwaitSlot(markChecked(query))) : Optional.empty();
+    }
+
+    /** Returns the query without the flag that would bring it here again. */
+    private static CompiledQuery markChecked(CompiledQuery query) {
+        return new CompiledQuery(query.fragments(), query.residualSql(), query.referenceColumns(), query.columns());
     }
 
     private CountFirst createCountFirst(CompiledQuery query) {
@@ -94,7 +110,6 @@ record TransferLimit(long maxSiteMib, long maxFragmentMib, long maxResultMib) {
                 maxResultMib,
                 SqlText.quoteIdentifier(CompiledQuery.getFragmentName(0)));
         return new CountFirst(
-                new CompiledQuery(List.of(count), sql, Map.of(), query.columns().subList(0, 1)),
-                new CompiledQuery(query.fragments(), query.residualSql(), query.referenceColumns(), query.columns()));
+                new CompiledQuery(List.of(count), sql, Map.of(), query.columns().subList(0, 1)), markChecked(query));
     }
 }

@@ -156,6 +156,26 @@ class WindowSchedulerTest {
     }
 
     @Test
+    void runsAFewLargeResultsOfOneUserAtATime() {
+        TestingSimulation limited = new TestingSimulation(1, 3, Map.of("result.max_mib", "0"));
+        List<Submission> submissions = IntStream.range(0, 9)
+                .mapToObj(index -> TestingSimulation.createQuery("SELECT " + index, Sites.ALL, "a"))
+                .map(query -> new CompiledQuery(
+                        query.fragments(), query.residualSql(), Map.of(), query.columns(), true, List.of(), null))
+                .map(query -> limited.submit(query, ExplainMode.NONE, 0))
+                .toList();
+        limited.runFor(SECOND.multipliedBy(10));
+
+        // One window counts the rows of all nine.
+        assertThat(limited.scheduler.getWindows(0))
+                .filteredOn(window -> window.queryCount() > LargeResultSlots.SLOTS_PER_USER)
+                .hasSize(1);
+        assertThat(submissions)
+                .allSatisfy(submission ->
+                        assertThat(limited.getAnswer(submission).residualSql()).startsWith("SELECT "));
+    }
+
+    @Test
     void countsTheRowsOfALargeResultFirstAndAnswersWithTheOriginalQuery() {
         TestingSimulation limited = new TestingSimulation(1, 3, Map.of("result.max_mib", "0"));
         CompiledQuery query = TestingSimulation.createQuery("SELECT 1", Sites.ALL, "a");
