@@ -16,7 +16,7 @@ from load_generator import UserClient, summarize_outcomes
 from local_cluster import LocalCluster, add_cluster_arguments, print_figures
 
 REPORT_INTERVAL_S = 15
-CONCURRENCY = 256
+CONCURRENCY = 1024
 LIGHT_QUERIES_PER_S = 2
 
 
