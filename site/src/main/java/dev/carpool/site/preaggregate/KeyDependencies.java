@@ -1,5 +1,7 @@
 package dev.carpool.site.preaggregate;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Json;
@@ -23,9 +25,16 @@ import java.util.stream.Stream;
 public final class KeyDependencies {
     private static final String TABLE = PreaggregateTables.SCHEMA + ".dependencies";
 
+    private static final int MAX_RECENT_COUNT = 4096;
+
     private final Database database;
     private final VersionedStore store;
     private final Map<String, Proof> proofsByTable = new ConcurrentHashMap<>();
+
+    private final Cache<Proof, Boolean> recentProofs = Caffeine.newBuilder()
+            .maximumSize(MAX_RECENT_COUNT)
+            .executor(Runnable::run)
+            .build();
 
     /** {@code determinant} determines {@code columns} at {@code version}. */
     record Proof(long incarnation, String table, List<String> determinant, List<String> columns, long version) {}
@@ -86,12 +95,15 @@ public final class KeyDependencies {
 
     /** Only a combination of values that one version has and the other lacks can violate the dependency. */
     private boolean extendProof(Proof proof, long version) {
+        Proof extended = new Proof(proof.incarnation(), proof.table(), proof.determinant(), proof.columns(), version);
         long earlierVersion = Math.min(proof.version(), version);
         try (StoreReader reader = store.openReader(earlierVersion)) {
             if (reader.getIncarnation() != proof.incarnation()) {
                 return false;
             }
-            if (version != proof.version() && reader.getLastChangeVersion(proof.table()) > earlierVersion) {
+            if (version != proof.version()
+                    && recentProofs.getIfPresent(extended) == null
+                    && reader.getLastChangeVersion(proof.table()) > earlierVersion) {
                 String sql = """
                         SELECT 1 FROM (SELECT DISTINCT %2$s FROM %3$s AS r SEMI JOIN (
                             SELECT %1$s FROM %4$s AS d GROUP BY %2$s HAVING min("$weight") > 0) AS added USING (%1$s))
@@ -110,10 +122,10 @@ public final class KeyDependencies {
             }
             return false;
         }
-        proofsByTable.replace(
-                proof.table(),
-                proof,
-                new Proof(proof.incarnation(), proof.table(), proof.determinant(), proof.columns(), version));
+        recentProofs.put(extended, true);
+        if (version > proof.version()) {
+            proofsByTable.replace(proof.table(), proof, extended);
+        }
         return true;
     }
 

@@ -8,7 +8,6 @@ import dev.carpool.core.aggregate.Source;
  * holds no reference data, reference changes do not affect it.
  *
  * @param version the snapshot that the cells hold
- * @param baseVersion the snapshot at the time of the build
  * @param baseCellCount the cells at the time of the build
  * @param appendedCellCount the signed cells that were appended since
  */
@@ -17,7 +16,6 @@ record Preaggregate(
         long incarnation,
         AggregateDefinition definition,
         long version,
-        long baseVersion,
         long baseCellCount,
         long appendedCellCount) {
 

@@ -107,9 +107,7 @@ final class PreaggregateBuilder {
                 .orElse(dates ->
                         toSql(Rollup.fromRows(definition, null), tables.restrictRows(definition, rowsSql, dates)));
         return tables.build(
-                new Preaggregate(id, reader.getIncarnation(), definition, version, version, 0, 0),
-                splitDates(),
-                cellsSql);
+                new Preaggregate(id, reader.getIncarnation(), definition, version, 0, 0), splitDates(), cellsSql);
     }
 
     private String toSql(Rollup rollup, String inputSql) {

@@ -121,13 +121,7 @@ final class PreaggregateTables {
                         connection -> insertCells(connection, state.id(), sortedSql, state.version()));
             }
             Preaggregate built = new Preaggregate(
-                    state.id(),
-                    state.incarnation(),
-                    state.definition(),
-                    state.version(),
-                    state.version(),
-                    cellCount,
-                    0);
+                    state.id(), state.incarnation(), state.definition(), state.version(), cellCount, 0);
             database.runInTransaction(connection -> saveState(connection, built));
             return built;
         } catch (RuntimeException e) {
@@ -139,15 +133,15 @@ final class PreaggregateTables {
     /** Appends the signed cells that lead to a later version. */
     Preaggregate advance(Preaggregate old, StoreReader reader, long version) {
         return database.callInTransaction(connection -> {
-            Optional<String> differenceSql = findDifferenceSql(old, reader, version, IntRanges.ALL);
-            long cellCount =
-                    differenceSql.isEmpty() ? 0 : insertCells(connection, old.id(), differenceSql.get(), version);
+            Optional<String> differenceSql = findDifferenceSql(old, reader, old.version(), version, IntRanges.ALL);
+            long cellCount = differenceSql.isEmpty()
+                    ? 0
+                    : insertCells(connection, old.id(), "FROM " + differenceSql.get(), version);
             Preaggregate advanced = new Preaggregate(
                     old.id(),
                     old.incarnation(),
                     old.definition(),
                     version,
-                    old.baseVersion(),
                     old.baseCellCount(),
                     old.appendedCellCount() + cellCount);
             saveState(connection, advanced);
@@ -167,26 +161,15 @@ final class PreaggregateTables {
 
     /** Returns a relation of signed cells that add up to those at any readable version. */
     String getCellsSql(Preaggregate preaggregate, StoreReader reader, long version, IntRanges dates) {
-        return addDifference(
-                getStoredSql(preaggregate, -1, preaggregate.version(), dates), preaggregate, reader, version, dates);
+        String storedSql = getStoredSql(preaggregate, 0, preaggregate.version(), dates);
+        return findDifferenceSql(preaggregate, reader, preaggregate.version(), version, dates)
+                .map(sql -> "(%s UNION ALL %s)".formatted(storedSql, sql))
+                .orElse(storedSql);
     }
 
-    /** Returns a relation of the cells of the build, which never change. */
-    String getBaseSql(Preaggregate preaggregate, IntRanges dates) {
-        return "(" + getStoredSql(preaggregate, -1, preaggregate.baseVersion(), dates) + ")";
-    }
-
-    /** Returns a relation of the signed cells that lead from the build to a version, unless there are none. */
-    Optional<String> findTailSql(Preaggregate preaggregate, StoreReader reader, long version, IntRanges dates) {
-        if (reader.getLastChangeVersion(preaggregate.getTable()) <= Math.min(preaggregate.baseVersion(), version)) {
-            return Optional.empty();
-        }
-        String storedSql = getStoredSql(preaggregate, preaggregate.baseVersion(), preaggregate.version(), dates);
-        return Optional.of(addDifference(storedSql, preaggregate, reader, version, dates));
-    }
-
-    private String getStoredSql(Preaggregate preaggregate, long afterVersion, long toVersion, IntRanges dates) {
-        return "SELECT * EXCLUDE (version) FROM %s WHERE version > %d AND version <= %d AND %s"
+    /** Returns a relation of the cells that the states after afterVersion, up to toVersion, added. They never change. */
+    String getStoredSql(Preaggregate preaggregate, long afterVersion, long toVersion, IntRanges dates) {
+        return "(SELECT * EXCLUDE (version) FROM %s WHERE version > %d AND version <= %d AND %s)"
                 .formatted(
                         getTableSql(preaggregate.id()),
                         afterVersion,
@@ -195,16 +178,23 @@ final class PreaggregateTables {
                                 getDateKey(preaggregate.definition()).name(), dates));
     }
 
-    private String addDifference(
-            String storedSql, Preaggregate preaggregate, StoreReader reader, long version, IntRanges dates) {
+    /** Returns a relation of the signed cells between two versions, unless the table has not changed since either. */
+    Optional<String> findDifferenceSql(
+            Preaggregate preaggregate, StoreReader reader, long fromVersion, long toVersion, IntRanges dates) {
+        String table = preaggregate.getTable();
+        if (fromVersion == toVersion || reader.getLastChangeVersion(table) <= Math.min(fromVersion, toVersion)) {
+            return Optional.empty();
+        }
         AggregateDefinition definition = preaggregate.definition();
+        String rowsSql = restrictRows(definition, reader.getDifferenceSql(table, fromVersion, toVersion), dates);
         String castsSql = getColumns(definition).stream()
-                .map(column ->
-                        "CAST(%s AS %s)".formatted(column.name(), column.type().getDuckDbType()))
+                .map(column -> "CAST(%s AS %s) AS %1$s"
+                        .formatted(column.name(), column.type().getDuckDbType()))
                 .collect(Collectors.joining(", "));
-        return findDifferenceSql(preaggregate, reader, version, dates)
-                .map(sql -> "(%s UNION ALL SELECT %s FROM (%s))".formatted(storedSql, castsSql, sql))
-                .orElse("(" + storedSql + ")");
+        return Optional.of("(SELECT %s FROM (%s))"
+                .formatted(
+                        castsSql,
+                        Rollup.fromRows(definition, WEIGHT).toSql(rowsSql, catalog, UnaryOperator.identity())));
     }
 
     /** Returns a relation of the rows of a definition's table on some dates. */
@@ -214,16 +204,6 @@ final class PreaggregateTables {
                         rowsSql,
                         DateRanges.toPredicateSql(
                                 quoteIdentifier(getDateColumn(definition).name()), dates));
-    }
-
-    private Optional<String> findDifferenceSql(Preaggregate old, StoreReader reader, long version, IntRanges dates) {
-        if (old.version() == version
-                || reader.getLastChangeVersion(old.getTable()) <= Math.min(old.version(), version)) {
-            return Optional.empty();
-        }
-        String rowsSql =
-                restrictRows(old.definition(), reader.getDifferenceSql(old.getTable(), old.version(), version), dates);
-        return Optional.of(Rollup.fromRows(old.definition(), WEIGHT).toSql(rowsSql, catalog, UnaryOperator.identity()));
     }
 
     private Column getDateColumn(AggregateDefinition definition) {

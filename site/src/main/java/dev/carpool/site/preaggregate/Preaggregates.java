@@ -64,22 +64,27 @@ public final class Preaggregates {
             return tables.getCellsSql(state, reader, version, dates);
         }
 
-        /** Returns a relation of the part of {@link #getSql} that is the same at every version. */
-        public String getBaseSql(IntRanges dates) {
-            return tables.getBaseSql(state, dates);
+        /** Returns the version that the stored cells had reached when this was opened. */
+        public long getStoredVersion() {
+            return state.version();
         }
 
-        /** Returns a relation of the other part, unless that is known to be empty. */
-        public Optional<String> findTailSql(IntRanges dates) {
-            return tables.findTailSql(state, reader, version, dates);
+        /** Returns a relation of the cells that were stored after one stored version, or 0, up to another. */
+        public String getStoredSql(long afterVersion, long toVersion, IntRanges dates) {
+            return tables.getStoredSql(state, afterVersion, toVersion, dates);
+        }
+
+        /** Returns a relation of the signed cells that lead here from {@link #getStoredVersion} or a later one. */
+        public Optional<String> findDifferenceSql(long storedVersion, IntRanges dates) {
+            return tables.findDifferenceSql(state, reader, storedVersion, version, dates);
         }
 
         public long getId() {
             return state.id();
         }
 
-        public long getBaseCellCount() {
-            return state.baseCellCount();
+        public long getCellCount() {
+            return state.getCellCount();
         }
 
         /** Returns the columns of {@link Cells}, with the types in which they are stored. */

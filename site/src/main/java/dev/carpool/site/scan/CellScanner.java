@@ -1,7 +1,5 @@
 package dev.carpool.site.scan;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Cells;
@@ -13,12 +11,10 @@ import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expressions;
 import dev.carpool.storage.ChunkIo;
 import dev.carpool.storage.ChunkScan;
-import dev.carpool.storage.version.StoreReader;
 import dev.carpool.transport.codec.Compression;
 import dev.carpool.transport.protocol.TransferKey;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -30,28 +26,22 @@ import java.util.stream.Collectors;
  * <ul>
  *   <li>Additive cells come from the affected rows alone.
  *   <li>Other cells that have the date as a key are recomputed on the affected dates.
+ *   <li>So are additive cells of a derived source whose rows each stem from one date.
  *   <li>Other cells of a table are updated from the affected rows and the cached cells of fromVersion.
- *   <li>Cells of a derived source are recomputed, and compared with the cached ones.
+ *   <li>Other cells of a derived source are recomputed, and compared with the cached ones.
  * </ul>
  */
 final class CellScanner {
     private final Compression compression;
-    private final Cache<VersionRange, Map<String, IntRanges>> changedDatesCache =
-            Caffeine.newBuilder().maximumSize(256).executor(Runnable::run).build();
     private final CellCache cache;
+    private final ChangedDates changedDates;
+    private final DependencyVerifier verifier;
 
-    private record VersionRange(long incarnation, long earlierVersion, long laterVersion) {}
-
-    CellScanner(Compression compression, CellCache cache) {
+    CellScanner(Compression compression, CellCache cache, ChangedDates changedDates, DependencyVerifier verifier) {
+        this.changedDates = changedDates;
+        this.verifier = verifier;
         this.compression = compression;
         this.cache = cache;
-    }
-
-    /** Returns the changed tables with their changed dates. An advance and the diffs after it share the result. */
-    Map<String, IntRanges> getChangedDates(StoreReader reader, long earlierVersion, long laterVersion) {
-        return changedDatesCache.get(
-                new VersionRange(reader.getIncarnation(), earlierVersion, laterVersion),
-                _ -> reader.findChangedDates(earlierVersion, laterVersion));
     }
 
     void scanSnapshot(ScanInputs inputs, TransferKey key, Consumer<byte[]> output) {
@@ -69,13 +59,17 @@ final class CellScanner {
     void scanDiff(ScanInputs inputs, TransferKey key, Consumer<byte[]> output) {
         AggregateDefinition definition = key.definition();
         AffectedRows affected = new AffectedRows(
-                inputs, key, getChangedDates(inputs.reader(), key.getEarlierVersion(), key.getLaterVersion()));
+                inputs,
+                key,
+                changedDates.getChangedDates(inputs.reader(), key.getEarlierVersion(), key.getLaterVersion()));
         if (affected.isEmpty()) {
             cache.keepCells(inputs.reader().getIncarnation(), key);
             return;
         }
-        Optional<Column> dateKey =
-                definition.source().findDateColumn(inputs.catalog()).filter(definition.keys()::contains);
+        Optional<Column> dateKey = definition
+                .source()
+                .findDateColumn(inputs.catalog())
+                .filter(date -> definition.keys().contains(date) || addsAcrossDates(inputs, key));
         if (definition.isAdditive() && definition.source() instanceof Source.Table) {
             exportDiff(inputs, key, version -> inputs.getCellsSql(affected.getRowsSql(version), version), output);
         } else if (dateKey.isPresent()) {
@@ -84,6 +78,14 @@ final class CellScanner {
         } else {
             exportDiffFromCache(inputs, key, affected, output);
         }
+    }
+
+    /** Returns whether the cells of a derived source are the sum of those of its single dates, at both versions. */
+    private boolean addsAcrossDates(ScanInputs inputs, TransferKey key) {
+        return key.definition().isAdditive()
+                && key.definition().source() instanceof Source.Derived derived
+                && derived.datedInput() instanceof Source.DatedInput input
+                && verifier.isDateProven(inputs, key, input.table(), input.transactionKey());
     }
 
     private void exportDiffFromCache(

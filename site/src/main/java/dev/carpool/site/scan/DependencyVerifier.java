@@ -83,6 +83,16 @@ final class DependencyVerifier {
         }
     }
 
+    /** Returns true only if some columns of a table determine its date at both versions of a diff. It scans no table. */
+    boolean isDateProven(ScanInputs inputs, TransferKey diff, String table, List<String> columns) {
+        return inputs.catalog()
+                .getTable(table)
+                .findDateColumn()
+                .filter(date -> Stream.of(diff.fromVersion(), diff.toVersion())
+                        .allMatch(version -> proofs.isProven(table, columns, List.of(date.name()), version)))
+                .isPresent();
+    }
+
     /** A derived source that is grouped by date relies on the same dependency as a daily count of its transactions. */
     private void verifyTransactionDates(ScanInputs inputs, TransferKey transfer, Source.Derived derived) {
         Source.DatedInput input = derived.datedInput();

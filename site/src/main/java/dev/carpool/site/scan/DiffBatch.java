@@ -7,12 +7,15 @@ import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expressions;
+import dev.carpool.site.preaggregate.Preaggregates;
+import dev.carpool.site.preaggregate.Preaggregates.OpenCells;
 import dev.carpool.site.scan.SharedPasses.Relation;
 import dev.carpool.site.scan.SharedPasses.Target;
 import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.Compression;
 import dev.carpool.transport.protocol.TransferKey;
+import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -30,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  * cells are compared in Java. The rows are those that {@link CellScanner} would read for each diff by itself.
  */
 final class DiffBatch {
+    private final Context context;
     private final ScanRoute.Batch batch;
     private final SharedPasses passes;
     private final CellCache cache;
@@ -37,6 +41,7 @@ final class DiffBatch {
     private final BiConsumer<ScanTask, List<ColumnBatch>> output;
     private final List<Diff> diffs = new ArrayList<>();
     private final Map<Selection, SelectedRows> selections = new LinkedHashMap<>();
+    private final Map<Long, List<Diff>> diffsByPreaggregate = new LinkedHashMap<>();
     private final Map<List<?>, IntRanges> affectedDatesByLookups = new HashMap<>();
 
     /** Rows at a version. Two diffs with equal {@code criteria} select the same rows on their common dates. */
@@ -48,6 +53,7 @@ final class DiffBatch {
     private static final class Diff {
         final ScanTask task;
         final ScanInputs inputs;
+        final AffectedRows affected;
         boolean isIncremental;
 
         @Nullable
@@ -62,21 +68,30 @@ final class DiffBatch {
         @Nullable
         CellMap addedCells;
 
-        Diff(ScanTask task, ScanInputs inputs) {
+        Diff(ScanTask task, ScanInputs inputs, AffectedRows affected) {
+            this.affected = affected;
             this.task = task;
             this.inputs = inputs;
         }
     }
 
-    DiffBatch(
-            ScanRoute.Batch batch,
+    /** What the batches of one site share. */
+    record Context(
             SharedPasses passes,
             CellCache cache,
+            Preaggregates preaggregates,
+            LookupVersions lookupVersions,
+            DependencyVerifier verifier) {}
+
+    DiffBatch(
+            Context context,
+            ScanRoute.Batch batch,
             Map<String, IntRanges> changedDates,
             BiConsumer<ScanTask, List<ColumnBatch>> output) {
+        this.context = context;
         this.batch = batch;
-        this.passes = passes;
-        this.cache = cache;
+        this.passes = context.passes();
+        this.cache = context.cache();
         this.changedDates = changedDates;
         this.output = output;
     }
@@ -105,11 +120,17 @@ final class DiffBatch {
             output.accept(task, List.of());
             return;
         }
-        Diff diff = new Diff(task, inputs);
+        Diff diff = new Diff(task, inputs, affected);
         diffs.add(diff);
         if (definition.isAdditive()) {
-            selectAffectedRows(diff, affected, null, key.fromVersion(), cells -> diff.oldCells = cells);
-            selectAffectedRows(diff, affected, null, key.toVersion(), cells -> diff.newCells = cells);
+            Optional<Preaggregates.Match> match = affected.getChangedLookups().isEmpty()
+                    ? Optional.empty()
+                    : context.preaggregates().findMatch(task.getIncarnation(), definition);
+            match.ifPresentOrElse(
+                    found -> diffsByPreaggregate
+                            .computeIfAbsent(found.id(), _ -> new ArrayList<>())
+                            .add(diff),
+                    () -> selectAffectedRows(diff));
             return;
         }
         if (!CellCache.isUseful(definition, inputs.catalog())) {
@@ -130,12 +151,13 @@ final class DiffBatch {
             selectSnapshot(diff, key.toVersion(), key.dates(), cells -> diff.newCells = cells);
         } else {
             diff.isIncremental = true;
-            selectAffectedRows(diff, affected, counted, key.fromVersion(), cells -> diff.removedCells = cells);
-            selectAffectedRows(diff, affected, counted, key.toVersion(), cells -> diff.addedCells = cells);
+            selectAffectedRows(diff, counted, key.fromVersion(), cells -> diff.removedCells = cells);
+            selectAffectedRows(diff, counted, key.toVersion(), cells -> diff.addedCells = cells);
         }
     }
 
     void run() {
+        diffsByPreaggregate.forEach(this::scanPreaggregate);
         selections
                 .values()
                 .forEach(rows -> passes.run(
@@ -148,6 +170,31 @@ final class DiffBatch {
                         rows.targets()));
         for (Diff diff : diffs) {
             computeCells(diff).ifPresent(cells -> output.accept(diff.task, cells));
+        }
+    }
+
+    /** Finding the rows of a changed lookup key scans the table. All cells of a cached pre-aggregate cost less. */
+    private void scanPreaggregate(long id, List<Diff> members) {
+        try (OpenCells oldCells = context.preaggregates()
+                        .openCells(id, batch.fromVersion())
+                        .orElse(null);
+                OpenCells newCells =
+                        context.preaggregates().openCells(id, batch.toVersion()).orElse(null)) {
+            if (oldCells == null || newCells == null || !passes.fitsInMemory(newCells)) {
+                members.forEach(this::selectAffectedRows);
+                return;
+            }
+            List<Target> oldTargets = new ArrayList<>();
+            List<Target> newTargets = new ArrayList<>();
+            for (Diff diff : members) {
+                Rollup rollup = newCells.createRollup(diff.inputs.definition());
+                IntRanges dates = diff.task.getKey().dates();
+                oldTargets.add(createTarget(diff, rollup, batch.fromVersion(), dates, cells -> diff.oldCells = cells));
+                newTargets.add(createTarget(diff, rollup, batch.toVersion(), dates, cells -> diff.newCells = cells));
+            }
+            Connection connection = members.getFirst().inputs.connection();
+            passes.run(connection, batch.scope(), oldCells, oldTargets);
+            passes.run(connection, batch.scope(), newCells, newTargets);
         }
     }
 
@@ -184,9 +231,23 @@ final class DiffBatch {
                 List.of(affected.getChangedLookups(), dates), _ -> affected.getDates(dateColumn));
     }
 
+    private void selectAffectedRows(Diff diff) {
+        selectAffectedRows(diff, null, batch.fromVersion(), cells -> diff.oldCells = cells);
+        selectAffectedRows(diff, null, batch.toVersion(), cells -> diff.newCells = cells);
+    }
+
     /** With {@code counted}, it also selects the rows that share a counted value with an affected row. */
-    private void selectAffectedRows(
-            Diff diff, AffectedRows affected, @Nullable Column counted, long version, Consumer<CellMap> operand) {
+    private void selectAffectedRows(Diff diff, @Nullable Column counted, long version, Consumer<CellMap> operand) {
+        AffectedRows affected = diff.affected;
+        TransferKey key = diff.task.getKey();
+        boolean isOnChangedDates = counted != null
+                && affected.getChangedLookups().isEmpty()
+                && context.verifier()
+                        .isDateProven(
+                                diff.inputs,
+                                key,
+                                key.definition().source().findDatedTable().orElseThrow(),
+                                List.of(counted.name()));
         Function<IntRanges, String> rowsSql = dates -> {
             AffectedRows rows = affected.withDates(dates);
             return counted == null
@@ -201,7 +262,7 @@ final class DiffBatch {
         };
         Selection selection =
                 new Selection(version, List.of(affected.getChangedLookups(), Optional.ofNullable(counted)));
-        addTarget(diff, selection, rowsSql, diff.task.getKey().dates(), operand);
+        addTarget(diff, selection, rowsSql, isOnChangedDates ? getAffectedDates(diff, affected) : key.dates(), operand);
     }
 
     private void selectSnapshot(Diff diff, long version, IntRanges dates, Consumer<CellMap> operand) {
@@ -221,15 +282,19 @@ final class DiffBatch {
             Function<IntRanges, String> rowsSql,
             IntRanges dates,
             Consumer<CellMap> operand) {
-        AggregateDefinition definition = diff.inputs.definition();
         selections
                 .computeIfAbsent(selection, _ -> new SelectedRows(diff.inputs, rowsSql, new ArrayList<>()))
                 .targets()
-                .add(new Target(
-                        Rollup.fromRows(definition, null),
-                        dates,
-                        diff.inputs.getLookupTables(selection.version()),
-                        diff.task::isAbandoned,
-                        cells -> CellMap.create(definition, cells).ifPresent(operand)));
+                .add(createTarget(
+                        diff, Rollup.fromRows(diff.inputs.definition(), null), selection.version(), dates, operand));
+    }
+
+    private Target createTarget(Diff diff, Rollup rollup, long version, IntRanges dates, Consumer<CellMap> operand) {
+        return new Target(
+                rollup,
+                dates,
+                context.lookupVersions().createTables(batch, diff.inputs, version),
+                diff.task::isAbandoned,
+                cells -> CellMap.create(rollup.target(), cells).ifPresent(operand));
     }
 }

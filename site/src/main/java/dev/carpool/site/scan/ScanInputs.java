@@ -14,7 +14,6 @@ import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.site.reference.ReferenceView;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.DuckDbErrors;
-import dev.carpool.storage.columnar.LookupTables;
 import dev.carpool.storage.version.StoreReader;
 import java.sql.SQLException;
 import java.util.Optional;
@@ -76,25 +75,6 @@ record ScanInputs(
                 .isEmpty();
     }
 
-    LookupTables getLookupTables(long version) {
-        return new LookupTables() {
-            @Override
-            public String getRelationSql(String table) {
-                return getTableSql(table, version);
-            }
-
-            /** After a later change the last one is unknown, and the version itself identifies the content. */
-            @Override
-            public long getLastChangeVersion(String table, String column) {
-                return Math.min(
-                        version,
-                        catalog.getTable(table).isReference()
-                                ? references.getLastChangeVersion(table, column)
-                                : reader.getLastChangeVersion(table));
-            }
-        };
-    }
-
     LookupJoins createJoins(long version) {
         return new LookupJoins(catalog, table -> getTableSql(table, version));
     }
@@ -116,7 +96,7 @@ record ScanInputs(
                 .formatted(siteId, quoteIdentifier(Cells.SITE.name()), relationSql, predicate);
     }
 
-    private String getTableSql(String table, long version) {
+    String getTableSql(String table, long version) {
         return catalog.getTable(table).isReference()
                 ? references.getSnapshotSql(table, version)
                 : reader.getSnapshotSql(table, version);

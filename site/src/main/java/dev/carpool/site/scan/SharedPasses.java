@@ -45,6 +45,9 @@ final class SharedPasses {
     private static final Logger LOG = LoggerFactory.getLogger(SharedPasses.class);
     private static final int ESTIMATED_VALUE_BYTES = 3;
 
+    /** Each append adds a small block. Loading the cells again merges them. */
+    private static final int MAX_RESIDENT_BLOCKS = 512;
+
     private final int siteId;
     private final long maxBytes;
     private final long maxResidentBytes;
@@ -84,11 +87,12 @@ final class SharedPasses {
 
     private record ResidentKey(Scope scope, long preaggregateId) {}
 
-    /** The blocks of some dates. Its monitor guards them. */
+    /** The stored cells of some dates, up to a version. Its monitor guards them. */
     private static final class ResidentBlocks {
         final Input input;
         final List<ColumnBlock> blocks = new ArrayList<>();
         IntRanges dates = IntRanges.EMPTY;
+        long version;
         volatile long byteCount;
 
         ResidentBlocks(Input input) {
@@ -131,11 +135,10 @@ final class SharedPasses {
         }
     }
 
-    /** Like the other method, but the unchanging cells of a pre-aggregate stay in memory for a while if they fit. */
+    /** Like the other method, but the stored cells of a pre-aggregate stay in memory for a while if they fit. */
     void run(Connection connection, Scope scope, OpenCells cells, List<Target> targets) {
         Relation relation = new Relation(scope, cells::getSql, cells.getDateKey(), cells::toSourceExpression);
-        long estimatedBytes = cells.getBaseCellCount() * cells.getColumns().size() * ESTIMATED_VALUE_BYTES;
-        if (estimatedBytes > maxResidentBytes * 3 / 4) {
+        if (!fitsInMemory(cells)) {
             run(connection, relation, targets);
             return;
         }
@@ -148,21 +151,41 @@ final class SharedPasses {
                                 siteId, cells.getColumns(), cells.getKeys().size()))));
         Pass pass = new Pass(resident.input, targets);
         IntRanges dates = pass.getDates();
+        long storedVersion;
         synchronized (resident) {
+            storedVersion = Math.max(resident.version, cells.getStoredVersion());
+            if (resident.blocks.size() > MAX_RESIDENT_BLOCKS) {
+                resident.blocks.clear();
+                resident.dates = IntRanges.EMPTY;
+            }
+            List<ColumnBlock> loaded = new ArrayList<>();
+            if (storedVersion > resident.version && !resident.dates.isEmpty()) {
+                String sql = cells.getStoredSql(resident.version, storedVersion, resident.dates);
+                streamBlocks(connection, resident.input, sql, loaded::add);
+            }
             IntRanges missingDates = dates.subtract(resident.dates);
             if (!missingDates.isEmpty()) {
-                List<ColumnBlock> loaded = new ArrayList<>();
-                streamBlocks(connection, resident.input, cells.getBaseSql(missingDates), loaded::add);
-                resident.blocks.addAll(loaded);
-                resident.dates = resident.dates.union(missingDates);
-                resident.byteCount +=
-                        loaded.stream().mapToLong(ColumnBlock::getByteCount).sum();
+                streamBlocks(
+                        connection, resident.input, cells.getStoredSql(0, storedVersion, missingDates), loaded::add);
+            }
+            resident.blocks.addAll(loaded);
+            resident.dates = resident.dates.union(missingDates);
+            resident.version = storedVersion;
+            if (!loaded.isEmpty()) {
+                resident.byteCount = resident.blocks.stream()
+                        .mapToLong(ColumnBlock::getByteCount)
+                        .sum();
                 residentBlocks.put(key, resident);
             }
             pass.blocks.addAll(resident.blocks);
         }
-        cells.findTailSql(dates).ifPresent(sql -> streamBlocks(connection, resident.input, sql, pass::addBlock));
+        cells.findDifferenceSql(storedVersion, dates)
+                .ifPresent(sql -> streamBlocks(connection, resident.input, sql, pass::addBlock));
         pass.finish();
+    }
+
+    boolean fitsInMemory(OpenCells cells) {
+        return cells.getCellCount() * cells.getColumns().size() * ESTIMATED_VALUE_BYTES <= maxResidentBytes * 3 / 4;
     }
 
     /** Frees the cached blocks and dictionaries that have expired. */

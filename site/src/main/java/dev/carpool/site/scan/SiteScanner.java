@@ -49,6 +49,8 @@ public final class SiteScanner implements TaskScanner {
     private final SharedPasses passes;
     private final DependencyVerifier verifier;
     private final CellCache cache = new CellCache();
+    private final ChangedDates changedDates = new ChangedDates();
+    private final LookupVersions lookupVersions = new LookupVersions();
     private final CellScanner scanner;
 
     /** {@code maxPassBytes} limits the heap of the groups in one shared pass, and {@code maxResidentBytes} that of cached pre-aggregates. */
@@ -69,7 +71,7 @@ public final class SiteScanner implements TaskScanner {
         passes = new SharedPasses(
                 database, catalog, options.siteId(), options.maxPassBytes(), options.maxResidentBytes());
         verifier = new DependencyVerifier(store, maintenance.getDependencies());
-        scanner = new CellScanner(options.compression(), cache);
+        scanner = new CellScanner(options.compression(), cache, changedDates, verifier);
     }
 
     /** Throws CANNOT_CONNECT_NOW if the store has another incarnation. */
@@ -103,7 +105,7 @@ public final class SiteScanner implements TaskScanner {
 
     /** Returns the changed tables with their changed dates. An advance and the diffs after it share the result. */
     public Map<String, IntRanges> getChangedDates(StoreReader reader, long earlierVersion, long laterVersion) {
-        return scanner.getChangedDates(reader, earlierVersion, laterVersion);
+        return changedDates.getChangedDates(reader, earlierVersion, laterVersion);
     }
 
     @Override
@@ -132,9 +134,8 @@ public final class SiteScanner implements TaskScanner {
                 case Input.Rows _ -> scanRows(connection, batch, inputsByTask);
                 case Input.Changes _ -> {
                     DiffBatch diffs = new DiffBatch(
+                            new DiffBatch.Context(passes, cache, preaggregates, lookupVersions, verifier),
                             batch,
-                            passes,
-                            cache,
                             getChangedDates(reader, first.getEarlierVersion(), first.getLaterVersion()),
                             (task, cells) -> completeTask(task, cells, "changes"));
                     inputsByTask.forEach(diffs::addTask);
@@ -180,7 +181,7 @@ public final class SiteScanner implements TaskScanner {
                         connection,
                         batch.scope(),
                         cells,
-                        createTargets(inputsByTask, cells::createRollup, "preaggregate"));
+                        createTargets(batch, inputsByTask, cells::createRollup, "preaggregate"));
             }
         }
     }
@@ -195,11 +196,14 @@ public final class SiteScanner implements TaskScanner {
                         dates -> inputs.getRowsSql(batch.toVersion(), dates),
                         dateColumn,
                         UnaryOperator.identity()),
-                createTargets(inputsByTask, definition -> Rollup.fromRows(definition, null), "rows"));
+                createTargets(batch, inputsByTask, definition -> Rollup.fromRows(definition, null), "rows"));
     }
 
     private List<Target> createTargets(
-            Map<ScanTask, ScanInputs> inputsByTask, Function<AggregateDefinition, Rollup> rollup, String source) {
+            Batch batch,
+            Map<ScanTask, ScanInputs> inputsByTask,
+            Function<AggregateDefinition, Rollup> rollup,
+            String source) {
         return inputsByTask.entrySet().stream()
                 .map(entry -> {
                     ScanTask task = entry.getKey();
@@ -207,7 +211,7 @@ public final class SiteScanner implements TaskScanner {
                     return new Target(
                             rollup.apply(key.definition()),
                             key.dates(),
-                            entry.getValue().getLookupTables(key.toVersion()),
+                            lookupVersions.createTables(batch, entry.getValue(), key.toVersion()),
                             task::isAbandoned,
                             cells -> {
                                 if (CellCache.isUseful(key.definition(), catalog)) {

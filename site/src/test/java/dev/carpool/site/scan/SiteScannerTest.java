@@ -20,6 +20,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares shared passes and pre-aggregates with one SQL statement over the rows, for random definitions. */
 class SiteScannerTest {
@@ -58,13 +60,17 @@ class SiteScannerTest {
         assertThat(countShared(tasks, Input.Rows.class)).isGreaterThan(10);
     }
 
-    @Test
-    void diffsInBothDirectionsEqualSql() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void diffsInBothDirectionsEqualSql(boolean hasPreaggregates) {
+        if (hasPreaggregates) {
+            site.runMaintenance();
+        }
         List<Task> slices = Stream.generate(() -> site.createTask(site.chooseDefinition(), site.chooseDates(), 0, 1))
                 .limit(40)
                 .toList();
         site.runTasks(slices);
-        List<Long> versions = List.of(1L, site.commitChanges(30), site.commitChanges(30), site.moveProduct(), 1L);
+        List<Long> versions = List.of(1L, site.addLine(), site.commitChanges(30), site.moveProduct(), 1L);
 
         for (int index = 1; index < versions.size(); index++) {
             long fromVersion = versions.get(index - 1);
@@ -76,6 +82,9 @@ class SiteScannerTest {
 
             diffs.forEach(site::verifyCells);
             assertThat(countShared(diffs, Input.Changes.class)).isGreaterThan(30);
+            if (hasPreaggregates && index == 2) {
+                site.runMaintenance();
+            }
         }
     }
 

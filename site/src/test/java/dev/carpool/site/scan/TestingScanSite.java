@@ -190,6 +190,13 @@ final class TestingScanSite implements AutoCloseable {
         return commit(changes);
     }
 
+    /** Adds a line to receipt 3, with the values that the receipt determines. */
+    long addLine() {
+        List<String> values = Arrays.asList(
+                "1", "3", "7", "1970-01-01", "1970-01-01 00:03:00", "1", null, "self-checkout terminal", "-2");
+        return commit(List.of(new Change("sales", Change.Operation.UPSERT, values)));
+    }
+
     /** Adds a line on another date to a receipt. */
     long splitReceipt(int receiptId) {
         return commit(List.of(createSale(receiptId, LocalDate.ofEpochDay(DAY_COUNT))));
