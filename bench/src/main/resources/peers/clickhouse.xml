@@ -16,7 +16,7 @@
       <!-- In microseconds: no progress packets. -->
       <interactive_delay>3600000000</interactive_delay>
       <connect_timeout_with_failover_ms>10000</connect_timeout_with_failover_ms>
-      <!-- The head office reads all stores at once, and they take its settings. -->
+      <!-- The head office reads all stores at once. -->
       <max_threads>{thread_count}</max_threads>
       <receive_timeout>3600</receive_timeout>
     </default>

@@ -116,7 +116,9 @@ final class ClickHousePeer implements Peer {
             throws IOException, InterruptedException {
         String sql = query.toPeerSql(
                         siteIds, ClickHousePeer::toMeasureSql, dimension -> dimension.alias + ".exists", true)
-                .replaceAll("DATE ('[^']*')", "toDate($1)");
+                .replaceAll("DATE ('[^']*')", "toDate($1)")
+                // A store would otherwise take the thread count of the head office.
+                .replace(") AS cells", " SETTINGS max_threads = 1) AS cells");
         List<List<@Nullable String>> rows = new ArrayList<>();
         for (String line : execute(sql + " FORMAT TabSeparated").lines().toList()) {
             List<@Nullable String> row = new ArrayList<>();
