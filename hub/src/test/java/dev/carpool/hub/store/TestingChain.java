@@ -4,14 +4,17 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.SqlText;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.Fragment;
 import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.config.Settings;
+import dev.carpool.core.query.QueryContext;
 import dev.carpool.core.statistics.TableStatistics;
 import dev.carpool.hub.link.Freshness;
 import dev.carpool.hub.link.ReferenceStore;
 import dev.carpool.hub.link.SiteGateway;
+import dev.carpool.sql.SqlCompiler;
 import dev.carpool.sql.function.PostgresFunctions;
 import dev.carpool.storage.ChunkIo;
 import dev.carpool.storage.Database;
@@ -37,13 +40,23 @@ final class TestingChain implements SiteGateway, ReferenceStore {
     private static final Set<String> REFERENCE_TABLES =
             Set.of("sites", "products", "suppliers", "promotions", "calendar");
     private static final int LINES_PER_VERSION = 7;
+    private static final String COVER_SQL = """
+            SELECT sale_date, product_id, promotion_id, channel,
+                sum(quantity), sum(net_amount), sum(discount_amount), sum(cost_amount)
+            FROM sales GROUP BY 1, 2, 3, 4""";
+    private static final QueryContext CONTEXT = new QueryContext(0, "UTC", List.of());
 
     final Catalog catalog;
     final Database database;
+    final AggregateDefinition cover;
+
+    /** The chunks are in the format between hubs, so that loading them does not measure the site links' decoder. */
+    final List<byte[]> coverChunks = new ArrayList<>();
+
     private final IntRanges sites;
     private final String salesSql;
     private final IntRanges lastDay;
-    private final List<byte[]> coverChunks = new ArrayList<>();
+    private final SqlCompiler compiler;
     private final Map<String, List<byte[]>> chunksBySql = new ConcurrentHashMap<>();
     private volatile long moveVersion = Long.MAX_VALUE;
 
@@ -61,10 +74,16 @@ final class TestingChain implements SiteGateway, ReferenceStore {
         database.execute("CREATE TABLE last_sales AS FROM %1$s WHERE sale_date = (SELECT max(sale_date) FROM %1$s)"
                 .formatted(salesSql));
         lastDay = IntRanges.of((int) database.queryLong("SELECT max(sale_date) - DATE '1970-01-01' FROM last_sales"));
+        compiler = new SqlCompiler(catalog);
+        cover = compile(COVER_SQL).getFirst().definition();
+        encodeCover();
     }
 
-    /** The chunks are in the format between hubs, so that loading them does not measure the site links' decoder. */
-    void encodeCover(AggregateDefinition cover) {
+    List<Fragment> compile(String sql) {
+        return compiler.compile(sql, CONTEXT).fragments();
+    }
+
+    private void encodeCover() {
         String sql = Rollup.fromRows(cover, null).toSql(salesSql, catalog, table -> table);
         database.execute("SET threads = 8");
         long cellCount = database.call(

@@ -9,14 +9,12 @@ import dev.carpool.core.aggregate.Fragment;
 import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.config.Settings;
-import dev.carpool.core.query.QueryContext;
 import dev.carpool.hub.store.AggregateStore.CoverLease;
 import dev.carpool.hub.store.AggregateStore.FragmentCells;
 import dev.carpool.planner.WindowPlan.Cover;
 import dev.carpool.planner.protocol.FilterQuery;
 import dev.carpool.planner.protocol.ResolveFilters.Domain;
 import dev.carpool.planner.protocol.ResolveFilters.Filter;
-import dev.carpool.sql.SqlCompiler;
 import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.ColumnVector;
@@ -41,15 +39,9 @@ import java.util.concurrent.TimeUnit;
  */
 public final class TestingRollupBenchmark {
     private static final long VERSION_INTERVAL_MS = 10_000;
-    private static final String COVER_SQL = """
-            SELECT sale_date, product_id, promotion_id, channel,
-                sum(quantity), sum(net_amount), sum(discount_amount), sum(cost_amount)
-            FROM sales GROUP BY 1, 2, 3, 4""";
-    private static final QueryContext CONTEXT = new QueryContext(0, "UTC", List.of());
 
     private final SimpleMeterRegistry meters = new SimpleMeterRegistry();
     private final TestingChain chain;
-    private final SqlCompiler compiler;
     private final AggregateDefinition cover;
     private final HubAggregateStore store;
     private long version = 1;
@@ -61,9 +53,7 @@ public final class TestingRollupBenchmark {
     private TestingRollupBenchmark(Path data, Path directory, Settings settings) throws IOException {
         Metrics.addRegistry(meters);
         chain = new TestingChain(data, directory, (int) settings.getLong("site_count", 32));
-        compiler = new SqlCompiler(chain.catalog);
-        cover = compiler.compile(COVER_SQL, CONTEXT).fragments().getFirst().definition();
-        chain.encodeCover(cover);
+        cover = chain.cover;
         store = new HubAggregateStore(
                 new StoreContext(chain.catalog, StoreSettings.from(settings), directory, chain.database, chain, chain));
     }
@@ -152,8 +142,7 @@ public final class TestingRollupBenchmark {
         Map<Filter, IntRanges> selections = new HashMap<>();
         for (String line : lines.subList(1, lines.size())) {
             JsonNode query = Json.MAPPER.readTree(line);
-            for (Fragment fragment :
-                    compiler.compile(query.get("sql").asText(), CONTEXT).fragments()) {
+            for (Fragment fragment : chain.compile(query.get("sql").asText())) {
                 IntRanges sites = selections.computeIfAbsent(
                         new Filter(Domain.SITES, fragment.siteFilter()), this::evaluateFilter);
                 IntRanges dates = selections.computeIfAbsent(

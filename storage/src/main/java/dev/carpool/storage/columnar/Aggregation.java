@@ -21,6 +21,11 @@ public final class Aggregation {
     /** From this average length, scanning each run of one date by itself costs less than reading the date column. */
     private static final int MIN_RUN_ROWS = 128;
 
+    private static final int MIN_INSPECTED_ROWS = 512;
+
+    /** Listing a column's distinct codes takes a pass, which a block that is rarely read would not repay. */
+    private static final int MAX_UNINSPECTED_SCANS = 8;
+
     private final AggregationPlan plan;
     private final GroupIndex groups;
     private final Accumulators accumulators;
@@ -30,6 +35,10 @@ public final class Aggregation {
     private final int[][] entries;
     private final int[] tupleCounts;
     private final boolean[] isVariable;
+    private final boolean[] isFiltering;
+
+    /** The tuple of every accepted row, or -1 if that varies or is unknown. */
+    private final int[] onlyTuples;
 
     private long rowCount;
 
@@ -42,6 +51,8 @@ public final class Aggregation {
         this.entries = new int[partCount][];
         this.tupleCounts = new int[partCount];
         this.isVariable = new boolean[partCount];
+        this.isFiltering = new boolean[partCount];
+        this.onlyTuples = new int[partCount];
     }
 
     /** Adds a block's rows with one of the dates. DuckDB evaluates expressions on the values that are new to them. */
@@ -54,11 +65,17 @@ public final class Aggregation {
             return;
         }
         rowCount += blockRowCount;
+        boolean isReread = block.countScan() > MAX_UNINSPECTED_SCANS;
         for (int part = 0; part < columns.length; part++) {
             KeyPart keyPart = plan.parts.get(part);
             columns[part] = block.getCodes(keyPart.columnIndex());
             entries[part] = keyPart.map().getEntries(plan.tables);
             tupleCounts[part] = keyPart.map().getTupleCount();
+            isFiltering[part] = keyPart.map().isFiltering();
+            onlyTuples[part] = tupleCounts[part] == 1 ? 0 : -1;
+            if (isReread && blockRowCount >= MIN_INSPECTED_ROWS && !inspectCodes(part, block, blockRowCount)) {
+                return;
+            }
         }
         groups.reserve(tupleCounts, rowCount);
         ScanCursor cursor = ScanCursor.open(block, plan.tables);
@@ -105,6 +122,32 @@ public final class Aggregation {
         return batches;
     }
 
+    /**
+     * Tests a part on the block's distinct codes, which often shows that it rejects no row or yields one tuple. Returns
+     * false if it rejects every row.
+     */
+    private boolean inspectCodes(int part, ColumnBlock block, int scannedRowCount) {
+        if (columns[part].isConstant() || (!isFiltering[part] && onlyTuples[part] >= 0)) {
+            return true;
+        }
+        int[] codes = columns[part].getDistinctCodes(block.getRowCount());
+        if (codes.length == 0 || codes.length > scannedRowCount / 2) {
+            return true;
+        }
+        int[] tuples = entries[part];
+        int signs = 0;
+        int maximum = -1;
+        int minimum = Integer.MAX_VALUE;
+        for (int code : codes) {
+            signs |= tuples[code];
+            maximum = Math.max(maximum, tuples[code]);
+            minimum = Math.min(minimum, tuples[code] & Integer.MAX_VALUE);
+        }
+        isFiltering[part] = signs < 0;
+        onlyTuples[part] = minimum == maximum ? maximum : -1;
+        return maximum >= 0;
+    }
+
     private void scanBlock(ScanCursor cursor, ColumnBlock block, IntRanges dates) {
         if (plan.layout.dateIndex < 0) {
             scanRows(cursor, 0, block.getRowCount(), false);
@@ -140,6 +183,8 @@ public final class Aggregation {
                     return;
                 }
                 constantKey |= (long) tuple << groups.getShift(part);
+            } else if (onlyTuples[part] >= 0) {
+                constantKey |= (long) onlyTuples[part] << groups.getShift(part);
             }
         }
         long[] codes = cursor.borrowVector();
@@ -159,7 +204,7 @@ public final class Aggregation {
     private void filterRows(ScanCursor cursor, long[] codes) {
         RowSelection selection = cursor.selection;
         for (int part = 0; part < columns.length; part++) {
-            if (isVariable[part] && plan.parts.get(part).map().isFiltering()) {
+            if (isVariable[part] && isFiltering[part]) {
                 columns[part].read(selection, codes);
                 selection.retainMapped(codes, entries[part]);
             }
@@ -175,7 +220,7 @@ public final class Aggregation {
         int count = cursor.selection.count;
         boolean isOneGroup = true;
         for (int part = 0; part < columns.length; part++) {
-            if (isVariable[part] && tupleCounts[part] > 1) {
+            if (isVariable[part] && onlyTuples[part] < 0) {
                 if (isOneGroup) {
                     Arrays.fill(keys, 0, count, constantKey);
                     isOneGroup = false;

@@ -27,6 +27,9 @@ public final class ColumnBlock {
     /** The dictionary codes of each column; null until they are needed. The array is replaced, never modified. */
     private volatile @Nullable PackedColumn[] codes;
 
+    /** Approximate, since threads may lose each other's increments. */
+    private int scanCount;
+
     private ColumnBlock(
             BlockLayout layout,
             int siteId,
@@ -175,6 +178,11 @@ public final class ColumnBlock {
                             : layout.getDictionary(index).decode(values));
         }
         return new ColumnBatch(selection.count, vectors);
+    }
+
+    /** Records a scan, and returns the number of scans so far, up to 255. */
+    int countScan() {
+        return scanCount < 255 ? ++scanCount : scanCount;
     }
 
     /** Returns the values of a column, or null if only its codes are stored. */

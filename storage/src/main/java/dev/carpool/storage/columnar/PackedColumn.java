@@ -2,6 +2,8 @@ package dev.carpool.storage.columnar;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /** Immutable 64-bit integers, stored as offsets from a base in the narrowest of 0, 1, 2, 4 and 8 bytes. */
 final class PackedColumn {
@@ -9,6 +11,7 @@ final class PackedColumn {
     static final long NULL = Long.MIN_VALUE;
 
     private static final int OVERHEAD_BYTES = 56;
+    private static final int MIN_ROWS_PER_DISTINCT_CODE = 8;
 
     /** A byte[], short[], int[] or long[]. An empty byte[] means that every value is the base. */
     private final Object offsets;
@@ -20,6 +23,9 @@ final class PackedColumn {
     private final long nullMarker;
 
     private final boolean hasNulls;
+
+    /** The result of {@link #getDistinctCodes}; null until its first call. */
+    private volatile int @Nullable [] distinctCodes;
 
     private PackedColumn(Object offsets, int width, long base, long nullMarker, boolean hasNulls) {
         this.offsets = offsets;
@@ -114,6 +120,22 @@ final class PackedColumn {
             default -> ((long[]) offsets)[row];
         };
         return value == nullMarker ? NULL : value;
+    }
+
+    /** Returns the distinct values of a column of codes, or none if there are too many for the list to save work. */
+    int[] getDistinctCodes(int rowCount) {
+        int[] codes = distinctCodes;
+        if (codes == null) {
+            BitSet present = new BitSet();
+            for (int row = 0; row < rowCount; row++) {
+                present.set((int) get(row));
+            }
+            codes = present.cardinality() <= rowCount / MIN_ROWS_PER_DISTINCT_CODE
+                    ? present.stream().toArray()
+                    : new int[0];
+            distinctCodes = codes;
+        }
+        return codes;
     }
 
     long[] toArray(int rowCount) {

@@ -141,7 +141,7 @@ class ColumnAggregatorTest {
                     .start());
         }
         int siteId = 0;
-        for (int rowCount : new int[] {1, 40, 3000, 700}) {
+        for (int rowCount : new int[] {1, 40, 3000, 700, 1500}) {
             ColumnBlock block = layout.readBlock(
                     addRows(++siteId, rowCount, seed, SMALL_AMOUNT_SQL).toBytes());
             for (int index = 0; index < rollups.size(); index++) {
@@ -265,7 +265,7 @@ class ColumnAggregatorTest {
     /** Inserts a site's rows, and returns them as a block. In amountSql, h is a hash of the row. */
     private ColumnBlock addRows(int siteId, int rowCount, int seed, String amountSql) {
         database.execute("""
-                INSERT INTO sales SELECT %1$d, DATE '1970-01-01' + (h // 3 %% 12)::INTEGER, nullif(h // 7 %% 320, 9),
+                INSERT INTO sales SELECT %1$d, DATE '1970-01-01' + (h // 3 %% 12)::INTEGER, nullif(h // 7 %% if(%1$d = 5, 2, 320), 9),
                     nullif('c' || h // 13 %% 4, 'c0'), nullif(h // 17 %% 90, 3) * 100000000 - 5, %4$s,
                     nullif(h // 19 %% 12 - 4, 7), ['0', '-0', 'NaN', '1.5', NULL][h // 23 %% 5 + 1]::DOUBLE,
                     [1, 1, -1, 2][h // 29 %% 4 + 1]
