@@ -154,12 +154,18 @@ final class Accumulators {
         }
     }
 
+    /** Sums with vector instructions, which cannot detect an overflow, and repeats the work if one was possible. */
     private void addToGroup(int position, int count, long[] input) {
-        long sum = values[position];
+        long sum = 0;
+        long magnitudeBits = 0;
         for (int index = 0; index < count; index++) {
-            sum = Math.addExact(sum, input[index]);
+            sum += input[index];
+            magnitudeBits |= input[index] ^ (input[index] >> 63);
         }
-        values[position] = sum;
+        if (magnitudeBits >= Long.MAX_VALUE / RowSelection.MAX_ROWS) {
+            sum = Arrays.stream(input, 0, count).reduce(0, Math::addExact);
+        }
+        values[position] = Math.addExact(values[position], sum);
     }
 
     private void addOne(int[] groups, int count, int offset, long[] input) {
@@ -179,16 +185,31 @@ final class Accumulators {
         }
     }
 
+    /** Reads the groups of several rows before it stores, since a load may have to wait for earlier stores' addresses. */
     private void addFour(
             int[] groups, int count, int offset, long[] first, long[] second, long[] third, long[] fourth) {
         long[] sums = values;
-        for (int index = 0; index < count; index++) {
-            int position = groups[index] * termCount + offset;
-            sums[position] = Math.addExact(sums[position], first[index]);
-            sums[position + 1] = Math.addExact(sums[position + 1], second[index]);
-            sums[position + 2] = Math.addExact(sums[position + 2], third[index]);
-            sums[position + 3] = Math.addExact(sums[position + 3], fourth[index]);
+        int index = 0;
+        for (; index + 4 <= count; index += 4) {
+            int position0 = groups[index] * termCount + offset;
+            int position1 = groups[index + 1] * termCount + offset;
+            int position2 = groups[index + 2] * termCount + offset;
+            int position3 = groups[index + 3] * termCount + offset;
+            addRow(sums, position0, first[index], second[index], third[index], fourth[index]);
+            addRow(sums, position1, first[index + 1], second[index + 1], third[index + 1], fourth[index + 1]);
+            addRow(sums, position2, first[index + 2], second[index + 2], third[index + 2], fourth[index + 2]);
+            addRow(sums, position3, first[index + 3], second[index + 3], third[index + 3], fourth[index + 3]);
         }
+        for (; index < count; index++) {
+            addRow(sums, groups[index] * termCount + offset, first[index], second[index], third[index], fourth[index]);
+        }
+    }
+
+    private static void addRow(long[] sums, int position, long first, long second, long third, long fourth) {
+        sums[position] = Math.addExact(sums[position], first);
+        sums[position + 1] = Math.addExact(sums[position + 1], second);
+        sums[position + 2] = Math.addExact(sums[position + 2], third);
+        sums[position + 3] = Math.addExact(sums[position + 3], fourth);
     }
 
     private void maximize(int[] groups, int count, int offset, long[] input) {

@@ -151,7 +151,8 @@ final class PackedColumn {
         if (width == 0) {
             Arrays.fill(output, 0, selection.count, base);
         } else if (selection.isRange) {
-            readRange(selection.start, selection.count, output);
+            readRange(selection.start, selection.rangeLength, output);
+            selection.removeFromRange(output);
         } else {
             readRows(selection.rows, selection.count, output);
         }

@@ -80,6 +80,8 @@ class ColumnAggregatorTest {
     private static final List<Expression> CONDITIONS = List.of(
             compare(CATEGORY, "<", "3"),
             compare(PRODUCT, "=", "5"),
+            compare(PRODUCT, "<>", "5"),
+            Expressions.isNotNull(RECEIPT),
             compare(CHANNEL, "<>", "c1"),
             compare(UNITS, "<", "0"),
             compare(DAY, ">", "1970-01-04"),
