@@ -12,7 +12,7 @@ final class MagnitudeModel {
     private static final int BELOW = MAX_STEP + 1;
     private static final int SPLIT = 2 * BELOW;
     private static final int SPLITS_PER_OCTAVE = 4;
-    private static final int NODE_COUNT = SPLIT + SPLITS_PER_OCTAVE * SPLIT;
+    private static final int TREE_SIZE = SPLIT + SPLITS_PER_OCTAVE * SPLIT;
     private static final float SHARED_VARIANCE = 0.4f;
     private static final float HINT_VARIANCE = 0.1f;
     private static final float UPPER_HALF_BIAS = -0.3f;
@@ -30,7 +30,7 @@ final class MagnitudeModel {
         this.coder = coder;
         this.sharedRowCount = branchCount * PIVOT_CLASS_COUNT;
         this.decisions =
-                new DecisionModel(coder, (sharedRowCount + 2 * hintCount) * NODE_COUNT, SHARED_VARIANCE, HINT_VARIANCE);
+                new DecisionModel(coder, (sharedRowCount + 2 * hintCount) * TREE_SIZE, SHARED_VARIANCE, HINT_VARIANCE);
     }
 
     /** {@code magnitude} is from 1 to Long.MAX_VALUE, and {@code expectedLog} estimates its logarithm. */
@@ -41,8 +41,8 @@ final class MagnitudeModel {
         int pivotClass = pivot > 2
                 ? (int) Math.min(pivot + 1, PIVOT_CLASS_COUNT - 1)
                 : Math.max(0, Math.min(3, (int) (expectedLog * 3.2f)));
-        sharedRow = (branch * PIVOT_CLASS_COUNT + pivotClass) * NODE_COUNT;
-        hintRow = (sharedRowCount + 2 * hint + (pivot > 2 ? 1 : 0)) * NODE_COUNT;
+        sharedRow = (branch * PIVOT_CLASS_COUNT + pivotClass) * TREE_SIZE;
+        hintRow = (sharedRowCount + 2 * hint + (pivot > 2 ? 1 : 0)) * TREE_SIZE;
         long low;
         long high;
         int octave;
