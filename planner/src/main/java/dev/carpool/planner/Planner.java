@@ -52,10 +52,9 @@ public final class Planner {
     /**
      * Returns a valid plan, however small the budget. A fragment without sites or dates gets a cover like any other.
      *
-     * @param budget the time after which the search for shared covers stops
+     * @param budget the time for the search for shared covers, which starts once every fragment has its own
      */
     public WindowPlan plan(List<QueryDemand> queries, ClusterView view, Duration budget) {
-        long deadlineNanos = System.nanoTime() + budget.toNanos();
         updateStatistics(view);
         List<Request> requests = new ArrayList<>();
         Map<Slice, Request> requestsByFragment = new HashMap<>();
@@ -75,6 +74,7 @@ public final class Planner {
             queryRequests.add(inputs);
         }
 
+        long deadlineNanos = System.nanoTime() + budget.toNanos();
         List<Group> groups = search.search(requests, view, () -> System.nanoTime() - deadlineNanos > 0);
         List<Cover> covers = new ArrayList<>();
         List<FragmentPlan> fragments = new ArrayList<>();

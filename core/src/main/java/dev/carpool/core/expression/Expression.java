@@ -2,6 +2,7 @@ package dev.carpool.core.expression;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.carpool.core.catalog.SqlType;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -36,7 +37,16 @@ public sealed interface Expression {
 
     /** Returns this node and all of its descendants, parents first. */
     default Stream<Expression> streamNodes() {
-        return Stream.concat(Stream.of(this), getChildren().stream().flatMap(Expression::streamNodes));
+        List<Expression> nodes = new ArrayList<>();
+        collectNodes(nodes);
+        return nodes.stream();
+    }
+
+    private void collectNodes(List<Expression> nodes) {
+        nodes.add(this);
+        for (Expression child : getChildren()) {
+            child.collectNodes(nodes);
+        }
     }
 
     /** A column of the input relation. */

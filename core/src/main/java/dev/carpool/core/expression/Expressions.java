@@ -33,11 +33,18 @@ public final class Expressions {
 
     /** Returns the distinct expressions in canonical order. */
     public static List<Expression> toCanonicalList(Collection<Expression> expressions) {
-        return expressions.stream().distinct().sorted(CANONICAL_ORDER).toList();
+        return expressions.size() < 2
+                ? List.copyOf(expressions)
+                : expressions.stream().distinct().sorted(CANONICAL_ORDER).toList();
     }
 
     public static boolean canFail(Expression expression) {
-        return expression.streamNodes().anyMatch(node -> node instanceof Call call && call.canFail());
+        for (Expression child : expression.getChildren()) {
+            if (canFail(child)) {
+                return true;
+            }
+        }
+        return expression instanceof Call call && call.canFail();
     }
 
     public static Stream<Column> streamColumns(Expression expression) {

@@ -54,9 +54,14 @@ final class ExpressionEstimator {
             double domainBits = finest.flatMap(this::findStatistics)
                     .map(column -> DOMAIN_BIT_SHARE * Distribution.log2(Math.max(1, column.distinctCount())))
                     .orElse(0.0);
+            Distribution computedKeys = getJointDistribution(
+                    keys.stream().filter(key -> !(key instanceof Column)).toList());
             return new KeyModel(
                     joint,
-                    Math.max(joint.getEntropyBits() + 2 * logDependence / Math.log(2), domainBits),
+                    computedKeys,
+                    Math.max(
+                            joint.getEntropyBits() + 2 * logDependence / Math.log(2),
+                            Math.max(domainBits, computedKeys.getEntropyBits())),
                     logClustering,
                     logDependence,
                     profile.getSpanDays(),
@@ -84,10 +89,26 @@ final class ExpressionEstimator {
                             .min()
                             .orElse(Double.POSITIVE_INFINITY);
             double keptCellFraction = Math.min(1, selectivity * valuesPerCell);
-            cellFraction *= keptCellFraction;
+            cellFraction *= Math.min(keptCellFraction, getListedShare(conjunct, keys));
             rowFraction *= selectivity / keptCellFraction;
         }
         return new Selection(rowFraction, cellFraction);
+    }
+
+    /** Returns the share of a key's values that an equality or a list names, however many rows those have; else 1. */
+    private double getListedShare(Expression conjunct, List<Expression> keys) {
+        if (conjunct instanceof Call call
+                && (call.name().equals("in") || call.name().equals("="))
+                && call.arguments().getFirst() instanceof Column column
+                && keys.contains(column)
+                && getPairCounts().columns().contains(column.name())) {
+            // The number of values in a transfer lies between that of one day and that of all days.
+            double dailyCount = (double) getPairCounts().getCount(column.name(), column.name());
+            long totalCount =
+                    findStatistics(column).map(ColumnStatistics::distinctCount).orElse(1L);
+            return (call.arguments().size() - 1) / Math.sqrt(dailyCount * Math.max(1, totalCount));
+        }
+        return 1;
     }
 
     /** Keys that derive from the same columns are correlated: only the finest counts in full. */
@@ -104,12 +125,13 @@ final class ExpressionEstimator {
                     Comparator.comparingDouble(key -> -getDistribution(key).getEntropyBits()));
             joint = joint.multiply(getDistribution(correlated.getFirst()));
             for (int index = 1; index < correlated.size(); index++) {
-                double valueCount =
-                        Math.pow(2, getDistribution(correlated.get(index)).getEntropyBits() / 2);
-                for (Expression finer : correlated.subList(0, index)) {
-                    valueCount = Math.min(valueCount, getValuesPerKey(finer, correlated.get(index)));
-                }
-                joint = valueCount < 1.5 ? joint : joint.multiply(Distribution.uniform(valueCount));
+                Expression key = correlated.get(index);
+                double valueCount = correlated.subList(0, index).stream()
+                        .mapToDouble(finer -> getValuesPerKey(finer, key))
+                        .filter(Double::isFinite)
+                        .min()
+                        .orElseGet(() -> Math.pow(2, getDistribution(key).getEntropyBits() / 2));
+                joint = joint.multiply(Distribution.uniform(valueCount));
             }
         }
         return joint;

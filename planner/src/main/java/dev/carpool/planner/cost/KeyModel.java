@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
  * The keys of a definition that do not derive from the date.
  *
  * @param distribution their joint distribution over all dates, if they were independent
+ * @param computedKeys the joint distribution of the keys that are not columns, whose cells no correction reduces
  * @param valueBits the bits that identify one combination of values
  * @param logClustering the logarithm of measured over modelled values of the finest column in one day's rows
  * @param logDependence the logarithm of the further factor by which the other columns' dependence on it reduces cells
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 record KeyModel(
         Distribution distribution,
+        Distribution computedKeys,
         double valueBits,
         double logClustering,
         double logDependence,
@@ -24,7 +26,7 @@ record KeyModel(
         double weight = getDailyWeight(dayCount);
         double cellCount = distribution.estimateDistinctCount(rowCount)
                 * Math.exp(logClustering * weight + logDependence * (1 + weight) / 2);
-        return Math.min(rowCount, Math.max(cellCount, 1));
+        return Math.min(rowCount, Math.max(cellCount, Math.max(1, computedKeys.estimateDistinctCount(rowCount))));
     }
 
     /** Returns how many cells the codec cannot predict from an earlier one with the same value of the finest column. */

@@ -25,6 +25,9 @@ public final class SharingSearch {
 
     private static final int FULL_PRICE_SCAN_COUNT = 200;
 
+    /** The dearest requests of a window decide most of its bytes, so they may buy even after the deadline. */
+    private static final int MIN_PURCHASE_TRIAL_COUNT = 8;
+
     private final Catalog catalog;
     private final SharingMode mode;
     private final Set<Mechanism> mechanisms;
@@ -161,11 +164,12 @@ public final class SharingSearch {
             }
             misses.sort(Comparator.comparingDouble(match -> -match.getCost()));
             int plannedCount = retained.getPlannedCount();
-            for (Match miss : misses) {
+            for (int index = 0; index < misses.size(); index++) {
+                Match miss = misses.get(index);
                 Match match = retained.getPlannedCount() == plannedCount
                         ? miss
                         : match(miss.request, terms.connectedSites(), true);
-                if (!buy(match)) {
+                if ((index >= MIN_PURCHASE_TRIAL_COUNT && isExpired.getAsBoolean()) || !buy(match)) {
                     rent(match);
                 }
             }
@@ -207,7 +211,7 @@ public final class SharingSearch {
         }
 
         private Optional<Need> findInvestableNeed(Request request) {
-            return mechanisms.contains(Mechanism.INVESTMENT) && !isExpired.getAsBoolean() && allowsLookups(request)
+            return mechanisms.contains(Mechanism.INVESTMENT) && allowsLookups(request)
                     ? analyzer.findNeed(request)
                     : Optional.empty();
         }
