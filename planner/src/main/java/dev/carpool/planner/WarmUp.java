@@ -23,7 +23,7 @@ import java.util.stream.Collectors;
 
 /**
  * Compiles and plans made-up queries over the user's schema, and discards the plans. A leader's first burst otherwise
- * runs in the JVM's interpreter, misses the planning deadline and shares almost nothing.
+ * runs in the JVM's interpreter, and takes over twice as long. journal/window-search.md has the measurement.
  */
 public final class WarmUp {
     private static final int WINDOW_COUNT = 8;
