@@ -52,7 +52,7 @@ final class ExpressionEstimator {
             double logDependence = getLogDailyCorrection(keys) - logClustering;
             // The values of a large domain are sparse, whatever their entropy.
             double domainBits = finest.flatMap(this::findStatistics)
-                    .map(column -> DOMAIN_BIT_SHARE * Distribution.log2(Math.max(1, column.distinctCount())))
+                    .map(column -> DOMAIN_BIT_SHARE * Distribution.log2(Math.max(1.0, (double) column.distinctCount())))
                     .orElse(0.0);
             Distribution computedKeys = getJointDistribution(
                     keys.stream().filter(key -> !(key instanceof Column)).toList());

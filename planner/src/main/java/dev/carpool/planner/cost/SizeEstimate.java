@@ -69,7 +69,7 @@ public final class SizeEstimate {
             return bytes;
         }
         double siteRowCount = volume.rowCount() / volume.nonEmptySiteCount();
-        int slot = (((int) siteRowCount + dayCount) * 0x9E3779B9 >>> 16) % MEMO_SIZE;
+        int slot = ((((int) siteRowCount + dayCount) * 0x9E3779B9) >>> 16) % MEMO_SIZE;
         Memo memo = memos[slot];
         if (memo == null || memo.dayCount != dayCount || memo.siteRowCount != siteRowCount) {
             memo = new Memo(siteRowCount, dayCount, Math.min(maxSiteBytes, computeSiteBytes(siteRowCount, dayCount)));
