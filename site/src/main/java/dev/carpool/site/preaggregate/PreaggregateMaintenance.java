@@ -10,7 +10,6 @@ import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.expression.Expressions;
 import dev.carpool.core.statistics.TableStatistics;
 import dev.carpool.storage.Database;
-import dev.carpool.storage.version.StoreOptions;
 import dev.carpool.storage.version.StoreReader;
 import dev.carpool.storage.version.VersionedStore;
 import java.time.Duration;
@@ -73,15 +72,16 @@ public final class PreaggregateMaintenance implements AutoCloseable {
         dependencies = new KeyDependencies(database, store);
     }
 
-    /** Runs a round at once, and then at intervals that are well within the retention of the store's history. */
-    public static PreaggregateMaintenance start(NodeConfig config, Database database, VersionedStore store) {
-        PreaggregateMaintenance maintenance = new PreaggregateMaintenance(
+    public static PreaggregateMaintenance create(NodeConfig config, Database database, VersionedStore store) {
+        return new PreaggregateMaintenance(
                 database, config.catalog(), store, config.settings().getLong("site.preaggregate_min_rows", 1_000_000));
-        maintenance.isAwaitingImport = store.getLatestCommitVersion() == VersionedStore.IMPORT_VERSION;
-        long intervalSeconds =
-                Math.clamp(StoreOptions.of(config).historyRetention().toSeconds() / 4, 1, MAX_INTERVAL_SECONDS);
-        var _ = maintenance.timer.scheduleWithFixedDelay(maintenance::runLogged, 0, intervalSeconds, TimeUnit.SECONDS);
-        return maintenance;
+    }
+
+    /** Runs a round at once, and then at intervals that are well within the retention of the store's history. */
+    public void start(Duration historyRetention, Runnable afterRound) {
+        isAwaitingImport = store.getLatestCommitVersion() == VersionedStore.IMPORT_VERSION;
+        long intervalSeconds = Math.clamp(historyRetention.toSeconds() / 4, 1, MAX_INTERVAL_SECONDS);
+        var _ = timer.scheduleWithFixedDelay(() -> runLogged(afterRound), 0, intervalSeconds, TimeUnit.SECONDS);
     }
 
     /** A newly imported site is not healthy before its first round ends. It serves requests all the same. */
@@ -131,9 +131,10 @@ public final class PreaggregateMaintenance implements AutoCloseable {
         }
     }
 
-    private void runLogged() {
+    private void runLogged(Runnable afterRound) {
         try {
             run();
+            afterRound.run();
         } catch (RuntimeException e) {
             if (!timer.isShutdown()) {
                 LOG.warn("The maintenance of the pre-aggregates failed", e);

@@ -83,8 +83,8 @@ public final class Preaggregates {
             return state.id();
         }
 
-        public long getCellCount() {
-            return state.getCellCount();
+        public long estimateCellCount(IntRanges dates) {
+            return (long) (estimateShare(state.getTable(), dates) * (double) state.getCellCount());
         }
 
         /** Returns the columns of {@link Cells}, with the types in which they are stored. */
@@ -92,9 +92,8 @@ public final class Preaggregates {
             return PreaggregateTables.getColumns(state.definition());
         }
 
-        /** Returns the expression over the table's rows of each of the first columns. */
-        public List<Expression> getKeys() {
-            return state.definition().keys();
+        public AggregateDefinition getDefinition() {
+            return state.definition();
         }
 
         public Column getDateKey() {
@@ -164,6 +163,19 @@ public final class Preaggregates {
         return match;
     }
 
+    /** Returns the ids of the pre-aggregates, the smallest first. */
+    public List<Long> getIds() {
+        return getAll().stream()
+                .sorted(Comparator.comparingLong(Preaggregate::getCellCount))
+                .map(Preaggregate::id)
+                .toList();
+    }
+
+    /** Opens the cells at the version that they hold. */
+    public Optional<OpenCells> openCells(long id) {
+        return Optional.ofNullable(preaggregatesById.get(id)).flatMap(state -> openCells(id, state.version()));
+    }
+
     /** Returns nothing if the pre-aggregate was dropped after its match, or the history since its version is gone. */
     public Optional<OpenCells> openCells(long id, long version) {
         Preaggregate state = preaggregatesById.get(id);
@@ -183,6 +195,15 @@ public final class Preaggregates {
     /** Returns a table's statistics as of the last maintenance, without blocking. */
     public Optional<TableStatistics> findStatistics(String table) {
         return Optional.ofNullable(statistics.get(table));
+    }
+
+    /** Returns the share of a table's rows that some dates have, assuming that all dates have equally many. */
+    public double estimateShare(String table, IntRanges dates) {
+        return findStatistics(table)
+                .map(known ->
+                        (double) Math.max(1, dates.intersect(known.dates()).getSize())
+                                / (double) Math.max(1, known.dates().getSize()))
+                .orElse(1.0);
     }
 
     /** Records that a scan read {@code rowCount} rows of its table, since it had no match. */

@@ -25,7 +25,6 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -165,8 +164,7 @@ final class DiffBatch {
                         new Relation(
                                 batch.scope(),
                                 rows.rowsSql(),
-                                rows.inputs().findDateColumn().orElse(null),
-                                UnaryOperator.identity()),
+                                rows.inputs().findDateColumn().orElse(null)),
                         rows.targets()));
         for (Diff diff : diffs) {
             computeCells(diff).ifPresent(cells -> output.accept(diff.task, cells));
@@ -175,12 +173,14 @@ final class DiffBatch {
 
     /** Finding the rows of a changed lookup key scans the table. All cells of a cached pre-aggregate cost less. */
     private void scanPreaggregate(long id, List<Diff> members) {
+        IntRanges allDates =
+                members.stream().map(diff -> diff.task.getKey().dates()).reduce(IntRanges.EMPTY, IntRanges::union);
         try (OpenCells oldCells = context.preaggregates()
                         .openCells(id, batch.fromVersion())
                         .orElse(null);
                 OpenCells newCells =
                         context.preaggregates().openCells(id, batch.toVersion()).orElse(null)) {
-            if (oldCells == null || newCells == null || !passes.fitsInMemory(newCells)) {
+            if (oldCells == null || newCells == null || !passes.isCacheable(newCells, allDates)) {
                 members.forEach(this::selectAffectedRows);
                 return;
             }

@@ -1,11 +1,9 @@
 package dev.carpool.site.scan;
 
-import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Measure;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
-import dev.carpool.core.statistics.TableStatistics;
 import dev.carpool.site.preaggregate.Preaggregates;
 import dev.carpool.site.scan.ScanRoute.Batch;
 import dev.carpool.site.scan.ScanRoute.Input;
@@ -32,12 +30,12 @@ final class ScanRouter {
 
     ScanRoute findRoute(long incarnation, TransferKey key) {
         AggregateDefinition definition = key.definition();
-        TableStatistics statistics = definition
-                .source()
-                .findDatedTable()
-                .flatMap(preaggregates::findStatistics)
-                .orElse(null);
-        long rowCount = statistics == null ? 0 : estimateRowCount(statistics, key.dates());
+        Optional<String> table = definition.source().findDatedTable();
+        double share = table.map(name -> preaggregates.estimateShare(name, key.dates()))
+                .orElse(1.0);
+        long rowCount = table.flatMap(preaggregates::findStatistics)
+                .map(statistics -> (long) (share * (double) statistics.rowCount()))
+                .orElse(0L);
         if (!(definition.source() instanceof Source.Table)) {
             return new ScanRoute(null, rowCount, true);
         }
@@ -55,7 +53,6 @@ final class ScanRouter {
         }
         Optional<Preaggregates.Match> match = preaggregates.findMatch(incarnation, definition);
         if (match.isPresent()) {
-            double share = statistics == null ? 1 : (double) rowCount / (double) Math.max(1, statistics.rowCount());
             return new ScanRoute(
                     createBatch(incarnation, key, new Input.Cells(match.get().id())),
                     (long) (share * (double) match.get().cellCount()),
@@ -83,12 +80,5 @@ final class ScanRouter {
                 key.fromVersion(),
                 key.toVersion(),
                 input);
-    }
-
-    private static long estimateRowCount(TableStatistics statistics, IntRanges dates) {
-        long dateCount = Math.max(1, dates.intersect(statistics.dates()).getSize());
-        return (long) ((double) statistics.rowCount()
-                * (double) dateCount
-                / (double) Math.max(1, statistics.dates().getSize()));
     }
 }

@@ -25,19 +25,19 @@ import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.Compression;
 import dev.carpool.transport.protocol.TransferKey;
 import io.micrometer.core.instrument.Metrics;
+import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import org.duckdb.DuckDBConnection;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Computes transfers from a site's pre-aggregates, rows and changes. It is thread-safe. */
-public final class SiteScanner implements TaskScanner {
+public final class SiteScanner implements TaskScanner, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SiteScanner.class);
 
     private final Database database;
@@ -46,6 +46,7 @@ public final class SiteScanner implements TaskScanner {
     private final Preaggregates preaggregates;
     private final Options options;
     private final ScanRouter router;
+    private final BlockCache blockCache;
     private final SharedPasses passes;
     private final DependencyVerifier verifier;
     private final CellCache cache = new CellCache();
@@ -53,8 +54,9 @@ public final class SiteScanner implements TaskScanner {
     private final LookupVersions lookupVersions = new LookupVersions();
     private final CellScanner scanner;
 
-    /** {@code maxPassBytes} limits the heap of the groups in one shared pass, and {@code maxResidentBytes} that of cached pre-aggregates. */
-    public record Options(int siteId, Compression compression, long maxPassBytes, long maxResidentBytes) {}
+    /** {@code maxPassBytes} limits the heap of the groups in one shared pass, and {@code maxCacheBytes} the block cache on disk. */
+    public record Options(
+            int siteId, Compression compression, long maxPassBytes, Path cacheDirectory, long maxCacheBytes) {}
 
     public SiteScanner(
             Database database,
@@ -68,8 +70,8 @@ public final class SiteScanner implements TaskScanner {
         this.preaggregates = maintenance.getPreaggregates();
         this.options = options;
         router = new ScanRouter(catalog, preaggregates);
-        passes = new SharedPasses(
-                database, catalog, options.siteId(), options.maxPassBytes(), options.maxResidentBytes());
+        blockCache = new BlockCache(options.cacheDirectory(), options.maxCacheBytes());
+        passes = new SharedPasses(database, catalog, options.siteId(), options.maxPassBytes(), blockCache);
         verifier = new DependencyVerifier(store, maintenance.getDependencies());
         scanner = new CellScanner(options.compression(), cache, changedDates, verifier);
     }
@@ -99,8 +101,22 @@ public final class SiteScanner implements TaskScanner {
         return router.findRoute(incarnation, key);
     }
 
-    public void removeExpiredEntries() {
-        passes.removeExpiredEntries();
+    /** Makes the block cache follow the pre-aggregates, so that no query waits for their blocks. */
+    public void updateBlockCache() {
+        List<Long> ids = preaggregates.getIds();
+        blockCache.retainEntries(ids);
+        for (long id : ids) {
+            try (OpenCells cells = preaggregates.openCells(id).orElse(null)) {
+                if (cells != null) {
+                    database.run(connection -> passes.preload(connection, cells));
+                }
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        blockCache.close();
     }
 
     /** Returns the changed tables with their changed dates. An advance and the diffs after it share the result. */
@@ -191,11 +207,7 @@ public final class SiteScanner implements TaskScanner {
         Column dateColumn = inputs.findDateColumn().orElse(null);
         passes.run(
                 connection,
-                new Relation(
-                        batch.scope(),
-                        dates -> inputs.getRowsSql(batch.toVersion(), dates),
-                        dateColumn,
-                        UnaryOperator.identity()),
+                new Relation(batch.scope(), dates -> inputs.getRowsSql(batch.toVersion(), dates), dateColumn),
                 createTargets(batch, inputsByTask, definition -> Rollup.fromRows(definition, null), "rows"));
     }
 

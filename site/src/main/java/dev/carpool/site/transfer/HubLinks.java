@@ -9,6 +9,7 @@ import dev.carpool.core.config.Settings;
 import dev.carpool.site.ledger.ByteLedger;
 import dev.carpool.site.preaggregate.PreaggregateMaintenance;
 import dev.carpool.storage.Database;
+import dev.carpool.storage.version.StoreOptions;
 import dev.carpool.storage.version.VersionedStore;
 import dev.carpool.transport.http.Access;
 import dev.carpool.transport.http.HttpResponse;
@@ -76,7 +77,7 @@ public final class HubLinks implements AutoCloseable {
                         Duration.ofSeconds(settings.getLong("transfer.spool_expiry_s", 600))),
                 InstantSource.system());
         pools = new ScanPools(Math.toIntExact(settings.getLong("site.scan_threads", 2)));
-        maintenance = PreaggregateMaintenance.start(config, database, store);
+        maintenance = PreaggregateMaintenance.create(config, database, store);
         producer = new PayloadProducer(config, database, store, maintenance, pools, spool);
         topology = new LiveTopology(config);
         RpcHandlers handlers = createHandlers();
@@ -90,6 +91,8 @@ public final class HubLinks implements AutoCloseable {
         HubLinks links = new HubLinks(config, database, store);
         store.addIncarnationListener(() -> links.sessions.keySet().forEach(RpcConnection::close));
         links.registerMetrics();
+        links.maintenance.start(
+                StoreOptions.of(config).historyRetention(), links.producer.getScanner()::updateBlockCache);
         var _ = links.timer.scheduleWithFixedDelay(
                 links::runMaintenance, 0, MAINTENANCE_INTERVAL_MS, TimeUnit.MILLISECONDS);
         return links;
@@ -134,6 +137,7 @@ public final class HubLinks implements AutoCloseable {
         dialer.close();
         pools.close();
         maintenance.close();
+        producer.getScanner().close();
         ledger.flush();
     }
 
@@ -235,7 +239,7 @@ public final class HubLinks implements AutoCloseable {
     private void runMaintenance() {
         try {
             dialer.updateConnections();
-            producer.runMaintenance();
+            producer.interruptAbandonedScans();
             spool.removeExpiredPayloads();
             ledger.flush();
         } catch (RuntimeException e) {

@@ -81,7 +81,8 @@ final class PayloadProducer {
                         config.siteId(),
                         Compression.forTransfers(config.settings()),
                         Runtime.getRuntime().maxMemory() / 4 / pools.getScanThreadCount(),
-                        Runtime.getRuntime().maxMemory() / 3));
+                        config.dataDirectory(),
+                        config.settings().getLong("site.block_cache_mib", 2048) << 20));
         this.replica = new ReferenceReplica(catalog, database, pools.getChangeExecutor(), store::getOldestVersion);
         ScanQueue.Context context =
                 new ScanQueue.Context(database, new ReentrantReadWriteLock(), scanner, spool, System::nanoTime);
@@ -147,9 +148,11 @@ final class PayloadProducer {
                         .join());
     }
 
-    /** Interrupts abandoned scans, and frees idle caches. */
-    void runMaintenance() {
-        scanner.removeExpiredEntries();
+    SiteScanner getScanner() {
+        return scanner;
+    }
+
+    void interruptAbandonedScans() {
         diffQueue.interruptAbandonedRuns();
         scanQueue.interruptAbandonedRuns();
     }

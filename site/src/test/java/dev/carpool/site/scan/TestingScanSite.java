@@ -177,6 +177,7 @@ final class TestingScanSite implements AutoCloseable {
 
     void runMaintenance() {
         maintenance.run();
+        scanner.updateBlockCache();
     }
 
     /** Inserts, replaces and deletes sales, and changes the stock. A receipt keeps its date. */
@@ -276,6 +277,7 @@ final class TestingScanSite implements AutoCloseable {
     @Override
     public void close() {
         maintenance.close();
+        scanner.close();
         store.close();
         database.close();
     }
@@ -307,7 +309,7 @@ final class TestingScanSite implements AutoCloseable {
                 CATALOG,
                 store,
                 maintenance,
-                new SiteScanner.Options(1, Compression.FAST, 64 << 10, 100 << 10));
+                new SiteScanner.Options(1, Compression.FAST, 64 << 10, directory, 60 << 10));
     }
 
     private void addProductChanges(String signedSql) {

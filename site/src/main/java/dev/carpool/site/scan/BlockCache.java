@@ -1,0 +1,137 @@
+package dev.carpool.site.scan;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.IntRanges;
+import dev.carpool.site.preaggregate.Preaggregates.OpenCells;
+import dev.carpool.site.scan.BlockFile.Extent;
+import dev.carpool.storage.columnar.ColumnBlock;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * The stored cells of pre-aggregates as packed blocks on disk, which read about ten times faster than DuckDB streams
+ * them. Dates are added as they are read, until the cache is full. It is thread-safe.
+ */
+final class BlockCache implements AutoCloseable {
+    private static final int ESTIMATED_VALUE_BYTES = 2;
+
+    /** Each append to a pre-aggregate adds a small block. Loading the cells again merges them. */
+    private static final int MAX_APPEND_COUNT = 512;
+
+    private final Path directory;
+    private final long maxBytes;
+    private final Map<Long, Entry> entriesById = new ConcurrentHashMap<>();
+
+    /** The stored cells of some dates of one pre-aggregate, up to a version. Its monitor guards the changing fields. */
+    final class Entry {
+        final BlockSource source;
+        private final long id;
+        private final BlockFile file;
+        private final List<Extent> extents = new ArrayList<>();
+        private volatile IntRanges dates = IntRanges.EMPTY;
+        private volatile int appendCount;
+        private long version;
+
+        private Entry(long id, BlockSource source) {
+            this.id = id;
+            this.source = source;
+            this.file = new BlockFile(directory, source.layout());
+        }
+
+        /** Passes on blocks whose rows of some dates add up to the cells. They may have rows of other dates too. */
+        void readBlocks(Connection connection, OpenCells cells, IntRanges readDates, Consumer<ColumnBlock> output) {
+            try {
+                Snapshot snapshot = load(connection, cells, readDates);
+                for (Extent extent : snapshot.extents()) {
+                    if (!extent.dates().intersect(readDates).isEmpty()) {
+                        output.accept(file.readBlock(extent));
+                    }
+                }
+                IntRanges missingDates = readDates.subtract(snapshot.dates());
+                if (!missingDates.isEmpty()) {
+                    source.streamBlocks(connection, cells.getStoredSql(0, snapshot.version(), missingDates), output);
+                }
+                cells.findDifferenceSql(snapshot.version(), readDates)
+                        .ifPresent(sql -> source.streamBlocks(connection, sql, output));
+            } catch (CarpoolException e) {
+                if (e.getCode() == ErrorCode.IO_ERROR) {
+                    drop();
+                }
+                throw e;
+            }
+        }
+
+        /** Catches up with the appended cells, and adds the missing dates if they fit. */
+        synchronized Snapshot load(Connection connection, OpenCells cells, IntRanges readDates) {
+            if (cells.getStoredVersion() > version) {
+                if (!dates.isEmpty()) {
+                    addCells(connection, cells.getStoredSql(version, cells.getStoredVersion(), dates));
+                    appendCount++;
+                }
+                version = cells.getStoredVersion();
+            }
+            IntRanges missingDates = readDates.subtract(dates);
+            if (!missingDates.isEmpty() && canHold(cells, readDates)) {
+                addCells(connection, cells.getStoredSql(0, version, missingDates));
+                dates = dates.union(missingDates);
+            }
+            return new Snapshot(List.copyOf(extents), dates, version);
+        }
+
+        private void addCells(Connection connection, String cellsSql) {
+            List<Extent> added = new ArrayList<>();
+            source.streamBlocks(connection, cellsSql, block -> added.add(file.appendBlock(block)));
+            extents.addAll(added);
+        }
+
+        /** A pass that still reads the file fails, and its tasks run in SQL. */
+        private void drop() {
+            entriesById.remove(id, this);
+            file.close();
+        }
+    }
+
+    private record Snapshot(List<Extent> extents, IntRanges dates, long version) {}
+
+    BlockCache(Path directory, long maxBytes) {
+        this.directory = directory;
+        this.maxBytes = maxBytes;
+    }
+
+    Entry getEntry(long preaggregateId, Supplier<BlockSource> sourceFactory) {
+        return entriesById.computeIfAbsent(preaggregateId, id -> new Entry(id, sourceFactory.get()));
+    }
+
+    /** Returns whether some dates of a pre-aggregate are cached, or are estimated to fit. */
+    boolean canHold(OpenCells cells, IntRanges dates) {
+        Entry entry = entriesById.get(cells.getId());
+        IntRanges missingDates = entry == null ? dates : dates.subtract(entry.dates);
+        long usedBytes = entriesById.values().stream()
+                .mapToLong(other -> other.file.getByteCount())
+                .sum();
+        long addedBytes =
+                cells.estimateCellCount(missingDates) * cells.getColumns().size() * ESTIMATED_VALUE_BYTES;
+        return missingDates.isEmpty() || usedBytes + addedBytes <= maxBytes;
+    }
+
+    /** Drops the entries of all other pre-aggregates, and those with many appends. */
+    void retainEntries(Collection<Long> preaggregateIds) {
+        entriesById.values().stream()
+                .filter(entry -> !preaggregateIds.contains(entry.id) || entry.appendCount > MAX_APPEND_COUNT)
+                .toList()
+                .forEach(Entry::drop);
+    }
+
+    @Override
+    public void close() {
+        retainEntries(List.of());
+    }
+}
