@@ -151,7 +151,8 @@ final class HubMonitor {
                     hub.isResponsive = true;
                     hub.unreachableHubs = reply.unreachableHubs();
                     hub.reportedSites = reply.connectedSites();
-                    slowHubs.addRoundTrip(hub.name, loop.getNanos() - sentAtNanos, loop.getNanos());
+                    slowHubs.addRoundTrip(
+                            hub.name, loop.getNanos() - sentAtNanos, reply.handlingNanos(), loop.getNanos());
                     updateLiveHubs();
                     IntRanges lostSites = hub.connectedSites.subtract(reply.connectedSites());
                     hub.connectedSites =
@@ -169,7 +170,7 @@ final class HubMonitor {
                             && calls.hasRepliedWithin(hub.name, hubTimeout.dividedBy(2));
                     hub.isResponsive &= isBusy;
                     if (isBusy) {
-                        slowHubs.addRoundTrip(hub.name, loop.getNanos() - sentAtNanos, loop.getNanos());
+                        slowHubs.addRoundTrip(hub.name, loop.getNanos() - sentAtNanos, 0, loop.getNanos());
                     } else if (hub.isLive) {
                         slowHubs.removeHub(hub.name);
                         markFailed(hub, failure.message());

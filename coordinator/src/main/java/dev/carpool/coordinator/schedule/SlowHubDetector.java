@@ -8,7 +8,8 @@ import java.util.Map;
 
 /**
  * Finds the hubs that are live but much slower than their peers, from the round trips of the heartbeats. A congested
- * link and a starved process both delay those. A single pause does not count, nor does a delay of most hubs.
+ * link and repeated pauses both delay those. A single pause does not count, nor does a delay of most hubs, nor the time
+ * that a heartbeat queues inside a busy hub: moving that hub's work would only make its standbys busier.
  */
 final class SlowHubDetector {
     private static final int SAMPLE_COUNT = 3;
@@ -21,13 +22,16 @@ final class SlowHubDetector {
     private final long slowRoundTripNanos;
     private final Map<String, History> historiesByHub = new HashMap<>();
 
+    /** {@code transitNanos} is the part of the round trip that the hub did not spend on handling the request. */
+    private record Sample(long roundTripNanos, long transitNanos) {}
+
     private static final class History {
-        final Deque<Long> roundTripsNanos = new ArrayDeque<>();
+        final Deque<Sample> samples = new ArrayDeque<>();
         long exclusionNanos;
         long detectedAtNanos;
 
         long getTotalNanos() {
-            return roundTripsNanos.stream().mapToLong(Long::longValue).sum();
+            return samples.stream().mapToLong(Sample::roundTripNanos).sum();
         }
 
         boolean isExcluded(long nowNanos) {
@@ -39,10 +43,10 @@ final class SlowHubDetector {
         slowRoundTripNanos = slowRoundTrip.toNanos();
     }
 
-    void addRoundTrip(String hub, long roundTripNanos, long nowNanos) {
-        observePending(hub, roundTripNanos, nowNanos);
-        Deque<Long> samples = getHistory(hub).roundTripsNanos;
-        samples.addLast(roundTripNanos);
+    void addRoundTrip(String hub, long roundTripNanos, long handlingNanos, long nowNanos) {
+        observePending(hub, roundTripNanos - handlingNanos, nowNanos);
+        Deque<Sample> samples = getHistory(hub).samples;
+        samples.addLast(new Sample(roundTripNanos, roundTripNanos - handlingNanos));
         if (samples.size() > SAMPLE_COUNT) {
             samples.removeFirst();
         }
@@ -81,7 +85,7 @@ final class SlowHubDetector {
                 .mapToLong(entry -> entry.getValue().getTotalNanos())
                 .sorted()
                 .toArray();
-        return history.roundTripsNanos.stream().anyMatch(nanos -> nanos >= slowRoundTripNanos)
+        return history.samples.stream().anyMatch(sample -> sample.transitNanos >= slowRoundTripNanos)
                 && peerTotalsNanos.length > 0
                 && history.getTotalNanos() + latestNanos
                         > MIN_RATIO_TO_PEERS * peerTotalsNanos[peerTotalsNanos.length / 2];

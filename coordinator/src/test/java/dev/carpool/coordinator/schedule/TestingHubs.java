@@ -93,6 +93,8 @@ final class TestingHubs implements HubCaller {
         boolean isPaused;
         /** The time that the hub's link adds to each message. */
         Duration linkDelay = Duration.ZERO;
+        /** Whether the hub reports that delay as its own handling time. */
+        boolean isBusy;
     }
 
     TestingHubs(TestingEventLoop loop, Random random, Topology topology) {
@@ -188,7 +190,8 @@ final class TestingHubs implements HubCaller {
                         IntRanges.range(0, SITE_COUNT + 1)
                                 .subtract(getOfflineSites().subtract(hub.idleSites)),
                         0,
-                        hub.unreachableHubs));
+                        hub.unreachableHubs,
+                        hub.isBusy ? 2 * hub.linkDelay.toNanos() : 0));
             }
             case ProbeSite probe ->
                 loop.schedule(Duration.ofSeconds(offlineSites.contains(probe.siteId()) ? 10 : 0), () -> {

@@ -91,6 +91,15 @@ class WindowSchedulerTest {
     }
 
     @Test
+    void keepsAHubThatIsOnlyBusy() {
+        simulation.hubs.hubs.get("hub-1").linkDelay = Duration.ofMillis(300);
+        simulation.hubs.hubs.get("hub-1").isBusy = true;
+        simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(getLiveHubs()).hasSize(3);
+    }
+
+    @Test
     void usesASlowHubAgainWhenAnotherFails() {
         simulation.hubs.hubs.get("hub-1").linkDelay = Duration.ofMillis(300);
         simulation.runFor(Duration.ofSeconds(3));

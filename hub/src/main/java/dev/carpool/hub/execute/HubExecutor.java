@@ -21,6 +21,7 @@ import dev.carpool.planner.protocol.RunPartition;
 import dev.carpool.planner.protocol.RunQuery;
 import dev.carpool.storage.Database;
 import dev.carpool.transport.rpc.Empty;
+import dev.carpool.transport.rpc.RpcCall;
 import dev.carpool.transport.rpc.RpcHandlers;
 import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
@@ -136,7 +137,7 @@ public final class HubExecutor implements AutoCloseable {
         RpcHandlers forCoordinators = handlers.restrictTo(topology::isCoordinator);
         CommitMark.register(handlers, topology);
         PublishTopology.register(handlers, topology, gateway::getConnectedSites);
-        forCoordinators.register(HubMethods.HEARTBEAT, (request, _) -> handleHeartbeat(request));
+        forCoordinators.register(HubMethods.HEARTBEAT, this::handleHeartbeat);
         forCoordinators.register(HubMethods.GET_INVENTORY, (request, _) -> inventory.getInventory(request));
         forCoordinators.registerAsync(HubMethods.RESOLVE_FILTERS, (request, _) -> filters.resolveFilters(request));
         forCoordinators.registerAsync(
@@ -170,10 +171,13 @@ public final class HubExecutor implements AutoCloseable {
         resultLog.close();
     }
 
-    private Heartbeat.Reply handleHeartbeat(Heartbeat request) {
+    private Heartbeat.Reply handleHeartbeat(Heartbeat request, RpcCall call) {
         windows.applyHeartbeat(request);
         return new Heartbeat.Reply(
-                gateway.getConnectedSites(), gateway.getLatestCommitVersion(), peers.getUnreachableHubs());
+                gateway.getConnectedSites(),
+                gateway.getLatestCommitVersion(),
+                peers.getUnreachableHubs(),
+                call.getElapsedNanos());
     }
 
     private Empty openWindow(OpenWindow request) {

@@ -42,6 +42,9 @@ final class StandbyService {
         List<AggregateOffer> offers = new ArrayList<>();
         for (AggregateRegistry.Entry entry :
                 cursor.equals(request.after()) ? List.<AggregateRegistry.Entry>of() : registry.getEntries()) {
+            if (entry.aggregate.getOfferSequence() <= afterSequence) {
+                continue;
+            }
             List<PartitionOffer> partitions = new ArrayList<>();
             entry.aggregate.visitPartitions((partition, newest) -> {
                 if (partition.offerSequence > afterSequence

@@ -32,6 +32,7 @@ final class StoredAggregate {
     private final Map<Integer, List<Partition>> partitionsBySite = new HashMap<>();
     private final Map<Long, Segment> storedSegments = new HashMap<>();
     private final Set<Pin> pins = new HashSet<>();
+    private long offerSequence;
 
     /** The result of {@link #getSlices}; null after a partition was added or removed. */
     private @Nullable List<Slice> slices;
@@ -123,7 +124,16 @@ final class StoredAggregate {
                     partition,
                     incarnation,
                     new Revision(update.context.version, update.context.referenceVersion, segments));
+            if (update.route.isRemote()) {
+                // The standby would otherwise ask the site for the same diff after a failover.
+                offer(partition);
+            }
         }
+    }
+
+    /** Returns the highest sequence number of this aggregate's offers. */
+    synchronized long getOfferSequence() {
+        return offerSequence;
     }
 
     /** Ends an update without a revision. */
@@ -240,7 +250,7 @@ final class StoredAggregate {
             if (newest.version() > partition.offeredVersion
                     && (!connectedSites.contains(partition.siteId)
                             || System.nanoTime() - partition.offerNanos > OFFER_INTERVAL_NANOS)) {
-                partition.offer(store.sequence.incrementAndGet());
+                offer(partition);
             }
         });
     }
@@ -315,8 +325,13 @@ final class StoredAggregate {
         boolean isFirst = partition.revisions.isEmpty();
         partition.revisions.put(revision.version(), revision);
         if (isFirst) {
-            partition.offer(store.sequence.incrementAndGet());
+            offer(partition);
         }
+    }
+
+    private void offer(Partition partition) {
+        offerSequence = store.sequence.incrementAndGet();
+        partition.offer(offerSequence);
     }
 
     /** Moves a revision that is valid for all its dates to the version read, so that it stays within the history. */

@@ -13,6 +13,8 @@ public record Heartbeat(long term, List<Long> openWindowIds, long nextWindowId) 
      *
      * @param latestCommitVersion the highest commit version that any site has reported to the hub
      * @param unreachableHubs the other hubs to which it has no connection
+     * @param handlingNanos the time from the arrival of the request until this reply
      */
-    public record Reply(IntRanges connectedSites, long latestCommitVersion, List<String> unreachableHubs) {}
+    public record Reply(
+            IntRanges connectedSites, long latestCommitVersion, List<String> unreachableHubs, long handlingNanos) {}
 }

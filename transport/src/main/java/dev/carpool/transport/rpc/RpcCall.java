@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** A handler's view of the call that it serves. */
 public final class RpcCall {
     private final RpcConnection connection;
+    private final long receivedAtNanos = System.nanoTime();
     private final CompletableFuture<Boolean> cancellation = new CompletableFuture<>();
     private volatile @Nullable Priority responsePriority;
     private volatile @Nullable LongConsumer responseMeter;
@@ -19,6 +20,11 @@ public final class RpcCall {
 
     public RpcConnection getConnection() {
         return connection;
+    }
+
+    /** Returns the time since the request was read from the socket, which includes its wait for a thread. */
+    public long getElapsedNanos() {
+        return System.nanoTime() - receivedAtNanos;
     }
 
     public String getPeerName() {
