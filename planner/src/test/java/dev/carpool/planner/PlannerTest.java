@@ -117,6 +117,8 @@ class PlannerTest {
         assertThat(getCoverKeys(planner.explain(toQueries(List.of(total)), VIEW, UNLIMITED)))
                 .isEmpty();
         assertThat(getCoverKeys(plan(planner, offline, total))).containsExactlyInAnyOrder(ITEM, DAY);
+        // The transfers of the other sites are now in flight.
+        assertThat(getCoverKeys(plan(planner, offline, total))).containsExactlyInAnyOrder(ITEM, DAY);
     }
 
     @Test

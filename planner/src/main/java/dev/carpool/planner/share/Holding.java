@@ -2,12 +2,15 @@ package dev.carpool.planner.share;
 
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.expression.Expressions;
 import dev.carpool.planner.cost.CostModel;
 import dev.carpool.planner.cost.SizeEstimate;
 import dev.carpool.planner.cost.TableProfile;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -25,6 +28,9 @@ final class Holding {
 
     /** The dates of the planned transfers that have not completed. */
     IntRanges inFlightDates = IntRanges.EMPTY;
+
+    /** What the hubs have reported. */
+    final List<Slice> reportedSlices = new ArrayList<>();
 
     private final CostModel costModel;
 
@@ -52,7 +58,21 @@ final class Holding {
 
     void clear() {
         sitesByDates.clear();
+        reportedSlices.clear();
         inFlightDates = IntRanges.EMPTY;
+    }
+
+    /** Returns the in-flight dates that one of the sites may lack. A transfer can be for other sites, such as a new one. */
+    IntRanges getAwaitedDates(IntRanges sites) {
+        if (inFlightDates.isEmpty() || sites.isEmpty()) {
+            return IntRanges.EMPTY;
+        }
+        return sites.stream()
+                .mapToObj(siteId -> reportedSlices.stream()
+                        .filter(slice -> slice.sites().contains(siteId))
+                        .map(Slice::dates)
+                        .reduce(inFlightDates, IntRanges::subtract))
+                .reduce(IntRanges.EMPTY, IntRanges::union);
     }
 
     SizeEstimate getEstimate() {

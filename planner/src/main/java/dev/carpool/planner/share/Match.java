@@ -63,7 +63,8 @@ final class Match {
         for (Holding holding : holdings) {
             if (holding.isDated) {
                 IntRanges heldDates = holding.getCompleteDates(request.fragment.sites());
-                heldDates = offlineSites.isEmpty() ? heldDates : heldDates.subtract(holding.inFlightDates);
+                heldDates =
+                        offlineSites.isEmpty() ? heldDates : heldDates.subtract(holding.getAwaitedDates(offlineSites));
                 if (isSplittable || heldDates.containsAll(dates)) {
                     supplies.add(new Supply(holding, heldDates));
                     missingDates = missingDates.subtract(heldDates);
@@ -148,7 +149,9 @@ final class Match {
         double cost = missing.cost() + (holding.needsDiffs && !holding.isDated ? getDiffCost() : 0);
         if (!offlineSites.isEmpty()
                 && (holding.getMissing(offlineSites, dates).bytes() > 0
-                        || !holding.inFlightDates.intersect(dates).isEmpty())) {
+                        || !holding.getAwaitedDates(offlineSites)
+                                .intersect(dates)
+                                .isEmpty())) {
             cost += OFFLINE_COST;
         }
         // A cover that is already held is worth a diff, if the dated holdings would wait for a transfer.

@@ -115,6 +115,8 @@ final class RetainedIndex {
                     .filter(slice -> slice.definition().determinedKeys().isEmpty()
                             || !sourcesWithViolation.contains(slice.definition().source()))
                     .forEach(slice -> getHolding(slice.definition()).add(slice.sites(), slice.dates()));
+            reported.forEach(
+                    slice -> getHolding(slice.definition()).reportedSlices.add(slice));
             remainingReportCounts.forEach((slice, count) -> {
                 if (count > COMPLETED_REPORT_COUNT) {
                     Holding holding = getHolding(slice.definition());
