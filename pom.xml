@@ -21,6 +21,9 @@
   </modules>
 
   <properties>
+    <!-- Test JVMs and their nodes live too briefly for the optimizing compiler to repay its CPU time. -->
+    <test.compiler.option>-XX:TieredStopAtLevel=1</test.compiler.option>
+    <test.jvm.options>--enable-native-access=ALL-UNNAMED -Xmx3g ${test.compiler.option}</test.jvm.options>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
   </properties>
@@ -189,7 +192,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.6</version>
         <configuration>
-          <argLine>--enable-native-access=ALL-UNNAMED -Xmx3g</argLine>
+          <argLine>${test.jvm.options}</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
         </configuration>
       </plugin>

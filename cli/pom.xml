@@ -146,7 +146,10 @@
         <artifactId>maven-failsafe-plugin</artifactId>
         <version>3.5.6</version>
         <configuration>
-          <argLine>--enable-native-access=ALL-UNNAMED -Xmx3g</argLine>
+          <argLine>${test.jvm.options}</argLine>
+          <environmentVariables>
+            <CARPOOL_JAVA_OPTIONS>${test.compiler.option}</CARPOOL_JAVA_OPTIONS>
+          </environmentVariables>
           <!-- Each class starts its own cluster: one at a time on a small machine, and four on 32 cores. -->
           <forkCount>0.125C</forkCount>
           <systemPropertyVariables>
