@@ -1,0 +1,152 @@
+"""Checks Carpool's promises from outside, while nodes fail under load. See docs/promise-check.md."""
+
+import argparse
+import json
+import sys
+import threading
+import time
+from pathlib import Path
+
+import fast_paths
+import model
+from api import ClusterApi
+from check import History, find_violations, print_report
+from defects import check_defects
+from faults import FaultInjector, LocalCluster
+from load import Load, LoadOptions
+from record import Recorder, read_record
+
+DEFAULT_LAUNCHER = Path(__file__).resolve().parents[2] / "bin/carpool"
+NODE_COUNT_PER_ROLE = 3
+
+
+def get_tuning(arguments: argparse.Namespace) -> dict[str, str]:
+    overrides = dict(setting.split("=", 1) for setting in arguments.set)
+    return ({} if arguments.default_settings else fast_paths.SETTINGS) | overrides
+
+
+def create_load(api: ClusterApi, recorder: Recorder, arguments: argparse.Namespace) -> Load:
+    api.wait_until_healthy(list(api.roles))
+    options = LoadOptions(arguments.seed, arguments.seconds, arguments.scale, arguments.queries_per_second)
+    return Load(api, recorder, options)
+
+
+def generate_files(arguments: argparse.Namespace) -> bool:
+    site_ids = (0, *model.SITE_IDS)
+    host_count = 2 * NODE_COUNT_PER_ROLE + len(site_ids)
+    if len(arguments.hosts) != host_count:
+        sys.exit(f"--hosts needs {host_count} names: hosts={arguments.hosts}")
+    model.write_data(arguments.directory, arguments.scale)
+    import_root = arguments.import_root or arguments.directory.resolve() / "data"
+    hosts = ({"host": host} for host in arguments.hosts)
+    topology = {
+        "schema": "schema.sql",
+        "reference_tables": model.REFERENCE_TABLES,
+        "coordinators": [next(hosts) for _ in range(NODE_COUNT_PER_ROLE)],
+        "hubs": [next(hosts) for _ in range(NODE_COUNT_PER_ROLE)],
+        "sites": [
+            next(hosts) | {"site_id": site_id, "import_directory": f"{import_root}/site_{site_id}"}
+            for site_id in site_ids
+        ],
+        "settings": model.SCHEMA_SETTINGS | get_tuning(arguments),
+    }
+    (arguments.directory / "topology.json").write_text(json.dumps(topology, indent=2))
+    return True
+
+
+def send_load(arguments: argparse.Namespace) -> bool:
+    create_load(ClusterApi(arguments.cluster, arguments.ca_file), Recorder(arguments.record), arguments).run()
+    return True
+
+
+def check_record(path: Path) -> bool:
+    record = read_record(path)
+    for name, count in fast_paths.count_fast_paths(record).items():
+        print(f"{count:>12} {name}")
+    history = History(record)
+    violations = find_violations(history)
+    print_report(history, violations)
+    return not violations
+
+
+def run_locally(arguments: argparse.Namespace) -> bool:
+    directory = arguments.directory.resolve()
+    if directory.exists():
+        sys.exit(f"--directory must not exist: directory={directory}")
+    model.write_data(directory, arguments.scale)
+    cluster = LocalCluster(arguments.upgrade_from or arguments.launcher, directory / "cluster")
+    tuning = get_tuning(arguments)
+
+    def upgrade_cluster() -> None:
+        if arguments.crash:
+            cluster.kill_nodes(list(api.roles))
+        else:
+            cluster.run_command("down")
+        cluster.launcher = arguments.launcher
+        cluster.start(tuning)
+
+    try:
+        cluster.start(
+            model.SCHEMA_SETTINGS | ({} if arguments.upgrade_from else tuning),
+            f"--schema={directory}/schema.sql",
+            f"--data={directory}/data",
+            f"--hubs={NODE_COUNT_PER_ROLE}",
+        )
+        api = ClusterApi(cluster.cluster_file)
+        recorder = Recorder(directory / "record.jsonl")
+        load_thread = threading.Thread(target=create_load(api, recorder, arguments).run, daemon=True)
+        load_thread.start()
+        injector = FaultInjector(cluster, api, recorder, arguments.seed)
+        if arguments.upgrade_from:
+            time.sleep(arguments.seconds / 3)
+            injector.run_fault("upgrade", upgrade_cluster, [])
+        elif not arguments.no_faults:
+            injector.inject_faults(time.time() + arguments.seconds)
+        load_thread.join()
+    finally:
+        if cluster.cluster_file.exists():
+            cluster.run_command("down")
+    return check_record(directory / "record.jsonl")
+
+
+def create_parser() -> argparse.ArgumentParser:
+    data = argparse.ArgumentParser(add_help=False)
+    data.add_argument("--scale", type=int, default=1, help="multiplies the 18,000 initial calls")
+    setup = argparse.ArgumentParser(add_help=False)
+    setup.add_argument("--directory", type=Path, required=True, help="the output directory")
+    setup.add_argument("--default-settings", action="store_true", help="do not lower the thresholds of the fast paths")
+    setup.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a cluster setting")
+    traffic = argparse.ArgumentParser(add_help=False)
+    traffic.add_argument("--seed", type=int, default=1)
+    traffic.add_argument("--seconds", type=float, default=600)
+    traffic.add_argument("--queries-per-second", type=float, default=8, help="half of them arrive in bursts")
+
+    parser = argparse.ArgumentParser(prog="python3 bench/promises", description=__doc__)
+    commands = parser.add_subparsers(required=True)
+    run = commands.add_parser("run", parents=[data, setup, traffic], help="run everything on this machine")
+    run.add_argument("--launcher", type=Path, default=DEFAULT_LAUNCHER, help="the bin/carpool to check")
+    run.add_argument("--no-faults", action="store_true")
+    run.add_argument("--upgrade-from", type=Path, help="start on this older bin/carpool; the only fault is the upgrade")
+    run.add_argument("--crash", action="store_true", help="kill the older version instead of stopping it")
+    run.set_defaults(handler=run_locally)
+    generate = commands.add_parser("generate", parents=[data, setup], help="write the schema, data and topology")
+    generate.add_argument("--hosts", nargs="+", required=True, help="3 coordinators, 3 hubs, site 0 and 4 sites")
+    generate.add_argument("--import-root", help="the path of the data directory on the sites' machines")
+    generate.set_defaults(handler=generate_files)
+    load = commands.add_parser("load", parents=[data, traffic], help="record load on a new cluster with that data")
+    load.add_argument("--cluster", type=Path, required=True, help="its cluster.json")
+    load.add_argument("--ca-file", type=Path, help="replaces the ca_file of cluster.json")
+    load.add_argument("--record", type=Path, required=True, help="the output file")
+    load.set_defaults(handler=send_load)
+    check = commands.add_parser("check", help="check a record")
+    check.add_argument("record", type=Path)
+    check.set_defaults(handler=lambda arguments: check_record(arguments.record))
+    plant = commands.add_parser("plant-defects", help="show that the check catches defects planted in a clean record")
+    plant.add_argument("record", type=Path)
+    plant.set_defaults(handler=lambda arguments: check_defects(read_record(arguments.record)))
+    return parser
+
+
+if __name__ == "__main__":
+    parsed_arguments = create_parser().parse_args()
+    sys.exit(0 if parsed_arguments.handler(parsed_arguments) else 1)

@@ -1,0 +1,73 @@
+"""An HTTP client for the nodes in a cluster.json."""
+
+import http.client
+import json
+import random
+import ssl
+import time
+from pathlib import Path
+from urllib.parse import urlsplit
+
+from record import UNKNOWN_OUTCOME_STATUSES, Exchange
+
+TIMEOUT_S = 8
+
+
+class ClusterApi:
+    """Keeps connections open, and for a second avoids a coordinator that has failed a request."""
+
+    def __init__(self, cluster_file: Path, ca_file: Path | None = None) -> None:
+        cluster = json.loads(cluster_file.read_text())
+        self._headers = {"Authorization": f"Bearer {cluster['token']}"}
+        self._context = ssl.create_default_context(cafile=ca_file or cluster["ca_file"])
+        self._urls = {node["name"]: urlsplit(node["http_url"]) for node in cluster["nodes"]}
+        self._idle_connections: dict[str, list[http.client.HTTPConnection]] = {name: [] for name in self._urls}
+        self._failure_times = dict.fromkeys(self._urls, 0.0)
+        self.roles: dict[str, str] = {node["name"]: node["role"] for node in cluster["nodes"]}
+        self.site_names: dict[int, str] = {
+            node["site_id"]: node["name"] for node in cluster["nodes"] if node["role"] == "site"
+        }
+
+    def get_names(self, role: str) -> list[str]:
+        return [name for name in self.roles if self.roles[name] == role]
+
+    def choose_coordinator(self) -> str:
+        names = self.get_names("coordinator")
+        return random.choice([name for name in names if self._failure_times[name] < time.time() - 1] or names)
+
+    def send_request(self, exchange: Exchange, path: str, method: str | None = None) -> Exchange:
+        """Sends exchange.body to exchange.node once, and returns exchange with the response."""
+        connection = self._take_connection(exchange.node)
+        payload = None if exchange.body is None else json.dumps(exchange.body).encode()
+        try:
+            connection.request(method or ("POST" if payload else "GET"), path, payload, self._headers)
+            response = connection.getresponse()
+            content = response.read()
+            exchange.status = response.status
+            exchange.reply = json.loads(content) if content[:1] in (b"{", b"[") else content.decode()
+            self._idle_connections[exchange.node].append(connection)
+        except (OSError, http.client.HTTPException) as error:
+            connection.close()
+            self._idle_connections[exchange.node] = []
+            exchange.reply = repr(error)
+        exchange.end = time.time()
+        if exchange.status in UNKNOWN_OUTCOME_STATUSES:
+            self._failure_times[exchange.node] = exchange.end
+        return exchange
+
+    def wait_until_healthy(self, names: list[str], timeout_s: float = 240) -> None:
+        deadline = time.monotonic() + timeout_s
+        for name in names:
+            while (health := self.send_request(Exchange("health", name), "/health")).status != 200:
+                if time.monotonic() > deadline:
+                    raise TimeoutError(f"Node is unhealthy: name={name}, timeout_s={timeout_s}, reply={health.reply}")
+                time.sleep(0.3)
+
+    def _take_connection(self, name: str) -> http.client.HTTPConnection:
+        try:
+            return self._idle_connections[name].pop()
+        except IndexError:
+            url = self._urls[name]
+            if url.scheme == "https":
+                return http.client.HTTPSConnection(url.netloc, timeout=TIMEOUT_S, context=self._context)
+            return http.client.HTTPConnection(url.netloc, timeout=TIMEOUT_S)

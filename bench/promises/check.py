@@ -1,0 +1,255 @@
+"""Checks a record against each promise. docs/promise-check.md lists them."""
+
+import bisect
+import itertools
+import math
+import os
+import re
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from concurrent.futures import ProcessPoolExecutor
+from dataclasses import dataclass
+from functools import partial
+
+import model
+from fast_paths import EXPLAIN_PREFIX
+from oracle import Oracle, TextRows
+from record import ACTIVE_STATES, UNKNOWN_OUTCOME_STATUSES, Exchange
+
+STALE_AGE_MS = 60_000
+CLOCK_TOLERANCE_MS = 50
+OUTCOME_FIELDS = ("state", "snapshot_version", "completed_at_ms", "staleness_ms", "stale", "lagging_sites", "error")
+
+
+@dataclass(frozen=True)
+class Violation:
+    rule: str
+    exchange: Exchange
+    evidence: str = ""
+
+
+@dataclass(frozen=True)
+class Answer:
+    """A succeeded query. submit_time precedes its first submission."""
+
+    sql: str
+    min_version: int
+    submit_time: float
+    read: Exchange
+
+    @property
+    def version(self) -> int:
+        return int(self.read.reply["snapshot_version"])
+
+
+class History:
+    """A record, indexed by kind and by idempotency key."""
+
+    def __init__(self, record: list[Exchange]) -> None:
+        self.by_kind: dict[str, list[Exchange]] = defaultdict(list)
+        for exchange in record:
+            self.by_kind[exchange.kind].append(exchange)
+        self.begin = self.by_kind["begin"][0]
+        self.commits = index_first([commit for commit in self.by_kind["commit"] if commit.status == 200])
+        self.ordered_commits = sorted(self.commits.values(), key=get_commit_version)
+        self.acknowledgements = index_first([submit for submit in self.by_kind["submit"] if submit.status == 202])
+        self.reads = [read for read in record if read.kind in ("cancel", "poll", "reread")]
+        self.outcomes = index_first([read for read in self.by_kind["poll"] if is_finished(read)])
+        first_submits = index_first(self.by_kind["submit"])
+        self.answers = []
+        for key, read in self.outcomes.items():
+            if read.reply["state"] == "succeeded":
+                body = self.acknowledgements[key].body
+                self.answers.append(Answer(body["sql"], body["min_version"], first_submits[key].start, read))
+
+
+def index_first(exchanges: list[Exchange]) -> dict[str, Exchange]:
+    return {exchange.key: exchange for exchange in reversed(exchanges)}
+
+
+def get_commit_version(commit: Exchange) -> int:
+    return int(commit.reply["commit_version"])
+
+
+def is_finished(read: Exchange) -> bool:
+    return read.status == 200 and read.reply["state"] not in ACTIVE_STATES
+
+
+def check_completeness(history: History) -> Iterator[Violation]:
+    if not history.by_kind["end"] or not history.answers or not history.by_kind["ledger"]:
+        yield Violation("incomplete record", history.begin, "no end marker, no answer or no ledger sample")
+    for error in history.by_kind["client_error"]:
+        yield Violation("incomplete record", error, error.reply)
+
+
+def check_transactions(history: History) -> Iterator[Violation]:
+    for commit in history.by_kind["commit"]:
+        if commit.key not in history.commits:
+            yield Violation("transaction never acknowledged", commit, str(commit.reply))
+        elif commit.status == 200:
+            if commit.reply != history.commits[commit.key].reply:
+                yield Violation("two versions for one transaction", commit, str(history.commits[commit.key].reply))
+            if get_commit_version(commit) <= commit.body["min_version"]:
+                yield Violation("commit not above min_version", commit)
+        elif commit.status not in (429, *UNKNOWN_OUTCOME_STATUSES):
+            yield Violation("valid request refused", commit, str(commit.reply))
+
+
+def check_submissions(history: History) -> Iterator[Violation]:
+    keys_by_id: dict[str, str] = {}
+    for submit in history.by_kind["submit"]:
+        if submit.status == 202:
+            query_id = submit.reply["query_id"]
+            first_id = history.acknowledgements[submit.key].reply["query_id"]
+            if query_id != first_id or keys_by_id.setdefault(query_id, submit.key) != submit.key:
+                yield Violation("keys and ids are not one to one", submit, f"query_id={query_id}, first_id={first_id}")
+        elif submit.status not in (429, *UNKNOWN_OUTCOME_STATUSES):
+            yield Violation("valid request refused", submit, f"{submit.reply} {submit.body}")
+
+
+def check_outcomes(history: History) -> Iterator[Violation]:
+    first_outcomes = index_first([read for read in history.reads if is_finished(read)])
+    for read in history.reads:
+        first = first_outcomes.get(read.key)
+        if is_finished(read):
+            # The response to a cancellation is not paged, so only the other reads compare their rows.
+            first_poll = history.outcomes.get(read.key, read)
+            fields = () if read.kind == "cancel" else ("columns", "row_count", "rows_digest")
+            changed = [name for name in fields if read.reply.get(name) != first_poll.reply.get(name)]
+            changed += [name for name in OUTCOME_FIELDS if first and read.reply.get(name) != first.reply.get(name)]
+            if changed:
+                yield Violation("two outcomes for one query", read, f"fields={changed}")
+        elif read.status == 200:
+            if first and first.end < read.start:
+                yield Violation("finished query is active again", read)
+        elif read.status not in UNKNOWN_OUTCOME_STATUSES:
+            yield Violation("acknowledged query lost", read, f"status={read.status}, reply={read.reply}")
+    reread_keys = {read.key for read in history.by_kind["reread"] if is_finished(read)}
+    cancelled_keys = {cancel.key for cancel in history.by_kind["cancel"]}
+    for key, submit in history.acknowledgements.items():
+        outcome = history.outcomes.get(key)
+        if outcome is None or key not in reread_keys:
+            yield Violation("acknowledged query lost", submit, "no outcome, or none at the end")
+        elif outcome.reply["state"] == "failed" or outcome.reply["state"] == "cancelled" and key not in cancelled_keys:
+            # The brief allows an explicit error, but docs/guarantees.md says that these faults cause none.
+            yield Violation("query failed", outcome, f"{outcome.reply['error']} {submit.body['sql']}")
+
+
+def check_freshness(history: History) -> Iterator[Violation]:
+    """An answer completes after its submission, so a commit that it omits and that preceded that bounds its age."""
+    versions = [get_commit_version(commit) for commit in history.ordered_commits]
+    # For each site and index in versions, the earliest acknowledgement among the commits from that index on.
+    earliest_times = {}
+    for node in {commit.node for commit in history.ordered_commits}:
+        times = [commit.end if commit.node == node else math.inf for commit in reversed(history.ordered_commits)]
+        earliest_times[node] = [*reversed(list(itertools.accumulate(times, min))), math.inf]
+    for answer in history.answers:
+        reply = answer.read.reply
+        if answer.version < answer.min_version:
+            yield Violation("snapshot below min_version", answer.read)
+        if reply["stale"] != (reply["staleness_ms"] > STALE_AGE_MS):
+            yield Violation("wrong stale flag", answer.read, f"staleness_ms={reply['staleness_ms']}")
+        index = bisect.bisect_right(versions, answer.version)
+        for node in find_read_sites(answer.sql) & earliest_times.keys():
+            least_age_ms = 1000 * (answer.submit_time - earliest_times[node][index])
+            if reply["staleness_ms"] < least_age_ms - CLOCK_TOLERANCE_MS:
+                evidence = f"staleness_ms={reply['staleness_ms']}, least_age_ms={least_age_ms:.0f}, site={node}"
+                yield Violation("staleness understated", answer.read, f"{evidence}, sql={answer.sql}")
+
+
+def find_read_sites(sql: str) -> set[str]:
+    """Returns the sites that a query reads whatever the data. staleness_ms need not cover the others."""
+    site_ids = {0} if any(table in sql for table in model.REFERENCE_TABLES) else set()
+    if any(table in sql for table in model.SITE_TABLES) and not re.search(r"x\.(zone|tier) [=<>]", sql):
+        site_ids.update(map(int, re.findall(r"c\.exchange_id = (\d+)", sql) or model.SITE_IDS))
+    return {f"site-{site_id}" for site_id in site_ids}
+
+
+def check_ledgers(history: History) -> Iterator[Violation]:
+    """A crash may lose the last moments of a ledger, so only a total that two samples have reached must persist."""
+    last_totals: Counter[str] = Counter()
+    durable_totals: Counter[str] = Counter()
+    for sample in history.by_kind["ledger"]:
+        node, totals = sample.node, sample.reply
+        if not totals[0] <= totals[1] <= totals[2] <= totals[3]:
+            yield Violation("ledger does not add up", sample, f"total, transfers, queries, total: {totals}")
+        if totals[0] < durable_totals[node]:
+            yield Violation("ledger decreased", sample, f"from {durable_totals[node]} to {totals[0]}")
+        durable_totals[node] = min(last_totals[node], totals[0])
+        last_totals[node] = totals[0]
+
+
+def check_rows(history: History) -> Iterator[Violation]:
+    """Divides the answers among processes, each with its own oracle."""
+    answers = [answer for answer in history.answers if not answer.sql.startswith(EXPLAIN_PREFIX)]
+    worker_count = min(len(os.sched_getaffinity(0)), len(answers) // 100 + 1)
+    shares: list[list[Answer]] = [[] for _ in range(worker_count)]
+    for answer in sorted(answers, key=lambda answer: answer.version):
+        shares[hash((answer.version, answer.sql)) % worker_count].append(answer)
+    with ProcessPoolExecutor(worker_count) as executor:
+        compare = partial(compare_answers, history.begin.body["scale"], history.ordered_commits)
+        yield from itertools.chain.from_iterable(executor.map(compare, shares))
+
+
+def compare_answers(scale: int, commits: list[Exchange], answers: list[Answer]) -> list[Violation]:
+    """commits and answers are in version order."""
+    oracle = Oracle(scale)
+    violations = []
+    commit_index = 0
+    for version, group in itertools.groupby(answers, lambda answer: answer.version):
+        while commit_index < len(commits) and get_commit_version(commits[commit_index]) <= version:
+            oracle.apply_changes(commits[commit_index].body["changes"])
+            commit_index += 1
+        expected_by_sql: dict[str, TextRows] = {}
+        for answer in group:
+            if answer.sql not in expected_by_sql:
+                expected_by_sql[answer.sql] = oracle.run_query(answer.sql)
+            if difference := describe_difference(answer, expected_by_sql[answer.sql]):
+                violations.append(Violation("wrong answer", answer.read, f"{difference}, sql={answer.sql}"))
+    return violations
+
+
+def describe_difference(answer: Answer, expected_rows: TextRows) -> str | None:
+    rows = answer.read.reply["rows"]
+    actual, expected = Counter(map(tuple, rows)), Counter(map(tuple, expected_rows))
+    if actual != expected:
+        return f"version={answer.version}, extra={list(actual - expected)[:3]}, missing={list(expected - actual)[:3]}"
+    if " LIMIT " in answer.sql and rows != expected_rows:
+        return f"order={rows}, expected_order={expected_rows}"
+    if answer.read.reply["row_count"] != len(rows):
+        return f"row_count={answer.read.reply['row_count']}, received_count={len(rows)}"
+    return None
+
+
+def find_violations(history: History) -> list[Violation]:
+    checks = (
+        check_completeness,
+        check_transactions,
+        check_submissions,
+        check_outcomes,
+        check_freshness,
+        check_ledgers,
+        check_rows,
+    )
+    return [violation for check in checks for violation in check(history)]
+
+
+def print_report(history: History, violations: list[Violation]) -> None:
+    origin = history.begin.start
+    answers = history.answers
+    stale_sites = Counter(str(answer.read.reply["lagging_sites"]) for answer in answers if answer.read.reply["stale"])
+    waits = sorted(answer.read.end - answer.submit_time for answer in answers) or [math.nan]
+    print(f"transactions={len(history.commits)}, acknowledged_queries={len(history.acknowledgements)}")
+    print(f"outcomes={dict(Counter(read.reply['state'] for read in history.outcomes.values()))}")
+    print(f"refusals={sum(submit.status == 429 for submit in history.by_kind['submit'])}")
+    print(f"distinct_queries={len({answer.sql for answer in answers})}, versions={len({a.version for a in answers})}")
+    print(f"stale_answers_by_lagging_sites={dict(stale_sites)}, ledger_samples={len(history.by_kind['ledger'])}")
+    print(f"median_wait_s={waits[len(waits) // 2]:.1f}, max_wait_s={waits[-1]:.1f}")
+    print(f"faults={dict(Counter(fault.key for fault in history.by_kind['fault']))}")
+    for rule, count in Counter(violation.rule for violation in violations).items():
+        print(f"VIOLATED {rule}: {count}")
+        matches = sorted((match for match in violations if match.rule == rule), key=lambda match: match.exchange.end)
+        for violation in matches[:8]:
+            exchange = violation.exchange
+            print(f"  {exchange.end - origin:.1f} s, {exchange.node}, {exchange.key}: {violation.evidence[:900]}")
+    print("FAILED" if violations else "PASSED")

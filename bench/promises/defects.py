@@ -1,0 +1,144 @@
+"""Plants one defect at a time in a clean record, to show that the check reports it."""
+
+import copy
+from collections.abc import Callable
+from dataclasses import replace
+
+from check import Answer, History, find_violations, get_commit_version
+from fast_paths import EXPLAIN_PREFIX
+from queries import TABLE_DUMPS
+from record import Exchange
+
+SAMPLE_SIZE = 60
+
+
+def find_answer(history: History, sql_part: str = "") -> Answer:
+    """Returns an answer with several rows."""
+    return next(
+        answer
+        for answer in history.answers
+        if sql_part in answer.sql and not answer.sql.startswith(EXPLAIN_PREFIX) and answer.read.reply["row_count"] > 1
+    )
+
+
+def find_site_commit(history: History) -> Exchange:
+    return next(commit for commit in history.ordered_commits if commit.body["changes"][0]["table"] == "events")
+
+
+def lose_transaction(history: History) -> None:
+    """Adds an acknowledged transaction that no answer reflects."""
+    commit = copy.deepcopy(find_site_commit(history))
+    commit.body["changes"] = commit.body["changes"][:1]
+    commit.body["changes"][0]["row"]["event_id"] = -1
+    history.ordered_commits.insert(0, commit)
+
+
+def mislabel_snapshot(history: History) -> None:
+    find_answer(history, "SELECT * FROM events").read.reply["snapshot_version"] -= 5_000_000
+
+
+def change_last_digit(history: History) -> None:
+    row = find_answer(history, "count(*)").read.reply["rows"][0]
+    row[-1] = f"{row[-1]}1"
+
+
+def drop_row(history: History) -> None:
+    reply = find_answer(history).read.reply
+    reply["rows"].pop()
+    reply["row_count"] -= 1
+
+
+def duplicate_row(history: History) -> None:
+    reply = find_answer(history).read.reply
+    reply["rows"].append(reply["rows"][0])
+    reply["row_count"] += 1
+
+
+def reverse_order(history: History) -> None:
+    find_answer(history, " LIMIT ").read.reply["rows"].reverse()
+
+
+def understate_staleness(history: History) -> None:
+    """Labels the last answer with the first version, but leaves its age."""
+    reply = find_answer(history, "SELECT * FROM events").read.reply
+    reply |= {"snapshot_version": get_commit_version(history.ordered_commits[0]), "staleness_ms": 0, "stale": False}
+
+
+def omit_stale_flag(history: History) -> None:
+    find_answer(history).read.reply |= {"staleness_ms": 60_001, "stale": False}
+
+
+def ignore_min_version(history: History) -> None:
+    answer = find_answer(history)
+    history.answers.append(replace(answer, min_version=answer.version + 1))
+
+
+def lose_query(history: History) -> None:
+    history.reads.append(replace(find_answer(history).read, status=404))
+
+
+def never_finish_query(history: History) -> None:
+    del history.outcomes[find_answer(history).read.key]
+
+
+def change_outcome(history: History) -> None:
+    read = find_answer(history).read
+    history.reads.append(replace(read, reply=read.reply | {"rows_digest": ""}))
+
+
+def assign_second_id(history: History) -> None:
+    submit = history.acknowledgements[find_answer(history).read.key]
+    history.by_kind["submit"].append(replace(submit, reply={"query_id": "0"}))
+
+
+def commit_twice(history: History) -> None:
+    commit = find_site_commit(history)
+    history.by_kind["commit"].append(replace(commit, reply={"commit_version": get_commit_version(commit) + 1}))
+
+
+def miscount_bytes(history: History) -> None:
+    totals = history.by_kind["ledger"][-1].reply
+    totals[2] = totals[3] + 1
+
+
+def reset_ledger(history: History) -> None:
+    history.by_kind["ledger"][-1].reply = [0, 0, 0, 0]
+
+
+DEFECTS: dict[Callable[[History], None], str] = {
+    lose_transaction: "wrong answer",
+    mislabel_snapshot: "wrong answer",
+    change_last_digit: "wrong answer",
+    drop_row: "wrong answer",
+    duplicate_row: "wrong answer",
+    reverse_order: "wrong answer",
+    understate_staleness: "staleness understated",
+    omit_stale_flag: "wrong stale flag",
+    ignore_min_version: "snapshot below min_version",
+    lose_query: "acknowledged query lost",
+    never_finish_query: "acknowledged query lost",
+    change_outcome: "two outcomes for one query",
+    assign_second_id: "keys and ids are not one to one",
+    commit_twice: "two versions for one transaction",
+    miscount_bytes: "ledger does not add up",
+    reset_ledger: "ledger decreased",
+}
+
+
+def check_defects(record: list[Exchange]) -> bool:
+    """Returns whether a sample of the record's queries passes, and each defect then breaks its rule."""
+    answers = History(record).answers
+    keys = {answer.read.key for answer in answers[:: len(answers) // SAMPLE_SIZE + 1]}
+    keys.update(answer.read.key for answer in answers if answer.sql in TABLE_DUMPS[1:])
+    sample = [exchange for exchange in record if exchange.key in keys or not exchange.key.startswith("q")]
+    if find_violations(History(sample)):
+        print("The record has violations without a planted defect")
+        return False
+    missed_count = 0
+    for plant_defect, expected_rule in DEFECTS.items():
+        history = History(copy.deepcopy(sample))
+        plant_defect(history)
+        is_caught = any(violation.rule == expected_rule for violation in find_violations(history))
+        missed_count += not is_caught
+        print("caught" if is_caught else "MISSED", plant_defect.__name__, f"({expected_rule})", flush=True)
+    return missed_count == 0

@@ -1,0 +1,54 @@
+"""The settings that make small data take the engine's fast paths, and the evidence that it did."""
+
+import re
+from collections import Counter
+
+from record import Exchange
+
+EXPLAIN_PREFIX = "EXPLAIN ANALYZE "
+SETTINGS = {
+    "site.preaggregate_min_rows": "1000",
+    "planner.min_reduction_bytes": "-1",
+    "hub.min_partitioned_cells": "200",
+    "retention.min_rollup_cells": "200",
+    "retention.memory_mib": "1",
+    "raft.snapshot_entries": "500",
+}
+COUNTER_PATTERN = re.compile(
+    r"^carpool_((?:site_scan_inputs|store_updates|store_scanned_cells|store_sql_rollups|hub_residuals"
+    r"|hub_partitioned_residuals|columnar_statements|scheduler_\w+)_total\S*|store_rollups_seconds_count\S*) (\S+)$",
+    re.MULTILINE,
+)
+PLAN_PATTERNS = {
+    "top N in rounds": r"Key query.*the candidates",
+    "semi-join reduction": r"Key query.*other input",
+    "partitioned merge": r"Partitioned step",
+    "fragment from several covers": r"(?s)-> Fragment (\d+):.*-> Fragment \1:",
+    "site-local subquery": r"\(SELECT ",
+    "reference join at the sites": r"aggregate and join",
+    "reference join at the hubs": r"roll up and join",
+    "shared transfer": r"Shared with [1-9]",
+}
+
+
+def parse_metrics(text: str) -> dict[str, float]:
+    return {name: float(value) for name, value in COUNTER_PATTERN.findall(text)}
+
+
+def count_fast_paths(record: list[Exchange]) -> dict[str, int]:
+    """Returns the plans with each feature, and a lower bound of each counter over all nodes and restarts."""
+    counts = Counter(dict.fromkeys((f"plans with {name}" for name in PLAN_PATTERNS), 0))
+    last_values: dict[str, dict[str, float]] = {}
+    for exchange in record:
+        if exchange.kind == "metrics":
+            for name, value in exchange.reply.items():
+                last_value = last_values.get(exchange.node, {}).get(name, 0)
+                counts[name] += round(value - last_value if value >= last_value else value)
+            last_values[exchange.node] = exchange.reply
+        elif exchange.kind == "poll" and exchange.status == 200 and exchange.reply["state"] == "succeeded":
+            counts["answers with several pages"] += "page_count" in exchange.reply
+            if exchange.reply["columns"][0]["name"] == "QUERY PLAN":
+                plan = "\n".join(row[0] for row in exchange.reply["rows"])
+                counts["plans"] += 1
+                counts.update(f"plans with {name}" for name in PLAN_PATTERNS if re.search(PLAN_PATTERNS[name], plan))
+    return dict(sorted(counts.items()))

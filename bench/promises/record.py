@@ -1,0 +1,45 @@
+"""The record of a run: one JSON line for each request with its response, and for each marker."""
+
+import json
+import threading
+import time
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+NO_RESPONSE = 0
+UNKNOWN_OUTCOME_STATUSES = (NO_RESPONSE, 503)
+ACTIVE_STATES = ("queued", "running")
+
+
+@dataclass
+class Exchange:
+    """start and end are Unix times at the client. key is the idempotency key of the query or transaction."""
+
+    kind: str
+    node: str = ""
+    key: str = ""
+    body: Any = None
+    status: int = NO_RESPONSE
+    reply: Any = None
+    start: float = field(default_factory=time.time)
+    end: float = field(default_factory=time.time)
+
+
+class Recorder:
+    """Appends exchanges to a file, from any thread."""
+
+    def __init__(self, path: Path) -> None:
+        self._file = path.open("w", buffering=1)
+        self._lock = threading.Lock()
+
+    def write_exchange(self, exchange: Exchange) -> None:
+        line = json.dumps(vars(exchange)) + "\n"
+        with self._lock:
+            self._file.write(line)
+
+
+def read_record(path: Path) -> list[Exchange]:
+    """Skips a last line that is still being written."""
+    with path.open() as lines:
+        return [Exchange(**json.loads(line)) for line in lines if line.endswith("\n")]
