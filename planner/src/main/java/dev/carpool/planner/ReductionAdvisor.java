@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 
 /**
  * Decides whether a query runs the key query of a {@link Reduction} first. Its memory affects only the cost of a
@@ -42,11 +43,17 @@ public final class ReductionAdvisor {
     /** A fragment of this size costs the hubs more to merge than a round does, even if they retain its cells. */
     private static final double LARGE_MERGE_BYTES = 8 << 20;
 
+    /** A site ranks its groups from its rows, not from its pre-aggregates, and takes about a second for this many. */
+    private static final double MAX_RANKED_ROW_COUNT = 16e6;
+
+    /** The least share of the unreduced transfer that a run is charged. A repeat costs at most a few small diffs. */
+    private static final double MIN_RENT_SHARE = Double.parseDouble(System.getProperty("rent", "0.01"));
+
     /**
-     * The least share of the unreduced transfer that each run is charged. A repeat costs few bytes, but can make the
-     * sites scan again, while the hubs maintain unreduced cells from the change log.
+     * On dates that still get commits, each repeat makes the sites rank again, while the hubs would maintain unreduced
+     * cells from the change log. Ranking this many rows at one site counts as the whole unreduced transfer.
      */
-    private static final double MIN_RENT_SHARE = Double.parseDouble(System.getProperty("rent", "0.03"));
+    private static final double RENTED_ROW_COUNT = Double.parseDouble(System.getProperty("rows", "32e6"));
 
     /** A key query that bounds nothing costs a small part of what one that succeeds saves. */
     private static final int MAX_FAILURES_PER_SUCCESS = 3;
@@ -93,13 +100,51 @@ public final class ReductionAdvisor {
     }
 
     /** Charges a choice that runs as rent towards the unreduced fragments, which the hubs would retain. */
-    public void recordChoice(Choice choice, List<Slice> slices) {
-        if (sharing == SharingMode.FULL) {
-            double share = Math.max(MIN_RENT_SHARE, choice.estimatedBytes() / (choice.unreducedBytes() + 1.0));
-            RentKey key = toRentKey(choice.reduction(), slices);
-            clearIfFull(rentShares);
-            rentShares.merge(key, rentShares.containsKey(key) ? MIN_RENT_SHARE : share, Double::sum);
+    public void recordChoice(Choice choice, List<Slice> slices, ClusterView view) {
+        if (sharing != SharingMode.FULL) {
+            return;
         }
+        Slice target = slices.get(choice.reduction().fragmentIndexes().getFirst());
+        RentKey key = toRentKey(choice.reduction(), slices);
+        double share = choice.estimatedBytes() / (choice.unreducedBytes() + 1.0);
+        if (rentShares.containsKey(key) && choice.reduction().basis() instanceof Reduction.TopN) {
+            share = streamStatistics(target, view).anyMatch(statistics -> includesLastDate(target.dates(), statistics))
+                    ? estimateMaxRowCount(target, view) / RENTED_ROW_COUNT
+                    : 0;
+        } else if (rentShares.containsKey(key)) {
+            // The restricted fragment is an ordinary one, whose own rent the planner charges.
+            share = 0;
+        }
+        clearIfFull(rentShares);
+        rentShares.merge(key, Math.max(MIN_RENT_SHARE, share), Double::sum);
+    }
+
+    private static boolean includesLastDate(IntRanges dates, TableStatistics statistics) {
+        return !statistics.dates().isEmpty()
+                && !dates.isEmpty()
+                && dates.bounds().getLast() >= statistics.dates().bounds().getLast();
+    }
+
+    /** Returns the rows on the slice's dates at its largest site. */
+    private static double estimateMaxRowCount(Slice slice, ClusterView view) {
+        return streamStatistics(slice, view)
+                .mapToDouble(statistics -> estimateRowCount(statistics, slice.dates()))
+                .max()
+                .orElse(0);
+    }
+
+    private static double estimateRowCount(TableStatistics statistics, IntRanges dates) {
+        return (double) statistics.rowCount()
+                * statistics.dates().intersect(dates).getSize()
+                / Math.max(1, statistics.dates().getSize());
+    }
+
+    private static Stream<TableStatistics> streamStatistics(Slice slice, ClusterView view) {
+        String table = slice.definition().source().findDatedTable().orElse("");
+        return slice.sites().stream()
+                .boxed()
+                .flatMap(siteId -> Stream.ofNullable(
+                        view.statistics().getOrDefault(siteId, Map.of()).get(table)));
     }
 
     /** Records whether a key query made its fragments smaller. */
@@ -165,7 +210,10 @@ public final class ReductionAdvisor {
                 && (missingBytes - reducedBytes) / siteCount >= minSavedBytes
                 && rentShares.getOrDefault(toRentKey(reduction, slices), 0.0) < 1;
         int maxListSize = (int) Math.min(KeySet.MAX_SIZE, ownBytes / siteCount / 2 / LISTED_KEY_BYTES);
-        return savesBytes || savesMerge
+        boolean isTooSlow = savesBytes
+                && reduction.basis() instanceof Reduction.TopN
+                && estimateMaxRowCount(target, view) > MAX_RANKED_ROW_COUNT;
+        return (savesBytes && !isTooSlow) || savesMerge
                 ? Optional.of(
                         new Choice(reduction, shape, maxListSize, Math.round(reducedBytes), Math.round(missingBytes)))
                 : Optional.empty();
@@ -231,9 +279,7 @@ public final class ReductionAdvisor {
                 }
                 totalRowCount += (double) statistics.rowCount();
                 if (slice.sites().contains(site.getKey())) {
-                    selectedRowCount += (double) statistics.rowCount()
-                            * statistics.dates().intersect(slice.dates()).getSize()
-                            / Math.max(1, statistics.dates().getSize());
+                    selectedRowCount += estimateRowCount(statistics, slice.dates());
                 }
             }
         }

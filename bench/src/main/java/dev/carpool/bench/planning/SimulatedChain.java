@@ -85,12 +85,17 @@ public final class SimulatedChain implements AutoCloseable {
 
     /** Returns the fragments that read anything, with their filters evaluated. */
     List<Slice> resolveFragments(CompiledQuery query) {
+        return resolveAllFragments(query).stream()
+                .filter(slice -> !slice.sites().isEmpty() && !slice.dates().isEmpty())
+                .toList();
+    }
+
+    List<Slice> resolveAllFragments(CompiledQuery query) {
         return query.fragments().stream()
                 .map(fragment -> new Slice(
                         fragment.definition(),
                         select(Domain.SITES, fragment.siteFilter(), sites),
                         select(Domain.DATES, fragment.dateFilter(), fragment.dates())))
-                .filter(slice -> !slice.sites().isEmpty() && !slice.dates().isEmpty())
                 .toList();
     }
 

@@ -106,7 +106,7 @@ final class PlannerQueue {
     private Optional<TransferLimit.Verdict> findReduction(Attempt attempt, ClusterView view, boolean isPlanOnly) {
         Optional<ReductionAdvisor.Choice> choice = advisor.findChoice(attempt.key.compiled(), attempt.slices, view);
         if (choice.isPresent() && !isPlanOnly) {
-            advisor.recordChoice(choice.get(), attempt.slices);
+            advisor.recordChoice(choice.get(), attempt.slices, view);
         }
         return choice.map(TransferLimit.KeysFirst::new);
     }

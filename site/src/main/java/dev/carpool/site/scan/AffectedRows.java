@@ -85,9 +85,7 @@ final class AffectedRows {
         }
         String sql = "SELECT DISTINCT %s - DATE '1970-01-01' FROM %s AS r"
                 .formatted(quoteIdentifier(dateColumn.name()), getRowsSql(key.fromVersion()));
-        return IntRanges.from(inputs.call(connection -> Database.query(connection, sql, row -> row.getInt(1))).stream()
-                        .mapToInt(Integer::intValue))
-                .union(getChangedDates());
+        return queryDates(sql).union(getChangedDates());
     }
 
     private String getSourceTable() {
@@ -102,7 +100,32 @@ final class AffectedRows {
                         .anyMatch(table -> !datedTable.equals(Optional.of(table)) && hasChanged(table))) {
             return key.dates();
         }
-        return datedTable.map(changedDatesByTable::get).orElse(IntRanges.EMPTY).intersect(key.dates());
+        IntRanges dates =
+                datedTable.map(changedDatesByTable::get).orElse(IntRanges.EMPTY).intersect(key.dates());
+        return source instanceof Source.Derived derived && !dates.isEmpty()
+                ? dates.intersect(
+                        findDatesWithReadChanges(derived, inputs.catalog().getTable(datedTable.orElseThrow())))
+                : dates;
+    }
+
+    /** A derived source is computed again in full, so it pays to exclude updates of columns that it does not read. */
+    private IntRanges findDatesWithReadChanges(Source.Derived derived, TableSchema table) {
+        String date = table.findDateColumn().orElseThrow().name();
+        String sql = "SELECT DISTINCT %s - DATE '1970-01-01' FROM %s AS c GROUP BY %s HAVING sum(\"$weight\") <> 0"
+                .formatted(
+                        quoteIdentifier(date),
+                        inputs.reader().getDifferenceSql(table.name(), key.fromVersion(), key.toVersion()),
+                        Stream.concat(Stream.of(date), derived.inputs().getOrDefault(table.name(), List.of()).stream())
+                                .distinct()
+                                .map(table::getColumn)
+                                .map(HistoryTable::getIdentitySql)
+                                .collect(Collectors.joining(", ")));
+        return queryDates(sql);
+    }
+
+    private IntRanges queryDates(String sql) {
+        return IntRanges.from(inputs.call(connection -> Database.query(connection, sql, row -> row.getInt(1))).stream()
+                .mapToInt(Integer::intValue));
     }
 
     private boolean haveLookupsChanged() {

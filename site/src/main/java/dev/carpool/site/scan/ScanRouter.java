@@ -36,8 +36,9 @@ final class ScanRouter {
         long rowCount = table.flatMap(preaggregates::findStatistics)
                 .map(statistics -> (long) (share * (double) statistics.rowCount()))
                 .orElse(0L);
-        if (!(definition.source() instanceof Source.Table)) {
-            return new ScanRoute(null, rowCount, true);
+        if (definition.source() instanceof Source.Derived derived) {
+            return new ScanRoute(
+                    null, rowCount, derived.maxRowCount() == Long.MAX_VALUE || rowCount > MAX_LIGHT_ROW_COUNT);
         }
         if (key.isDiff()) {
             boolean isAdditive = definition.isAdditive();
