@@ -47,13 +47,13 @@ public final class ReductionAdvisor {
     private static final double MAX_RANKED_ROW_COUNT = 16e6;
 
     /** The least share of the unreduced transfer that a run is charged. A repeat costs at most a few small diffs. */
-    private static final double MIN_RENT_SHARE = Double.parseDouble(System.getProperty("rent", "0.01"));
+    private static final double MIN_RENT_SHARE = 0.01;
 
     /**
      * On dates that still get commits, each repeat makes the sites rank again, while the hubs would maintain unreduced
      * cells from the change log. Ranking this many rows at one site counts as the whole unreduced transfer.
      */
-    private static final double RENTED_ROW_COUNT = Double.parseDouble(System.getProperty("rows", "32e6"));
+    private static final double RENTED_ROW_COUNT = 32e6;
 
     /** A key query that bounds nothing costs a small part of what one that succeeds saves. */
     private static final int MAX_FAILURES_PER_SUCCESS = 3;

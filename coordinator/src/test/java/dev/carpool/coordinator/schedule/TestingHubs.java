@@ -4,6 +4,7 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.config.Topology;
+import dev.carpool.core.expression.Expression;
 import dev.carpool.core.statistics.TableStatistics;
 import dev.carpool.planner.WindowPlan;
 import dev.carpool.planner.protocol.Confirmation;
@@ -16,6 +17,7 @@ import dev.carpool.planner.protocol.OpenWindow;
 import dev.carpool.planner.protocol.ProbeSite;
 import dev.carpool.planner.protocol.ReleaseWindow;
 import dev.carpool.planner.protocol.ResolveFilters;
+import dev.carpool.planner.protocol.ResultPage;
 import dev.carpool.planner.protocol.RunQuery;
 import dev.carpool.transport.rpc.Empty;
 import dev.carpool.transport.rpc.RpcMethod;
@@ -64,6 +66,9 @@ final class TestingHubs implements HubCaller {
     final Map<String, Hub> hubs = new TreeMap<>();
     /** What each stored result was computed from, by result id. */
     final Map<String, Answer> answers = new HashMap<>();
+
+    /** The constant in the predicate of a result's fragment, if it has one. */
+    final Map<String, String> literalsByResultId = new HashMap<>();
 
     final Map<Integer, Duration> siteClockOffsets = new HashMap<>();
     double lossProbability;
@@ -200,6 +205,11 @@ final class TestingHubs implements HubCaller {
                 });
             case GetInventory _ ->
                 reply.accept(new GetInventory.Reply(1, STATISTICS, 1, null, Map.of(), new LinkTraffic(1, Map.of())));
+            case ResultPage.Key key -> {
+                // The only key that a key query finds is the version that it read.
+                String version = Long.toString(answers.get(key.resultId()).version());
+                reply.accept(ResultPage.create(key, 0, ResultPage.encodeRows(List.of(List.of(version, version, "1")))));
+            }
             case ResolveFilters resolve -> reply.accept(resolveFilters(resolve));
             case OpenWindow open -> {
                 checkTerm(hub, open.term());
@@ -286,6 +296,13 @@ final class TestingHubs implements HubCaller {
                     return new RunQuery.Failed(
                             Failure.of(ErrorCode.CHECK_VIOLATION, "violation").withFragmentIndex(part.fragmentIndex()));
                 }
+                fragment.slice().definition().predicate().stream()
+                        .flatMap(Expression::streamNodes)
+                        .forEach(node -> {
+                            if (node instanceof Expression.Literal literal) {
+                                literalsByResultId.put(run.resultId(), literal.text());
+                            }
+                        });
                 // A site is listed again only if some of its dates are read twice.
                 IntRanges dates = fragment.slice().dates();
                 fragment.slice().sites().stream().forEach(siteId -> {

@@ -57,7 +57,16 @@ class CellDiffTest {
             "SELECT t.tag, s.amount, s.product_id FROM \"sales\" s JOIN \"tags\" t ON t.product_id = s.product_id",
             List.of(TAG, AMOUNT, PRODUCT),
             Map.of("sales", List.of("amount", "product_id"), "tags", List.of("product_id", "tag")));
+    private static final Source RECEIPT_TOTALS = new Source.Derived(
+            "SELECT sum(%s), %2$s FROM sales GROUP BY %3$s, %2$s".formatted(AMOUNT.name(), DATE.name(), RECEIPT.name()),
+            List.of(AMOUNT, DATE),
+            Map.of("sales", List.of(AMOUNT.name(), DATE.name(), RECEIPT.name())),
+            new Source.DatedInput("sales", List.of(RECEIPT.name(), DATE.name())),
+            Long.MAX_VALUE);
+
     private static final List<AggregateDefinition> DEFINITIONS = List.of(
+            new AggregateDefinition(RECEIPT_TOTALS, List.of(), List.of(AMOUNT), List.of()),
+            new AggregateDefinition(RECEIPT_TOTALS, List.of(), List.of(AMOUNT, DATE), List.of()),
             groupSales(List.of()),
             groupSales(List.of(), MAX_AMOUNT, REVENUE),
             groupSales(List.of(DATE, PRODUCT), REVENUE),
