@@ -37,6 +37,9 @@ public final class ReductionAdvisor {
     /** Estimates are rough and a round adds a wait, so a reduction must promise this ratio. */
     private static final double MIN_GAIN = 3;
 
+    /** A reduction that selects dates wastes less if it is wrong, since its cells count towards the whole. */
+    private static final double MIN_DATE_GAIN = 1.5;
+
     /** The assumed share of the keys that HAVING, LIMIT or a filter on a reference table keeps. */
     private static final double RESIDUAL_SELECTIVITY = 0.1;
 
@@ -91,29 +94,29 @@ public final class ReductionAdvisor {
         return settings.getLong("planner.min_reduction_bytes", 4096);
     }
 
-    /** Returns the reduction that saves most, if one is worth its round. {@code slices} has one for each fragment. */
+    /** Returns the reduction that saves most, if one is worth its round. One that selects dates comes first, since it
+     * keeps the fragments shareable. {@code slices} has one for each fragment. */
     public Optional<Choice> findChoice(CompiledQuery query, List<Slice> slices, ClusterView view) {
         return query.reductions().stream()
                 .flatMap(reduction -> evaluateReduction(reduction, query, slices, view).stream())
-                .min(Comparator.comparingDouble(
-                        choice -> (choice.estimatedBytes() + 1.0) / (choice.unreducedBytes() + 1)));
+                .min(Comparator.comparing((Choice choice) -> !choice.reduction().isDateColumn())
+                        .thenComparingDouble(
+                                choice -> (choice.estimatedBytes() + 1.0) / (choice.unreducedBytes() + 1)));
     }
 
-    /** Charges a choice that runs as rent towards the unreduced fragments, which the hubs would retain. */
+    /** Charges a top N that runs as rent towards the unreduced fragments, which the hubs would retain. */
     public void recordChoice(Choice choice, List<Slice> slices, ClusterView view) {
-        if (sharing != SharingMode.FULL) {
+        // The fragments of a semi-join's rounds are ordinary ones, whose rent the planner charges.
+        if (sharing != SharingMode.FULL || choice.reduction().basis() instanceof Reduction.SemiJoin) {
             return;
         }
         Slice target = slices.get(choice.reduction().fragmentIndexes().getFirst());
         RentKey key = toRentKey(choice.reduction(), slices);
         double share = choice.estimatedBytes() / (choice.unreducedBytes() + 1.0);
-        if (rentShares.containsKey(key) && choice.reduction().basis() instanceof Reduction.TopN) {
+        if (rentShares.containsKey(key)) {
             share = streamStatistics(target, view).anyMatch(statistics -> includesLastDate(target.dates(), statistics))
                     ? estimateMaxRowCount(target, view) / RENTED_ROW_COUNT
                     : 0;
-        } else if (rentShares.containsKey(key)) {
-            // The restricted fragment is an ordinary one, whose own rent the planner charges.
-            share = 0;
         }
         clearIfFull(rentShares);
         rentShares.merge(key, Math.max(MIN_RENT_SHARE, share), Double::sum);
@@ -196,9 +199,7 @@ public final class ReductionAdvisor {
                 List<Slice> sources = reduction.keyQuery().fragments().stream()
                         .map(fragment -> toSlice(fragment, query, slices))
                         .toList();
-                double selectivity = semiJoin.hasResidualFilter() || sources.size() != 1
-                        ? RESIDUAL_SELECTIVITY
-                        : estimateSelectivity(sources.getFirst(), target, view);
+                double selectivity = estimateSelectivity(semiJoin, sources, target, view);
                 reducedBytes +=
                         sumBytes(sources, slice -> planner.getMissingBytes(slice, view)) + selectivity * missingBytes;
                 double mergedBytes =
@@ -206,7 +207,7 @@ public final class ReductionAdvisor {
                 savesMerge = ownBytes >= LARGE_MERGE_BYTES && ownBytes >= 2 * mergedBytes;
             }
         }
-        boolean savesBytes = missingBytes >= MIN_GAIN * reducedBytes
+        boolean savesBytes = missingBytes >= (reduction.isDateColumn() ? MIN_DATE_GAIN : MIN_GAIN) * reducedBytes
                 && (missingBytes - reducedBytes) / siteCount >= minSavedBytes
                 && rentShares.getOrDefault(toRentKey(reduction, slices), 0.0) < 1;
         int maxListSize = (int) Math.min(KeySet.MAX_SIZE, ownBytes / siteCount / 2 / LISTED_KEY_BYTES);
@@ -243,11 +244,21 @@ public final class ReductionAdvisor {
         return new Slice(fragment.definition(), sites, fragment.dates());
     }
 
-    /** Returns the share of its table's key values that the filters of source keep, beyond those of target. */
-    private double estimateSelectivity(Slice source, Slice target, ClusterView view) {
+    /** Returns the share of its table's key values that the filters of the first source keep, beyond those of target. */
+    private double estimateSelectivity(
+            Reduction.SemiJoin semiJoin, List<Slice> sources, Slice target, ClusterView view) {
+        if (semiJoin.hasResidualFilter()
+                || sources.isEmpty()
+                || !(sources.getFirst().definition().source() instanceof Source.Table(String table))) {
+            return semiJoin.findsDates() ? 1 : RESIDUAL_SELECTIVITY;
+        }
+        Slice source = sources.getFirst();
         AggregateDefinition definition = source.definition();
-        if (!(definition.source() instanceof Source.Table(String table))) {
-            return RESIDUAL_SELECTIVITY;
+        if (semiJoin.findsDates()) {
+            double dateShare = estimateMaxRowCount(source, view)
+                    / Math.max(1, estimateMaxRowCount(new Slice(definition, source.sites(), IntRanges.ALL), view));
+            // A target with a bound of its own is assumed to have the dates that it needs.
+            return target.dates().equals(IntRanges.ALL) ? dateShare : 1;
         }
         List<Expression> commonConjuncts = definition.predicate().stream()
                 .filter(target.definition().predicate()::contains)

@@ -30,6 +30,8 @@ class ReductionTest {
             CREATE TABLE items (item_id integer PRIMARY KEY, label text, family integer);
             CREATE TABLE sales (site_id integer NOT NULL, day date NOT NULL, item_id integer, code text,
               amount numeric(10, 2) NOT NULL, bonus integer, weight double precision);
+            CREATE TABLE returns (site_id integer NOT NULL, ticket bigint, line integer, day date NOT NULL,
+              PRIMARY KEY (site_id, ticket, line));
             CREATE TABLE orders (site_id integer NOT NULL, day date NOT NULL, item_id bigint, code text,
               destination integer, quantity integer NOT NULL);""";
 
@@ -51,6 +53,11 @@ class ReductionTest {
                         .toList());
         databases.insert(
                 "sales", Stream.generate(() -> drawSale(random)).limit(12_000).toList());
+        databases.insert(
+                "returns",
+                IntStream.range(0, 200)
+                        .mapToObj(line -> List.of(1 + line % SITE_COUNT, line / 2, line, drawDate(random)))
+                        .toList());
         databases.insert(
                 "orders", Stream.generate(() -> drawOrder(random)).limit(300).toList());
     }
@@ -147,6 +154,8 @@ class ReductionTest {
             1 | SELECT count(*) FROM orders o WHERE quantity < 20 AND NOT EXISTS (SELECT FROM sales s WHERE o.item_id = s.item_id)
             1 | SELECT count(*) FROM orders WHERE quantity < 20 AND quantity NOT IN (SELECT bonus FROM sales)
             1 | SELECT item_id, (SELECT sum(amount) FROM sales s WHERE s.item_id = o.item_id) FROM orders o WHERE quantity < 5
+            2 | SELECT r.day, count(*) FROM orders o LEFT JOIN returns r ON r.ticket = o.quantity WHERE o.day = '2026-01-03' GROUP BY 1
+            3 | SELECT count(*) FROM orders o JOIN returns r ON r.ticket = o.quantity WHERE o.quantity < 9 AND r.site_id > 1 AND r.day < '2026-01-15' AND r.line > 3
             1 | SELECT sum(amount) FROM sales WHERE day = (SELECT max(day) FROM orders)
             1 | SELECT sum(amount) FROM sales WHERE day > (SELECT max(day) - 3 FROM orders)
             1 | SELECT sum(amount) FROM sales WHERE (SELECT min(day) + 3 FROM orders WHERE quantity < 0) >= day

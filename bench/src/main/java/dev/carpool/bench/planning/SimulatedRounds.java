@@ -1,5 +1,6 @@
 package dev.carpool.bench.planning;
 
+import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.Cells;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.query.CompiledQuery;
@@ -47,6 +48,12 @@ final class SimulatedRounds {
     /** Equal key queries get equal keys. */
     private static KeySet createKeys(Reduction reduction) {
         long first = reduction.keyQuery().hashCode() & 0xFFFFF;
+        if (reduction.basis() instanceof Reduction.SemiJoin semiJoin && semiJoin.findsDates()) {
+            IntRanges dates = reduction.keyQuery().fragments().getFirst().dates();
+            KeySet.Range range =
+                    new KeySet.Range(dates.getStart(0) - 1L, dates.bounds().getLast(), 1);
+            return new KeySet(List.of(range), List.of(), false, true);
+        }
         if (reduction.isDateColumn() || reduction.key().equals(Cells.SITE) || !reduction.hasRanges()) {
             return KeySet.UNKNOWN;
         }

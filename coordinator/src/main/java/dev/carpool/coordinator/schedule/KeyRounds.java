@@ -144,7 +144,10 @@ final class KeyRounds {
             case Reduction.TopN topN ->
                 "the candidates for the first %d groups, from the best %d of each site"
                         .formatted(topN.rowCount(), topN.siteRowCount());
-            case Reduction.SemiJoin _ -> "the keys of the join's other input";
+            case Reduction.SemiJoin semiJoin ->
+                semiJoin.findsDates()
+                        ? "the dates of the rows that the join matches"
+                        : "the keys of the join's other input";
         };
         return "Key query: restricts %s in fragments %s to %s (estimated_bytes=%d, unreduced_bytes=%d)"
                 .formatted(

@@ -85,7 +85,7 @@ class KeyRoundsTest {
     private static CompiledQuery createQuery(String sql, String keySql) {
         CompiledQuery query = TestingSimulation.createQuery(sql, Sites.FILTERED, "a");
         Reduction reduction = new Reduction(
-                new Reduction.SemiJoin(false),
+                new Reduction.SemiJoin(false, false),
                 List.of(0),
                 new Column("a", SqlType.BIGINT),
                 false,

@@ -5,6 +5,7 @@ import dev.carpool.core.aggregate.Cells;
 import dev.carpool.core.aggregate.Fragment;
 import dev.carpool.core.expression.Expression;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -34,8 +35,10 @@ public record Reduction(
      * They have no match in the other input of a join or subquery.
      *
      * @param hasResidualFilter whether that input drops rows outside its fragments, as HAVING and LIMIT do
+     * @param findsDates whether the key query finds the dates of the matching rows, from the restricted table's own join
+     *     keys by date. Unlike a list of keys, dates select from the aggregates that other queries share.
      */
-    public record SemiJoin(boolean hasResidualFilter) implements Basis {}
+    public record SemiJoin(boolean hasResidualFilter, boolean findsDates) implements Basis {}
 
     /** Returns whether the key query reports ranges of integers: the key's values, or days since 1970-01-01. */
     public boolean hasRanges() {
@@ -43,7 +46,7 @@ public record Reduction(
     }
 
     /**
-     * Returns the query without this reduction, and with its fragments restricted to the keys.
+     * Returns the query with its fragments restricted to the keys, and without further reductions of those fragments.
      *
      * @param maxListSize more keys than this are not listed one by one
      */
@@ -53,7 +56,9 @@ public record Reduction(
                 index -> fragments.set(index, restrictFragment(fragments.get(index), keys, maxListSize)));
         return query.withFragments(
                 fragments,
-                query.reductions().stream().filter(other -> !other.equals(this)).toList());
+                query.reductions().stream()
+                        .filter(other -> Collections.disjoint(other.fragmentIndexes, fragmentIndexes))
+                        .toList());
     }
 
     private Fragment restrictFragment(Fragment fragment, KeySet keys, int maxListSize) {

@@ -1,12 +1,15 @@
 package dev.carpool.sql.decompose;
 
+import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Call;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.core.query.Reduction;
 import dev.carpool.sql.function.Casts;
+import dev.carpool.sql.function.ExpressionFactory;
 import dev.carpool.sql.plan.Relation;
 import dev.carpool.sql.plan.Relation.Aggregate;
 import dev.carpool.sql.plan.Relation.Apply;
@@ -17,6 +20,7 @@ import dev.carpool.sql.plan.Relation.Join;
 import dev.carpool.sql.plan.Relation.JoinKind;
 import dev.carpool.sql.plan.Relation.Project;
 import dev.carpool.sql.plan.Relation.Scan;
+import dev.carpool.sql.plan.Relation.ScanColumn;
 import dev.carpool.sql.plan.Relation.SetOperation;
 import dev.carpool.sql.plan.Relation.Sort;
 import dev.carpool.sql.plan.Relation.SortKey;
@@ -32,6 +36,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Finds the joins and subqueries in which the keys of one input can restrict the fragments of the other. */
@@ -147,33 +152,69 @@ final class SemiJoinFinder {
                 || !Relations.streamNodes(source).anyMatch(SemiJoinFinder::dropsRows)) {
             return;
         }
+        Reduction.SemiJoin basis = new Reduction.SemiJoin(
+                !(SelectBlock.of(source).base() instanceof Scan scan && Relations.readsSiteTable(scan, catalog)),
+                false);
         boolean isDateColumn = key.isDateColumn(catalog);
-        Column value = decomposer.getAllocator().createColumn(sourceValue.type());
-        Relation values = Relations.createAggregate(source, List.of(new Assignment(value, sourceValue)), List.of());
+        createKeyQuery(source, comparison, isDateColumn, keepsNull)
+                .ifPresent(query -> reductions.add(
+                        new Reduction(basis, fragmentIndexes, key.toFragmentKey(decomposer), isDateColumn, query)));
+
+        Column dateColumn =
+                new Source.Table(key.scan().name()).findDateColumn(catalog).orElse(null);
+        boolean isTransactionKey = key.scan().columns().stream()
+                .anyMatch(column -> column.output().equals(key.value())
+                        && decomposer.getLocality().isTransactionKey(key.scan(), column));
+        if (dateColumn != null && isTransactionKey && !keepsNull) {
+            Column date = decomposer.getAllocator().createColumn(SqlType.DATE);
+            Relation matches = new Join(
+                    JoinKind.INNER,
+                    source,
+                    scanDates(target, key.scan(), new ScanColumn(date, dateColumn.name())),
+                    ExpressionFactory.compare("=", sourceValue, key.value()),
+                    false);
+            createKeyQuery(matches, new Comparison(date, "=", date), true, false)
+                    .ifPresent(query -> reductions.add(new Reduction(
+                            new Reduction.SemiJoin(basis.hasResidualFilter(), true),
+                            fragmentIndexes,
+                            dateColumn,
+                            true,
+                            query)));
+        }
+    }
+
+    /** Returns the scan with its date, and only with its conditions on sites and dates, so that many queries share it. */
+    private Relation scanDates(Relation target, Scan scan, ScanColumn date) {
+        List<Column> sliceColumns = Stream.of(catalog.getTable(scan.name()).siteColumn(), date.storedName())
+                .flatMap(name -> Relations.findScanColumn(scan, name).stream())
+                .toList();
+        List<Expression> conjuncts = Relations.streamNodes(target)
+                .filter(node -> node instanceof Filter filter && filter.input().equals(scan))
+                .flatMap(node -> SelectBlock.of(node).conjuncts().stream())
+                .filter(conjunct ->
+                        sliceColumns.stream().anyMatch(column -> Predicates.dependsOnlyOn(conjunct, column, catalog)))
+                .toList();
+        return Relations.createFilter(
+                new Scan(scan.name(), Predicates.concat(scan.columns(), List.of(date))), conjuncts);
+    }
+
+    private Optional<CompiledQuery> createKeyQuery(
+            Relation source, Comparison comparison, boolean isDateColumn, boolean keepsNull) {
+        Column value =
+                decomposer.getAllocator().createColumn(comparison.sourceValue().type());
+        Relation values =
+                Relations.createAggregate(source, List.of(new Assignment(value, comparison.sourceValue())), List.of());
         Decomposer keyDecomposer = new Decomposer(catalog, decomposer.getAllocator());
         RelationWriter writer = new RelationWriter(catalog);
         String keysSql = writer.toQuerySql(
                 keyDecomposer.decompose(ColumnPruner.pruneTo(values, List.of(value))),
                 List.of(KeyQueries.toReportedValue(value, isDateColumn)),
                 List.of());
-        CompiledQuery keyQuery = KeyQueries.createQuery(
-                keyDecomposer.getFragments(),
-                toRowsSql(
-                        keysSql,
-                        comparison.operator(),
-                        isDateColumn || value.type().isInteger(),
-                        keepsNull),
-                writer);
-        if (!CompiledQuery.isVolatile(keyQuery.residualSql())) {
-            boolean hasResidualFilter =
-                    !(SelectBlock.of(source).base() instanceof Scan scan && Relations.readsSiteTable(scan, catalog));
-            reductions.add(new Reduction(
-                    new Reduction.SemiJoin(hasResidualFilter),
-                    fragmentIndexes,
-                    key.toFragmentKey(decomposer),
-                    isDateColumn,
-                    keyQuery));
-        }
+        String rowsSql = toRowsSql(
+                keysSql, comparison.operator(), isDateColumn || value.type().isInteger(), keepsNull);
+        return CompiledQuery.isVolatile(rowsSql)
+                ? Optional.empty()
+                : Optional.of(KeyQueries.createQuery(keyDecomposer.getFragments(), rowsSql, writer));
     }
 
     private static String toRowsSql(String keysSql, String operator, boolean hasRanges, boolean keepsNull) {

@@ -115,7 +115,7 @@ final class SiteLocality {
                                 .anyMatch(column -> keys.contains(column.output()) && isTransactionKey(scan, column)));
     }
 
-    private boolean isTransactionKey(Scan scan, ScanColumn column) {
+    boolean isTransactionKey(Scan scan, ScanColumn column) {
         return catalog.findTable(scan.name())
                 .filter(table -> isTransactionKey(table, column.storedName()))
                 .isPresent();

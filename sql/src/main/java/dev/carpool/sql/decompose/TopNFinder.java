@@ -46,34 +46,6 @@ final class TopNFinder {
     private static final int EXTRA_SITE_ROW_COUNT = 32;
     private static final long MAX_ROW_COUNT = KeySet.MAX_SIZE / 4;
 
-    /**
-     * The cells are the site, its values of the other group keys, the key, the score, whether the score is NULL, and
-     * whether the cell is the last of the site's best. A site without such a cell has reported all of its groups.
-     */
-    private static final String CANDIDATES_SQL = """
-            WITH "$cells"(site, site_group, k, score, is_null, is_last) AS MATERIALIZED (%1$s),
-            "$sites" AS (
-              SELECT site, site_group, max(score) FILTER (WHERE is_last) AS last_score,
-                greatest(coalesce(max(score) FILTER (WHERE is_last), 0), 0) AS high,
-                CASE WHEN bool_or(is_last) THEN least(min(score), 0) ELSE 0 END AS low
-              FROM "$cells" GROUP BY site, site_group),
-            "$totals" AS (
-              SELECT site_group, sum(high) AS high, sum(low) AS low,
-                CASE WHEN max(last_score) > 0 THEN sum(high) ELSE max(last_score) END AS unreported_high
-              FROM "$sites" GROUP BY site_group),
-            "$groups" AS (
-              SELECT c.k, sum(c.score - s.high) + min(t.high) AS high, sum(c.score - s.low) + min(t.low) AS low,
-                bool_and(c.is_null) AS may_be_null
-              FROM "$cells" c JOIN "$sites" s ON s.site = c.site JOIN "$totals" t ON t.site_group = c.site_group
-              GROUP BY c.site_group, c.k),
-            "$cutoff" AS (SELECT low FROM "$groups" WHERE NOT may_be_null ORDER BY low DESC LIMIT 1 OFFSET %2$d)
-            (%4$s) UNION ALL SELECT NULL, NULL, NULL
-            WHERE EXISTS (FROM "$totals" WHERE unreported_high >= coalesce((FROM "$cutoff"), unreported_high))
-              OR EXISTS (FROM "$cells" WHERE %3$b AND is_null AND is_last)""";
-
-    private static final String KEYS_SQL = """
-            SELECT k FROM "$groups" WHERE high >= coalesce((FROM "$cutoff"), high) OR (%b AND may_be_null)""";
-
     private final Decomposer decomposer;
     private final Catalog catalog;
     private final ColumnAllocator allocator;
@@ -190,15 +162,43 @@ final class TopNFinder {
         FragmentBuilder builder = new FragmentBuilder(catalog, allocator);
         RelationWriter writer = new RelationWriter(catalog);
         String cellsSql = toCellsSql(grouping, basis.siteRowCount(), order.isNullsFirst(), builder, writer);
-        String setSql = KeyQueries.toSetSql(
-                KEYS_SQL.formatted(order.isNullsFirst()), key.value().type().isInteger());
-        String rowsSql = CANDIDATES_SQL.formatted(cellsSql, rowCount - 1, order.isNullsFirst(), setSql);
+        String rowsSql = toCandidatesSql(
+                cellsSql, rowCount, order.isNullsFirst(), key.value().type().isInteger());
         return Optional.of(new Reduction(
                 basis,
                 fragmentIndexes,
                 key.toFragmentKey(decomposer),
                 false,
                 KeyQueries.createQuery(builder.getFragments(), rowsSql, writer)));
+    }
+
+    /**
+     * The cells are the site, its values of the other group keys, the key, the score, whether the score is NULL, and
+     * whether the cell is the last of the site's best. A site without such a cell has reported all of its groups.
+     */
+    private static String toCandidatesSql(String cellsSql, long rowCount, boolean isNullsFirst, boolean hasRanges) {
+        String keysSql = """
+            SELECT k FROM "$groups" WHERE high >= coalesce((FROM "$cutoff"), high) OR (%b AND may_be_null)""".formatted(isNullsFirst);
+        return """
+            WITH "$cells"(site, site_group, k, score, is_null, is_last) AS MATERIALIZED (%1$s),
+            "$sites" AS (
+              SELECT site, site_group, max(score) FILTER (WHERE is_last) AS last_score,
+                greatest(coalesce(max(score) FILTER (WHERE is_last), 0), 0) AS high,
+                CASE WHEN bool_or(is_last) THEN least(min(score), 0) ELSE 0 END AS low
+              FROM "$cells" GROUP BY site, site_group),
+            "$totals" AS (
+              SELECT site_group, sum(high) AS high, sum(low) AS low,
+                CASE WHEN max(last_score) > 0 THEN sum(high) ELSE max(last_score) END AS unreported_high
+              FROM "$sites" GROUP BY site_group),
+            "$groups" AS (
+              SELECT c.k, sum(c.score - s.high) + min(t.high) AS high, sum(c.score - s.low) + min(t.low) AS low,
+                bool_and(c.is_null) AS may_be_null
+              FROM "$cells" c JOIN "$sites" s ON s.site = c.site JOIN "$totals" t ON t.site_group = c.site_group
+              GROUP BY c.site_group, c.k),
+            "$cutoff" AS (SELECT low FROM "$groups" WHERE NOT may_be_null ORDER BY low DESC LIMIT 1 OFFSET %2$d)
+            (%4$s) UNION ALL SELECT NULL, NULL, NULL
+            WHERE EXISTS (FROM "$totals" WHERE unreported_high >= coalesce((FROM "$cutoff"), unreported_high))
+              OR EXISTS (FROM "$cells" WHERE %3$b AND is_null AND is_last)""".formatted(cellsSql, rowCount - 1, isNullsFirst, KeyQueries.toSetSql(keysSql, hasRanges));
     }
 
     /** Builds the fragment of each site's best groups and its worst one, and returns a SELECT of its cells. */
