@@ -81,7 +81,7 @@ public final class HubNode implements Node {
                 .orElseThrow(() -> new CarpoolException(
                         ErrorCode.CONFIG_FILE_ERROR, "The topology does not list this hub: name=" + config.name()));
         // The registry that serves the metrics must exist before any component registers one.
-        Routes routes = new Routes().addHealth(Optional::empty).addMetrics();
+        Routes routes = new Routes().addMetrics();
         Settings settings = config.settings();
         long threadCount = settings.getLong(
                 "hub.threads",
@@ -109,7 +109,8 @@ public final class HubNode implements Node {
         executor.registerMethods(handlers);
         failureChecks.add(executor::findStorageFailure);
         addComponent(RpcServer.start(config.listenHost(), address.rpcPort(), RpcOptions.of(config), handlers));
-        addComponent(HttpServer.start(config, routes));
+        links.prefetchReferences();
+        addComponent(HttpServer.start(config, routes.addHealth(links::findUnreadyReason)));
     }
 
     /** A database holds only what a hub can obtain again, so it is in memory and spills to the data directory. */

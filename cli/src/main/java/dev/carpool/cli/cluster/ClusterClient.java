@@ -62,7 +62,7 @@ final class ClusterClient implements AutoCloseable {
         if (!status.has("sites")) {
             return Optional.of(status.path("unavailable_reason").asText());
         }
-        return Stream.concat(
+        Optional<String> reason = Stream.concat(
                         status.path("hubs")
                                 .valueStream()
                                 .filter(hub -> !hub.path("live").asBoolean())
@@ -74,6 +74,13 @@ final class ClusterClient implements AutoCloseable {
                                         site.path("site_id").asInt())))
                 .findFirst()
                 .map(name -> "the leader does not reach " + name);
+        // A hub copies the reference tables once site 0 has connected to it.
+        for (ClusterFile.Node hub : cluster.getNodes(Role.HUB)) {
+            if (reason.isEmpty()) {
+                reason = findUnhealthyReason(hub).map(text -> hub.name() + ": " + text);
+            }
+        }
+        return reason;
     }
 
     MembershipStatus getMembership() throws IOException, InterruptedException {

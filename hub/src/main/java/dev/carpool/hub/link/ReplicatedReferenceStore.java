@@ -260,7 +260,7 @@ final class ReplicatedReferenceStore implements ReferenceStore {
                 .map(Map.Entry::getValue);
     }
 
-    private void updateFromHubs(long version) {
+    void updateFromHubs(long version) {
         peerLock.lock();
         try {
             Deque<String> hubs = new ArrayDeque<>(getSourceHubs());
@@ -283,6 +283,18 @@ final class ReplicatedReferenceStore implements ReferenceStore {
         }
     }
 
+    /** Takes the first copy from another hub, if one has it. Nothing crosses the link of site 0. */
+    void copyFromPeers() {
+        getSourceHubs().stream()
+                .filter(hub -> !hub.equals(hubName))
+                .limit(BOOTSTRAP_PEER_COUNT)
+                .forEach(hub -> {
+                    if (copy == null) {
+                        updateFromPeer(hub, 0);
+                    }
+                });
+    }
+
     private boolean isSlow(String hub) {
         return hubByName
                 .apply(hub)
@@ -298,14 +310,7 @@ final class ReplicatedReferenceStore implements ReferenceStore {
                 return;
             }
             // A hub that has restarted takes the tables from the backbone if it can.
-            getSourceHubs().stream()
-                    .filter(hub -> !hub.equals(hubName))
-                    .limit(BOOTSTRAP_PEER_COUNT)
-                    .forEach(hub -> {
-                        if (copy == null) {
-                            updateFromPeer(hub, 0);
-                        }
-                    });
+            copyFromPeers();
             Confirmation confirmation = requestChanges(version)
                     .orElseGet(() -> sites.requestConfirmation(
                                     REFERENCE_SITE_ID, new SiteRequest.CopyReferenceTables(version), version)

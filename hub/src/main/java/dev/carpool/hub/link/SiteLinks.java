@@ -7,6 +7,7 @@ import dev.carpool.transport.protocol.LinkProtocol;
 import dev.carpool.transport.rpc.RpcCaller;
 import dev.carpool.transport.rpc.RpcHandlers;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -27,6 +28,7 @@ public final class SiteLinks implements AutoCloseable {
     private final HighWaterMarks highWaterMarks;
     private final SiteConnections sites;
     private final ReplicatedReferenceStore references;
+    private final ReferencePrefetcher prefetcher;
     private final SiteGateway gateway;
 
     /** {@code hubByName} returns the caller of another hub. */
@@ -41,6 +43,7 @@ public final class SiteLinks implements AutoCloseable {
                 new HighWaterMarkExchange(config.name(), topology, highWaterMarks, hubByName);
         sites = new SiteConnections(config, topology, highWaterMarks, markExchange);
         references = new ReplicatedReferenceStore(config, topology, database, databaseExecutor, sites, hubByName);
+        prefetcher = new ReferencePrefetcher(references, sites, highWaterMarks);
         gateway = new RemoteSiteGateway(config.catalog(), sites, references);
         ProjectionServer projections = new ProjectionServer(database, config.catalog(), databaseExecutor);
 
@@ -60,6 +63,15 @@ public final class SiteLinks implements AutoCloseable {
                 () -> markExchange.copyPeerMarks(sites::refreshHighWaterMark), 1, 1, TimeUnit.SECONDS);
     }
 
+    /** Starts to copy the reference tables as soon as site 0 or another hub has them. */
+    public void prefetchReferences() {
+        prefetcher.start();
+    }
+
+    public Optional<String> findUnreadyReason() {
+        return prefetcher.findUnreadyReason();
+    }
+
     public SiteGateway getGateway() {
         return gateway;
     }
@@ -70,6 +82,7 @@ public final class SiteLinks implements AutoCloseable {
 
     @Override
     public void close() {
+        prefetcher.stop();
         timer.close();
         sites.close();
         databaseExecutor.shutdown();
