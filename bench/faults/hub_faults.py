@@ -1,5 +1,6 @@
 """The hub with the most queries is killed, paused, cut off or wiped in a cold burst, and again in a warm one."""
 
+import dataclasses
 import json
 import time
 from collections import defaultdict
@@ -11,6 +12,7 @@ from replay import BURST_PREFIX, Case, Replay, get_max_wait_s
 
 DURATION_S = 20
 OUTAGE_S = 10
+MIN_BURST_SIZE = 2000
 # A restarted hub copies its peers' cells in this time, and sites leave their surplus hubs later.
 REFILL_S = 10
 
@@ -88,6 +90,8 @@ def replay_bursts(environment: Environment, name: str, fault: Callable[[Cluster,
 
 
 def run_hub_faults(environment: Environment) -> Iterator[Case]:
+    # A smaller burst can drain as fast as it is acknowledged, so that no hub ever holds 300 queries.
+    environment = dataclasses.replace(environment, burst_size=max(MIN_BURST_SIZE, environment.burst_size))
     controls = list(replay_bursts(environment, "hub-control", None))
     yield from (control.case for control in controls)
     faults = {"hub-killed": kill_hub, "hub-paused": pause_hub, "hub-cut-off": cut_off_hub, "hub-wiped": wipe_hub}
@@ -95,6 +99,7 @@ def run_hub_faults(environment: Environment) -> Iterator[Case]:
         for replay, control in zip(replay_bursts(environment, name, fault), controls, strict=True):
             extra_wait_s = get_max_wait_s(replay.get_queries()) - get_max_wait_s(control.get_queries())
             replay.case.require_at_most("extra_wait_s", extra_wait_s, 5)
+            replay.case.figures["extra_bytes"] = replay.get_link_bytes() - control.get_link_bytes()
             extra_bytes_percent = 100 * (replay.get_link_bytes() / control.get_link_bytes() - 1)
             replay.case.require_at_most("extra_bytes_percent", extra_bytes_percent, 10)
             yield replay.case

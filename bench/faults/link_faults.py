@@ -115,6 +115,14 @@ def cut_off_site(cluster: Cluster, name: str, site_id: int, kills_hub: bool, is_
     return case
 
 
+def count_reference_rows(cluster: Cluster) -> int:
+    tables = [file.stem for file in (cluster.data_directory / "site_0").glob("*.parquet")]
+    sql = "SELECT " + " + ".join(f"(SELECT count(*) FROM {table})" for table in tables)
+    _, acknowledgement = cluster.send_request("coordinator-1", "/v1/queries", {"sql": sql})
+    outcome = cluster.get_json("coordinator-1", f"/v1/queries/{acknowledgement['query_id']}?wait_ms=25000")
+    return int(outcome["rows"][0][0])
+
+
 def require_delta_only(replay: Replay, site_id: int, cut_at: float, returned_at: float) -> None:
     """Compares a site's catch-up with the first copy: of the reference tables, or of a large retained aggregate."""
     case, cluster, site = replay.case, replay.cluster, f"site-{site_id}"
@@ -125,7 +133,10 @@ def require_delta_only(replay: Replay, site_id: int, cut_at: float, returned_at:
         transfers = cluster.get_json(site, "/v1/bytes/transfers")
         first_bytes = min(transfers, key=lambda transfer: transfer["snapshot_version"])["bytes_sent"]
         catch_up_bytes = sum(each["bytes_sent"] for each in transfers if each["snapshot_version"] / 1e6 > cut_at)
-        # The changes of this outage are a third of the small reference tables, so their size proves nothing.
+        # The changes are a large share of the small reference tables. An update is two signed rows with a version.
+        row_bytes = first_bytes / count_reference_rows(cluster)
+        case.figures["changed_rows"] = replay.change_counts_by_site[0]
+        case.require_at_most("catch_up_bytes", catch_up_bytes, 500 + 3 * row_bytes * replay.change_counts_by_site[0])
         logs = [(cluster.directory / "logs" / f"{hub}.log").read_text() for hub in cluster.get_names("hub")]
         case.require(all(log.count("Copied the reference tables") == 1 for log in logs), "each hub copies only once")
     else:

@@ -79,6 +79,7 @@ class Replay:
         self.case = Case(name)
         self.queries: dict[str, Query] = {}
         self.commits: list[Json] = []
+        self.change_counts_by_site: Counter[int] = Counter()
         self.started_at = 0.0
         self.report_file = cluster.directory / f"{name}.report.json"
         self.output_file = cluster.directory / f"{name}.log"
@@ -116,7 +117,7 @@ class Replay:
 
     def generate_workload(self, kind: str, duration_s: int) -> list[Json]:
         environment = self.cluster.environment
-        file = self.cluster.data_directory / f"{kind}-{duration_s}.jsonl"
+        file = self.cluster.data_directory / f"{kind}-{duration_s}-{environment.burst_size}.jsonl"
         if not file.exists():
             environment.run_command(
                 *("workload", "--data", self.cluster.data_directory, "--output", file, "--workload", kind),
@@ -156,6 +157,8 @@ class Replay:
                 self.queries[event["key"]] = Query(event["query"]["template"], event["scheduled_at_ms"] / 1000)
             case "Acknowledgement":
                 self.queries[event["key"]].query_id = event["query_id"]
+            case "Write":
+                self.change_counts_by_site[event["site_id"]] += len(event["changes"])
             case "Commit":
                 self.commits.append(event)
             case "Answer" | "QueryError" | "RequestFailure" as kind:
