@@ -106,6 +106,7 @@ def run_locally(arguments: argparse.Namespace) -> bool:
     finally:
         if cluster.cluster_file.exists():
             cluster.run_command("down")
+    print(f"{fast_paths.count_slow_hub_exclusions(cluster.directory / 'logs'):>12} exclusions of a slow hub")
     return check_record(directory / "record.jsonl")
 
 

@@ -2,6 +2,7 @@
 
 import re
 from collections import Counter
+from pathlib import Path
 
 from record import Exchange
 
@@ -11,7 +12,7 @@ SETTINGS = {
     "planner.min_reduction_bytes": "-1",
     "hub.min_partitioned_cells": "200",
     "retention.min_rollup_cells": "200",
-    "retention.memory_mib": "1",
+    "retention.memory_mib": "4",
     "raft.snapshot_entries": "500",
 }
 COUNTER_PATTERN = re.compile(
@@ -19,12 +20,13 @@ COUNTER_PATTERN = re.compile(
     r"|hub_partitioned_residuals|columnar_statements|scheduler_\w+)_total\S*|store_rollups_seconds_count\S*) (\S+)$",
     re.MULTILINE,
 )
+GAUGE_PATTERN = re.compile(r"^carpool_(store_(?:held|heap)_bytes) (\S+)$", re.MULTILINE)
 PLAN_PATTERNS = {
     "top N in rounds": r"Key query.*the candidates",
     "semi-join reduction": r"Key query.*other input",
     "partitioned merge": r"Partitioned step",
     "fragment from several covers": r"(?s)-> Fragment (\d+):.*-> Fragment \1:",
-    "site-local subquery": r"\(SELECT ",
+    "site-local subquery": r"site-local query over",
     "reference join at the sites": r"aggregate and join",
     "reference join at the hubs": r"roll up and join",
     "shared transfer": r"Shared with [1-9]",
@@ -32,7 +34,7 @@ PLAN_PATTERNS = {
 
 
 def parse_metrics(text: str) -> dict[str, float]:
-    return {name: float(value) for name, value in COUNTER_PATTERN.findall(text)}
+    return {name: float(value) for name, value in COUNTER_PATTERN.findall(text) + GAUGE_PATTERN.findall(text)}
 
 
 def count_fast_paths(record: list[Exchange]) -> dict[str, int]:
@@ -41,7 +43,10 @@ def count_fast_paths(record: list[Exchange]) -> dict[str, int]:
     last_values: dict[str, dict[str, float]] = {}
     for exchange in record:
         if exchange.kind == "metrics":
-            for name, value in exchange.reply.items():
+            values = dict(exchange.reply)
+            spilled_bytes = values.pop("store_held_bytes", 0) - values.pop("store_heap_bytes", 0)
+            counts["samples with spilled cells"] += spilled_bytes > 2**20
+            for name, value in values.items():
                 last_value = last_values.get(exchange.node, {}).get(name, 0)
                 counts[name] += round(value - last_value if value >= last_value else value)
             last_values[exchange.node] = exchange.reply
@@ -52,3 +57,8 @@ def count_fast_paths(record: list[Exchange]) -> dict[str, int]:
                 counts["plans"] += 1
                 counts.update(f"plans with {name}" for name in PLAN_PATTERNS if re.search(PLAN_PATTERNS[name], plan))
     return dict(sorted(counts.items()))
+
+
+def count_slow_hub_exclusions(log_directory: Path) -> int:
+    """Only the coordinators' logs tell a slow hub from a failed one."""
+    return sum(path.read_bytes().count(b"slower than the other hubs") for path in log_directory.glob("coordinator-*"))
