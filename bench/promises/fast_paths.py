@@ -24,6 +24,7 @@ GAUGE_PATTERN = re.compile(r"^carpool_(store_(?:held|heap)_bytes) (\S+)$", re.MU
 PLAN_PATTERNS = {
     "top N in rounds": r"Key query.*the candidates",
     "semi-join reduction": r"Key query.*other input",
+    "date reduction": r"Key query.*the dates of",
     "partitioned merge": r"Partitioned step",
     "fragment from several covers": r"(?s)-> Fragment (\d+):.*-> Fragment \1:",
     "site-local subquery": r"site-local query over",

@@ -16,6 +16,7 @@ import fast_paths
 import model
 import queries
 from api import ClusterApi
+from changes import SiteChanges, create_reference_changes, create_upsert
 from record import ACTIVE_STATES, UNKNOWN_OUTCOME_STATUSES, Exchange, Recorder
 
 RETRY_DELAY_S = 0.25
@@ -43,6 +44,11 @@ class Load:
         self._query_slots = threading.Semaphore(MAX_ACTIVE_QUERIES)
         self._acknowledged_queries: list[tuple[str, model.Row]] = []
         self._commits: list[Exchange] = []
+        self._site_changes = {
+            site_id: SiteChanges(site_id, rows)
+            for site_id, table, rows in model.create_initial_rows(options.scale)
+            if table == "calls"
+        }
         self._end_time = time.time() + options.seconds
 
     def run(self) -> None:
@@ -105,16 +111,16 @@ class Load:
             time.sleep(RETRY_DELAY_S)
 
     def _create_event(self, site_id: int, kind: str, handover_id: int | None = None) -> model.Row:
-        return model.create_upsert("events", model.create_event(site_id, next(self._ids), kind, handover_id))
+        return create_upsert("events", model.create_event(site_id, next(self._ids), kind, handover_id))
 
     def _write_calls(self, site_id: int, generator: random.Random) -> None:
         """Each transaction appends an event, so that its loss shows even if later ones overwrite its other rows."""
         is_late = time.time() > self._end_time - self._options.seconds * 0.4
-        changes = model.create_site_changes(generator, site_id, self._options.scale, is_late and site_id == 1)
+        changes = self._site_changes[site_id].create_changes(generator, is_late and site_id == 1)
         self._commit_changes(site_id, [self._create_event(site_id, "commit"), *changes])
 
     def _write_reference(self, generator: random.Random) -> None:
-        self._commit_changes(0, model.create_reference_changes(generator))
+        self._commit_changes(0, create_reference_changes(generator))
 
     def _write_handover(self, generator: random.Random) -> None:
         """Commits at one site, then at another with min_version, and sometimes reads that write."""

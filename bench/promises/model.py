@@ -1,4 +1,4 @@
-"""A telephone network: the schema, the initial rows and the transactions. Each exchange is a site."""
+"""A telephone network: the schema and the initial rows. Each exchange is a site."""
 
 import random
 from collections.abc import Iterator
@@ -167,48 +167,3 @@ def format_csv_field(value: Any) -> str:
     if isinstance(value, str):
         return '"' + value.replace('"', '""') + '"'
     return "" if value is None else str(value)
-
-
-def create_upsert(table: str, row: Row) -> Row:
-    return {"table": table, "operation": "upsert", "row": row}
-
-
-def create_delete(table: str, **key: Any) -> Row:
-    return {"table": table, "operation": "delete", "row": key}
-
-
-def create_site_changes(generator: random.Random, site_id: int, scale: int, breaks_dependency: bool) -> list[Row]:
-    """Inserts, updates and deletes rows of any date. With breaks_dependency, a session can span dates and media."""
-    changes = []
-    session_count = SESSION_COUNTS[site_id] * scale
-    # Most transactions stay within one date, so that retained aggregates of the other dates remain valid.
-    day_index = DAY_COUNT - 1 - draw_skewed(generator, DAY_COUNT)
-    for _ in range(150 if generator.random() < 0.005 else generator.randint(1, 4)):
-        session_id = generator.randrange(session_count * 11 // 10) // DAY_COUNT * DAY_COUNT + day_index
-        leg = generator.randrange(MAX_LEG_COUNT)
-        call = create_call(generator, site_id, session_id, leg)
-        if breaks_dependency and generator.random() < 0.05:
-            call |= {"call_date": format_date(generator.randrange(DAY_COUNT + 2)), "medium": generator.choice(MEDIA)}
-        if generator.random() < 0.3:
-            changes.append(create_delete("calls", exchange_id=site_id, session_id=session_id, leg=leg))
-        else:
-            changes.append(create_upsert("calls", call))
-    subscriber_id = draw_subscriber_id(generator)
-    if generator.random() < 0.1:
-        changes.append(create_upsert("accounts", create_account(generator, site_id, subscriber_id)))
-    elif generator.random() < 0.03:
-        changes.append(create_delete("accounts", exchange_id=site_id, subscriber_id=subscriber_id))
-    return changes
-
-
-def create_reference_changes(generator: random.Random) -> list[Row]:
-    tariff_code = generator.choice(TARIFF_CODES)
-    if generator.random() < 0.15:
-        changes = [create_delete("tariffs", tariff_code=tariff_code)]
-    else:
-        changes = [create_upsert("tariffs", create_tariff(generator, tariff_code))]
-    if generator.random() < 0.2:
-        changes.append(create_upsert("carriers", create_carrier(generator, generator.randrange(CARRIER_COUNT))))
-    if generator.random() < 0.2:
-        changes.append(create_upsert("exchanges", create_exchange(generator, generator.choice(SITE_IDS))))
-    return changes

@@ -6,6 +6,7 @@ from decimal import Decimal
 from typing import Any
 
 import model
+from changes import create_upsert
 
 TextRows = list[list[str | None]]
 
@@ -56,7 +57,7 @@ class Oracle:
         for name, aggregate in aggregates.items():
             self._database.create_aggregate(name, 1, aggregate)
         for _, table, rows in model.create_initial_rows(scale):
-            self.apply_changes([model.create_upsert(table, row) for row in rows])
+            self.apply_changes([create_upsert(table, row) for row in rows])
         self._database.execute("ANALYZE")
 
     def apply_changes(self, changes: list[model.Row]) -> None:

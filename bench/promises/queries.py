@@ -52,6 +52,9 @@ CONDITIONS = (
     "c.tariff_code IN ('', 'it''s', 't1', 't7')",
     "c.tariff_code NOT IN ('Ünï', 'T1')",
     "c.seconds > 500",
+    "(c.is_roaming OR c.charge IS NULL)",
+    "NOT (c.charge > 0.00 AND c.tariff_code = 't0')",
+    "c.call_date NOT IN ('2024-02-29', '2024-03-11')",
 )
 ADDITIVE_MEASURES = (
     "count(*)",
@@ -74,6 +77,10 @@ OTHER_MEASURES = (
     "count(DISTINCT c.destination)",
     "count(DISTINCT (c.exchange_id, c.session_id))",
     "count(DISTINCT (c.exchange_id, c.session_id))",
+    "count(DISTINCT (c.exchange_id, c.session_id)) FILTER (WHERE c.charge < 0.00)",
+    "count(DISTINCT c.subscriber_id) FILTER (WHERE c.is_roaming)",
+    "min(c.seconds) FILTER (WHERE c.charge > 50.00)",
+    "sum(c.seconds - c.leg)",
     "sum(DISTINCT c.seconds)",
     "percentile_disc(0.5) WITHIN GROUP (ORDER BY c.seconds)",
 )
@@ -109,12 +116,14 @@ def create_top_n(generator: random.Random) -> str:
     score = generator.choice(
         (*ADDITIVE_MEASURES, "sum(c.seconds) - count(*)", "count(*) FILTER (WHERE c.medium = 'fax' AND c.is_roaming)")
     )
-    joins = generator.choice(("", "", f"{TARIFF_JOIN} AND t.rate > 3"))
+    joins, other_key = generator.choice(
+        (*[("", "")] * 3, (f"{TARIFF_JOIN} AND t.rate > 3", ""), (EXCHANGE_JOIN, ", x.zone"), ("", ", c.exchange_id"))
+    )
     direction = generator.choice(("DESC NULLS LAST", "DESC NULLS LAST", "DESC NULLS FIRST", "ASC NULLS LAST"))
     return (
-        f"SELECT {key}, {score}, max(c.seconds) FROM calls c {joins} WHERE {draw_dates(generator)} GROUP BY 1"
-        f" ORDER BY 2 {direction}, 1 NULLS LAST LIMIT {generator.choice((1, 3, 10))}"
-        f" OFFSET {generator.choice((0, 0, 2))}"
+        f"SELECT {key}, {score}, max(c.seconds){other_key} FROM calls c {joins} WHERE {draw_dates(generator)}"
+        f" GROUP BY 1{other_key} ORDER BY 2 {direction}, {key} NULLS LAST, {other_key[2:] or 3} NULLS LAST"
+        f" LIMIT {generator.choice((1, 3, 10))} OFFSET {generator.choice((0, 0, 2))}"
     )
 
 
@@ -131,6 +140,12 @@ def create_semi_join(generator: random.Random) -> str:
             f"{select} JOIN accounts a ON a.subscriber_id = c.subscriber_id WHERE {dates} AND {debtors} GROUP BY 1",
             f"{select} WHERE c.call_date >= (SELECT max(d.call_date) FROM calls d WHERE {rare}) GROUP BY 1",
             f"{select} WHERE {dates} AND c.exchange_id IN (SELECT d.exchange_id FROM calls d WHERE {rare}) GROUP BY 1",
+            f"{select} JOIN (SELECT d.{key} AS k, count(*) AS n FROM calls d WHERE {other_dates} GROUP BY 1"
+            f" ORDER BY 2 DESC, 1 NULLS FIRST LIMIT 4) b ON b.k = c.{key} WHERE {dates} GROUP BY 1",
+            "SELECT a.exchange_id, a.subscriber_id, (SELECT count(*) FROM calls c"
+            f" WHERE c.subscriber_id = a.subscriber_id AND {dates}) FROM accounts a WHERE {debtors}",
+            "SELECT c.medium, count(*), sum(d.seconds) FROM calls d JOIN calls c"
+            f" ON c.subscriber_id = d.subscriber_id AND c.call_date = d.call_date WHERE {rare} GROUP BY 1",
             f"SELECT a.status, count(*) FROM accounts a WHERE {debtors}"
             f" AND a.subscriber_id NOT IN (SELECT d.subscriber_id FROM calls d WHERE {rare}) GROUP BY 1",
             f"SELECT a.status, count(*) FROM accounts a WHERE {debtors} AND NOT EXISTS"
@@ -147,13 +162,16 @@ def create_nested_aggregate(generator: random.Random) -> str:
     dates = draw_dates(generator)
     key = generator.choice(("c.subscriber_id", "c.destination"))
     groups = generator.choice((key, *["c.exchange_id, c.session_id", "c.exchange_id, c.call_date, c.session_id"] * 2))
-    totals = f"(SELECT count(*) AS n, sum(c.charge) AS total FROM calls c WHERE {dates} GROUP BY {groups}) s"
+    joins = generator.choice(("", "", f"{TARIFF_JOIN} AND t.rate > 3", f"{ACCOUNT_JOIN} AND a.status = 'active'"))
+    totals = f"(SELECT count(*) AS n, sum(c.charge) AS total FROM calls c {joins} WHERE {dates} GROUP BY {groups}) s"
     return generator.choice(
         (
             f"SELECT n, count(*), sum(total) AS total_money FROM {totals} GROUP BY n",
             f"SELECT count(*), max(total) AS greatest_money FROM {totals} WHERE total > 2.00",
             f"SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY total) AS median_money FROM {totals}",
             f"SELECT c.medium, count(DISTINCT {key}), sum(c.seconds) FROM calls c WHERE {dates} GROUP BY 1",
+            "SELECT c.subscriber_id, c.destination, sum(c.seconds), count(DISTINCT c.call_date) FROM calls c"
+            f" WHERE {dates} GROUP BY 1, 2 HAVING count(*) > 1 ORDER BY 3 DESC, 1 NULLS FIRST, 2 NULLS LAST LIMIT 7",
             "SELECT d.medium, count(*), sum(d.seconds) FROM calls c JOIN calls d ON d.exchange_id = c.exchange_id"
             f" AND d.session_id = c.session_id AND d.leg > c.leg WHERE {dates} GROUP BY 1",
             "SELECT c.call_date, count(*) FROM calls c WHERE EXISTS (SELECT 1 FROM calls d WHERE d.exchange_id ="
