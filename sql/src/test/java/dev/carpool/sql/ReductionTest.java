@@ -2,6 +2,7 @@ package dev.carpool.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.query.KeySet;
 import dev.carpool.core.query.PartitionedResidual;
 import dev.carpool.core.query.Reduction;
@@ -95,6 +96,34 @@ class ReductionTest {
 
     private static LocalDate drawDate(Random random) {
         return LocalDate.of(2026, 1, 1 + random.nextInt(20));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            sum(amount)                           | true       | amount
+            sum(amount) FILTER (WHERE bonus > 0)  | code <> '' | amount
+            sum(amount)                           | amount > 0 |
+            sum(amount) FILTER (WHERE amount > 0) | true       |
+            sum(amount) - count(*)                | true       |
+            sum(amount * amount)                  | true       |
+            sum(bonus)                            | true       |
+            """)
+    void siteMaySupplyPartialSumsOnlyOfColumnsWithNoOtherUse(String score, String condition, String expectedColumn) {
+        String sql = "SELECT item_id, %s AS score FROM sales WHERE %s GROUP BY 1 ORDER BY 2 DESC LIMIT 3"
+                .formatted(score, condition);
+
+        Source.Derived source = (Source.Derived) databases
+                .compile(sql)
+                .reductions()
+                .getFirst()
+                .keyQuery()
+                .fragments()
+                .getFirst()
+                .definition()
+                .source();
+
+        assertThat(source.datedInput().summedColumns())
+                .isEqualTo(Stream.ofNullable(expectedColumn).toList());
     }
 
     @Test

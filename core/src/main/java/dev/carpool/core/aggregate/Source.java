@@ -38,8 +38,14 @@ public sealed interface Source {
      * @param transactionKey empty, or columns of the table such that each output row depends only on the rows with
      *     one value of them. The output then has the table's date column, and is the union of the outputs of single
      *     dates while these columns determine the date. A site verifies that before it groups by the date.
+     * @param summedColumns empty, or NOT NULL columns such that the output stays the same when rows that are equal in the
+     *     other input columns are replaced by one row with their sums
      */
-    record DatedInput(String table, List<String> transactionKey) {}
+    record DatedInput(String table, List<String> transactionKey, List<String> summedColumns) {
+        public DatedInput(String table, List<String> transactionKey) {
+            this(table, transactionKey, List.of());
+        }
+    }
 
     /** A site table. Its columns keep their names, except that the site column is {@link Cells#SITE}. */
     record Table(String name) implements Source {}

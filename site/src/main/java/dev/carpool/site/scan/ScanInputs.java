@@ -19,6 +19,7 @@ import java.sql.SQLException;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import org.duckdb.DuckDBConnection;
+import org.jspecify.annotations.Nullable;
 
 /** The relations that one definition reads at a site, and the connection on which its scan runs. */
 record ScanInputs(
@@ -27,7 +28,18 @@ record ScanInputs(
         Catalog catalog,
         AggregateDefinition definition,
         StoreReader reader,
-        ReferenceView references) {
+        ReferenceView references,
+        @Nullable SummedRows summedRows) {
+
+    ScanInputs(
+            DuckDBConnection connection,
+            int siteId,
+            Catalog catalog,
+            AggregateDefinition definition,
+            StoreReader reader,
+            ReferenceView references) {
+        this(connection, siteId, catalog, definition, reader, references, null);
+    }
 
     /** Returns the source's rows on some dates, with {@link Cells#SITE}. */
     String getRowsSql(long version, IntRanges dates) {
@@ -110,13 +122,18 @@ record ScanInputs(
                 .orElse("true");
     }
 
+    private String getInputSql(Source.Derived derived, String table, long version, IntRanges dates) {
+        return Optional.ofNullable(summedRows)
+                .filter(_ -> derived.findDatedTable().equals(Optional.of(table)))
+                .flatMap(rows -> rows.findRowsSql(derived, version, dates))
+                .orElseGet(() -> "(SELECT * FROM %s AS t WHERE %s)"
+                        .formatted(getTableSql(table, version), getDatesSql(derived, table, dates)));
+    }
+
     private String getDerivedSql(Source.Derived derived, long version, IntRanges dates) {
         String tablesSql = derived.inputs().keySet().stream()
-                .map(table -> "%s AS NOT MATERIALIZED (SELECT * FROM %s AS t WHERE %s)"
-                        .formatted(
-                                quoteIdentifier(table),
-                                getTableSql(table, version),
-                                getDatesSql(derived, table, dates)))
+                .map(table -> "%s AS NOT MATERIALIZED %s"
+                        .formatted(quoteIdentifier(table), getInputSql(derived, table, version, dates)))
                 .collect(Collectors.joining(", "));
         String columnsSql = derived.columns().stream()
                 .map(column -> quoteIdentifier(column.name()))

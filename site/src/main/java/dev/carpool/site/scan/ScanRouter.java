@@ -37,8 +37,14 @@ final class ScanRouter {
                 .map(statistics -> (long) (share * (double) statistics.rowCount()))
                 .orElse(0L);
         if (definition.source() instanceof Source.Derived derived) {
+            long inputRowCount = SummedRows.findDefinition(derived, catalog)
+                    .flatMap(sums -> preaggregates.findMatch(incarnation, sums))
+                    .map(match -> (long) (share * (double) match.cellCount()))
+                    .orElse(rowCount);
             return new ScanRoute(
-                    null, rowCount, derived.maxRowCount() == Long.MAX_VALUE || rowCount > MAX_LIGHT_ROW_COUNT);
+                    null,
+                    inputRowCount,
+                    derived.maxRowCount() == Long.MAX_VALUE || inputRowCount > MAX_LIGHT_ROW_COUNT);
         }
         if (key.isDiff()) {
             boolean isAdditive = definition.isAdditive();

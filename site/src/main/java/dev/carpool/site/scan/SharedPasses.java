@@ -58,7 +58,7 @@ final class SharedPasses {
     record Target(
             Rollup rollup,
             IntRanges dates,
-            LookupTables tables,
+            @Nullable LookupTables tables,
             BooleanSupplier isAbandoned,
             Consumer<List<ColumnBatch>> output) {}
 

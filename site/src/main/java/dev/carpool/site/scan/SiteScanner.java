@@ -33,6 +33,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.duckdb.DuckDBConnection;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -137,7 +138,7 @@ public final class SiteScanner implements TaskScanner, AutoCloseable {
                 openReader(store, first.getEarlierVersion(), batch.scope().incarnation())) {
             Map<ScanTask, ScanInputs> inputsByTask = new LinkedHashMap<>();
             for (ScanTask task : tasks) {
-                ScanInputs inputs = createInputs(connection, task, reader);
+                ScanInputs inputs = createInputs(connection, task, reader, null);
                 if (isValid(inputs, task.getKey())) {
                     inputsByTask.put(task, inputs);
                 }
@@ -164,8 +165,12 @@ public final class SiteScanner implements TaskScanner, AutoCloseable {
     @Override
     public void scanAlone(DuckDBConnection connection, ScanTask task) {
         TransferKey key = task.getKey();
-        try (StoreReader reader = openReader(store, key.getEarlierVersion(), task.getIncarnation())) {
-            ScanInputs inputs = createInputs(connection, task, reader);
+        try (StoreReader reader = openReader(store, key.getEarlierVersion(), task.getIncarnation());
+                SummedRows summedRows = new SummedRows(
+                        new SummedRows.Context(options.siteId(), catalog, preaggregates, passes),
+                        connection,
+                        task.getIncarnation())) {
+            ScanInputs inputs = createInputs(connection, task, reader, summedRows);
             verifier.verify(inputs, key);
             countScan("sql");
             Optional<Preaggregates.Match> match =
@@ -272,9 +277,16 @@ public final class SiteScanner implements TaskScanner, AutoCloseable {
         }
     }
 
-    private ScanInputs createInputs(DuckDBConnection connection, ScanTask task, StoreReader reader) {
+    private ScanInputs createInputs(
+            DuckDBConnection connection, ScanTask task, StoreReader reader, @Nullable SummedRows summedRows) {
         return new ScanInputs(
-                connection, options.siteId(), catalog, task.getKey().definition(), reader, task.getReferences());
+                connection,
+                options.siteId(),
+                catalog,
+                task.getKey().definition(),
+                reader,
+                task.getReferences(),
+                summedRows);
     }
 
     private static List<byte[]> toFastChunks(List<ColumnBatch> cells) {

@@ -7,6 +7,8 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Measure;
+import dev.carpool.core.aggregate.Source;
+import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Call;
 import dev.carpool.core.expression.Expression.Column;
@@ -15,6 +17,7 @@ import dev.carpool.site.scan.TestingScanSite.Task;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -86,6 +89,32 @@ class SiteScannerTest {
                 site.runMaintenance();
             }
         }
+    }
+
+    @Test
+    void derivedSourceReadsPartialSumsAtEachVersion() {
+        site.runMaintenance();
+        Column total = new Column("total", SqlType.numeric(38, 2));
+        Source source = new Source.Derived(
+                """
+                SELECT product_id, CAST(coalesce(sum(amount), 0) AS DECIMAL(38,2)) FROM "sales" WHERE site_id = 1
+                GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 30""",
+                List.of(TestingScanSite.PRODUCT, total),
+                Map.of("sales", List.of("amount", "product_id", "site_id")),
+                new Source.DatedInput("sales", List.of(), List.of("amount")),
+                30);
+        AggregateDefinition best =
+                new AggregateDefinition(source, List.of(), List.of(TestingScanSite.PRODUCT, total), List.of());
+        long version = site.commitChanges(100);
+        List<Task> tasks = List.of(
+                site.createTask(best, IntRanges.of(1, 4), 0, version),
+                site.createTask(best, IntRanges.of(100), 0, version),
+                site.createTask(best, IntRanges.ALL, 1, version));
+
+        site.runTasks(tasks);
+
+        tasks.forEach(site::verifyCells);
+        assertThat(tasks).allMatch(task -> task.route.estimatedRowCount() < 3000);
     }
 
     @Test

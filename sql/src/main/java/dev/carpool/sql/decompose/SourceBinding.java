@@ -61,8 +61,9 @@ record SourceBinding(
         DateSlicing slicing = DateSlicing.find(relation, catalog, allocator).orElse(null);
         List<Column> dateOutput =
                 Stream.ofNullable(slicing == null ? null : slicing.dateOutput()).toList();
-        String sql = writer.toSql(ColumnPruner.pruneTo(
-                slicing == null ? relation : slicing.relation(), Predicates.concat(output, dateOutput)));
+        Relation pruned = ColumnPruner.pruneTo(
+                slicing == null ? relation : slicing.relation(), Predicates.concat(output, dateOutput));
+        String sql = writer.toSql(pruned);
         List<Column> sourceColumns = new ArrayList<>(output.stream()
                 .map(column -> new Column(writer.getColumnName(column), column.type()))
                 .toList());
@@ -79,9 +80,12 @@ record SourceBinding(
                     siteConjuncts,
                     null);
         }
+        String table = slicing.input().table();
+        Source.DatedInput datedInput = new Source.DatedInput(
+                table, slicing.input().transactionKey(), SummedColumns.find(pruned, catalog.getTable(table)));
         dateOutput.forEach(_ -> sourceColumns.add(slicing.dateColumn()));
         return new SourceBinding(
-                new Source.Derived(sql, sourceColumns, writer.getStoredColumns(), slicing.input(), maxRowCount),
+                new Source.Derived(sql, sourceColumns, writer.getStoredColumns(), datedInput, maxRowCount),
                 columns,
                 Predicates.concat(siteConjuncts, slicing.conjuncts()),
                 slicing.dateColumn());

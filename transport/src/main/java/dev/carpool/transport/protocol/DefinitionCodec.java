@@ -103,7 +103,10 @@ final class DefinitionCodec {
                         input.readString(),
                         input.readList(in -> (Column) expressions.read(in)),
                         readColumnMap(input),
-                        input.readList(in -> new Source.DatedInput(strings.read(in), stringLists.read(in))).stream()
+                        input
+                                .readList(in -> new Source.DatedInput(
+                                        strings.read(in), stringLists.read(in), stringLists.read(in)))
+                                .stream()
                                 .findFirst()
                                 .orElse(null),
                         (input.readUnsigned() - 1) & Long.MAX_VALUE);
@@ -112,6 +115,7 @@ final class DefinitionCodec {
     private void writeDatedInput(WireWriter output, Source.DatedInput datedInput) {
         strings.write(output, datedInput.table());
         stringLists.write(output, datedInput.transactionKey());
+        stringLists.write(output, datedInput.summedColumns());
     }
 
     private void writeMeasure(WireWriter output, Measure measure) {

@@ -1,0 +1,123 @@
+package dev.carpool.site.scan;
+
+import static dev.carpool.core.SqlText.quoteIdentifier;
+
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.Measure;
+import dev.carpool.core.aggregate.Source;
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.site.preaggregate.Preaggregates;
+import dev.carpool.site.preaggregate.Preaggregates.OpenCells;
+import dev.carpool.site.scan.ScanRoute.Scope;
+import dev.carpool.site.scan.SharedPasses.Target;
+import dev.carpool.storage.ChunkScan;
+import dev.carpool.storage.ChunkScan.LazyBatch;
+import dev.carpool.transport.codec.ColumnBatch;
+import java.sql.Connection;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+
+/**
+ * Supplies a derived source that only sums some columns of its dated table with partial sums from a pre-aggregate, in
+ * the shape of that table's rows. The relations stay readable until it is closed.
+ */
+final class SummedRows implements AutoCloseable {
+    private final Context context;
+    private final Connection connection;
+    private final long incarnation;
+    private final List<ChunkScan> scans = new ArrayList<>();
+
+    /** What the scans of one site share. */
+    record Context(int siteId, Catalog catalog, Preaggregates preaggregates, SharedPasses passes) {}
+
+    SummedRows(Context context, Connection connection, long incarnation) {
+        this.context = context;
+        this.connection = connection;
+        this.incarnation = incarnation;
+    }
+
+    /** Returns the aggregate whose cells can replace the rows of a source's dated table. */
+    static Optional<AggregateDefinition> findDefinition(Source source, Catalog catalog) {
+        if (!(source instanceof Source.Derived derived && derived.datedInput() instanceof Source.DatedInput input)
+                || input.summedColumns().isEmpty()) {
+            return Optional.empty();
+        }
+        TableSchema table = catalog.getTable(input.table());
+        List<Expression> keys = new ArrayList<>();
+        List<Measure> sums = new ArrayList<>();
+        for (String name : Objects.requireNonNull(derived.inputs().get(table.name()))) {
+            Column column = new Column(name, table.getColumn(name).type());
+            if (input.summedColumns().contains(name)) {
+                sums.add(Measure.of(Measure.Kind.SUM, column));
+            } else if (!name.equals(table.siteColumn())) {
+                keys.add(column);
+            }
+        }
+        return Optional.of(new AggregateDefinition(new Source.Table(table.name()), List.of(), keys, sums));
+    }
+
+    /** Returns a relation with the columns that the source reads of its dated table, if a pre-aggregate has them. */
+    Optional<String> findRowsSql(Source source, long version, IntRanges dates) {
+        return findDefinition(source, context.catalog())
+                .flatMap(definition ->
+                        computeCells(definition, version, dates).map(cells -> openRelation(definition, cells)));
+    }
+
+    @Override
+    public void close() {
+        scans.forEach(ChunkScan::close);
+    }
+
+    private Optional<List<ColumnBatch>> computeCells(AggregateDefinition definition, long version, IntRanges dates) {
+        AtomicReference<List<ColumnBatch>> result = new AtomicReference<>();
+        try (OpenCells cells = context.preaggregates()
+                .findMatch(incarnation, definition)
+                .flatMap(match -> context.preaggregates().openCells(match.id(), version))
+                .orElse(null)) {
+            if (cells != null) {
+                Target target = new Target(cells.createRollup(definition), dates, null, () -> false, result::set);
+                context.passes()
+                        .run(connection, new Scope(incarnation, 0, definition.source()), cells, List.of(target));
+            }
+        }
+        return Optional.ofNullable(result.get());
+    }
+
+    private String openRelation(AggregateDefinition definition, List<ColumnBatch> cells) {
+        ChunkScan scan = ChunkScan.openBatches(
+                Cells.getColumns(definition),
+                cells.stream()
+                        .map(batch -> new LazyBatch(List.of(), batch.rowCount(), () -> batch))
+                        .toList());
+        scans.add(scan);
+        TableSchema table = context.catalog().getTable(((Source.Table) definition.source()).name());
+        String siteColumn = Objects.requireNonNull(table.siteColumn());
+        List<String> outputs = new ArrayList<>(List.of("CAST(%d AS %s) AS %s"
+                .formatted(
+                        context.siteId(),
+                        table.getColumn(siteColumn).type().getDuckDbType(),
+                        quoteIdentifier(siteColumn))));
+        for (int index = 0; index < definition.keys().size(); index++) {
+            outputs.add(renameColumn(
+                    Cells.getKeyColumn(definition, index), definition.keys().get(index)));
+        }
+        for (int index = 0; index < definition.measures().size(); index++) {
+            outputs.add(renameColumn(
+                    Cells.getMeasureColumn(definition, index),
+                    definition.measures().get(index).arguments().getFirst()));
+        }
+        return "(SELECT %s FROM %s)".formatted(String.join(", ", outputs), scan.getRelationSql());
+    }
+
+    private static String renameColumn(Column cellColumn, Expression tableColumn) {
+        return cellColumn.name() + " AS " + quoteIdentifier(((Column) tableColumn).name());
+    }
+}
