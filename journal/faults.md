@@ -73,7 +73,9 @@ The runner first reported the offline site as a miss, because one error was 5701
 | Hub paused, cold / warm | +0.4 / +2.4 s; bytes +26.7% / -27% | Cold misses the bytes |
 | Hub wiped, cold / warm | -2.2 / -1.4 s; bytes +8.6% / -37% | Holds |
 
-## Open
+## Open at the time
+
+[failover.md](failover.md) continues from here.
 
 - A site probably keeps sending small replies to a paused hub until that connection closes, and then sends them to the standby too. That would explain the 22.6%, but was not verified.
 - The warm runs' bytes range from -58% to +21% of the run without a fault, so one run cannot show a 10% limit.
