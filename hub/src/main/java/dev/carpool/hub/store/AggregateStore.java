@@ -38,6 +38,6 @@ public interface AggregateStore {
         void close();
     }
 
-    /** A fragment's cells, encoded by the chunk codec, with the columns of {@link Cells} and positive row counts. */
+    /** A fragment's encoded cells, with the columns of {@link Cells}. A key may repeat, and row counts are positive. */
     record FragmentCells(List<byte[]> chunks, long cellCount, Freshness freshness) {}
 }

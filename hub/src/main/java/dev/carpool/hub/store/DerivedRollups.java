@@ -95,7 +95,7 @@ final class DerivedRollups {
     }
 
     /** Returns a fragment's cells from its smallest ancestor. It runs on a worker thread. */
-    List<ColumnBatch> scan(FragmentScan scan) {
+    List<byte[]> scan(FragmentScan scan) {
         Ancestor ancestor;
         synchronized (this) {
             ancestor = findSmallestAncestor(scan).orElse(null);
@@ -106,12 +106,12 @@ final class DerivedRollups {
         Metrics.counter("carpool.store.scanned.cells", "source", ancestor == null ? "cover" : "derived")
                 .increment((double) (ancestor == null ? scan.estimateRows() : ancestor.rowCount()));
         if (ancestor == null) {
-            return scan.compute(store);
+            return scan.computeChunks(store);
         }
         try {
             CellTable cells = ancestor.table().cells;
             return new PreparedRollup(store, ancestor.rollup(), cells.layout, scan.references())
-                    .compute(cells.selectRows(ancestor.segments(), scan.dates()));
+                    .computeChunks(cells.selectRows(ancestor.segments(), scan.dates()));
         } finally {
             release(ancestor.table());
         }
@@ -132,6 +132,9 @@ final class DerivedRollups {
 
     /** Drops the tables that are idle, beyond the limit, or mostly made of segments that the cover has replaced. */
     void dropObsolete() {
+        if (getTables().isEmpty()) {
+            return;
+        }
         Set<Long> currentIds = new HashSet<>();
         cover.visitPartitions(
                 (_, newest) -> currentIds.add(newest.segments().getFirst().id()));

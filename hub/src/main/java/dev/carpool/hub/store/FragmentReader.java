@@ -130,10 +130,9 @@ final class FragmentReader {
         int splitCount = store.settings.getSplitCount(rowCount, store.workers.getIdleCount());
         List<List<Segment>> groups = splitCount > 1 ? Segment.splitBySite(scan.segments(), splitCount) : List.of();
         if (groups.size() <= 1) {
-            return SqlWorkers.await(
-                    submit(rowCount, isCancelled, () -> ColumnBatches.encode(cover.rollups.scan(scan))));
+            return SqlWorkers.await(submit(rowCount, isCancelled, () -> cover.rollups.scan(scan)));
         }
-        List<CompletableFuture<List<ColumnBatch>>> parts = groups.stream()
+        List<CompletableFuture<List<byte[]>>> parts = groups.stream()
                 .map(group -> submit(
                         rowCount / groups.size(),
                         isCancelled,
@@ -141,9 +140,13 @@ final class FragmentReader {
                 .toList();
         // The segments stay pinned until every part has ended, even if one fails.
         SqlWorkers.await(CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new)));
-        List<ColumnBatch> cells =
+        List<byte[]> chunks =
                 parts.stream().flatMap(part -> part.join().stream()).toList();
-        return addCells(scan, List.of(), ColumnBatches.countRows(cells), isCancelled, () -> cells);
+        long cellCount = ChunkCodec.getRowCount(chunks);
+        // Parts of this size have few keys in common, as a rule, and the residual query combines those.
+        return cellCount > 3 * store.settings.minRollupCells()
+                ? chunks
+                : addCells(scan, List.of(), cellCount, isCancelled, () -> ColumnBatches.decode(chunks));
     }
 
     /** Combines chunks with the cells that a worker computes from about inputRowCount rows. */
@@ -155,13 +158,18 @@ final class FragmentReader {
             Supplier<List<ColumnBatch>> computation) {
         return SqlWorkers.await(submit(inputRowCount + ChunkCodec.getRowCount(chunks), isCancelled, () -> {
             List<ColumnBatch> cells = computation.get();
-            return cells.isEmpty()
-                    ? chunks
-                    : ColumnBatches.encode(CellMerges.combineResults(
-                            store,
-                            scan.rollup().target(),
-                            Stream.concat(ColumnBatches.decode(chunks).stream(), cells.stream())
-                                    .toList()));
+            AggregateDefinition fragment = scan.rollup().target();
+            if (cells.isEmpty()) {
+                return chunks;
+            }
+            if (ChunkCodec.getRowCount(chunks) > store.settings.minRollupCells() / 20) {
+                return PartialCells.addCells(store, fragment, chunks, cells);
+            }
+            return ColumnBatches.encode(CellMerges.combineResults(
+                    store,
+                    fragment,
+                    Stream.concat(ColumnBatches.decode(chunks).stream(), cells.stream())
+                            .toList()));
         }));
     }
 

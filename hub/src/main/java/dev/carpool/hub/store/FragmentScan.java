@@ -63,10 +63,15 @@ record FragmentScan(
 
     /** Returns the fragment's cells. It belongs on a worker thread. */
     List<ColumnBatch> compute(StoreContext store) {
-        return new PreparedRollup(store, rollup, table.layout, references)
-                .compute(
-                        isLinear()
-                                ? table.selectRows(segments, dates)
-                                : store.patchedCells.selectCells(table, segments, dates));
+        return new PreparedRollup(store, rollup, table.layout, references).compute(selectInput(store));
+    }
+
+    /** Returns the fragment's cells, encoded. It belongs on a worker thread. */
+    List<byte[]> computeChunks(StoreContext store) {
+        return new PreparedRollup(store, rollup, table.layout, references).computeChunks(selectInput(store));
+    }
+
+    private List<BlockRange> selectInput(StoreContext store) {
+        return isLinear() ? table.selectRows(segments, dates) : store.patchedCells.selectCells(table, segments, dates);
     }
 }

@@ -11,10 +11,13 @@ import dev.carpool.storage.columnar.Aggregation;
 import dev.carpool.storage.columnar.AggregationPlan;
 import dev.carpool.storage.columnar.BlockLayout;
 import dev.carpool.storage.columnar.UnsupportedAggregationException;
+import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.codec.ColumnBatch;
+import dev.carpool.transport.codec.Compression;
 import io.micrometer.core.instrument.Metrics;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,18 +43,27 @@ final class PreparedRollup {
 
     /** Returns the cells, without those whose counts and sums are all 0. It belongs on a worker thread. */
     List<ColumnBatch> compute(List<BlockRange> input) {
+        return compute(input, batch -> batch);
+    }
+
+    /** Encodes each batch as it is produced, so that a result too large for the engine is never on the heap decoded. */
+    List<byte[]> computeChunks(List<BlockRange> input) {
+        return compute(input, batch -> ChunkCodec.encode(batch, Compression.FAST));
+    }
+
+    private <T> List<T> compute(List<BlockRange> input, Function<ColumnBatch, T> converter) {
         if (plan != null) {
             try {
                 Aggregation aggregation = plan.start();
                 for (BlockRange range : input) {
                     aggregation.add(range.block().get(), range.dates());
                 }
-                return aggregation.finish();
+                return aggregation.finish().stream().map(converter).toList();
             } catch (UnsupportedAggregationException e) {
                 logFallback(e);
             }
         }
-        return computeWithSql(input);
+        return computeWithSql(input, converter);
     }
 
     private @Nullable AggregationPlan compilePlan() {
@@ -63,7 +75,7 @@ final class PreparedRollup {
         }
     }
 
-    private List<ColumnBatch> computeWithSql(List<BlockRange> input) {
+    private <T> List<T> computeWithSql(List<BlockRange> input, Function<ColumnBatch, T> converter) {
         Metrics.counter("carpool.store.sql.rollups").increment();
         List<ChunkScan.LazyBatch> batches = input.stream()
                 .map(range -> new ChunkScan.LazyBatch(
@@ -71,15 +83,15 @@ final class PreparedRollup {
                         (int) range.estimatedRowCount(),
                         () -> range.block().get().toBatch(range.dates())))
                 .toList();
-        List<ColumnBatch> cells = new ArrayList<>();
+        List<T> cells = new ArrayList<>();
         try (ChunkScan scan = ChunkScan.openBatches(layout.getColumns(), batches)) {
             String sql = "FROM (%s) WHERE %s"
                     .formatted(
                             rollup.toSql(
                                     scan.getRelationSql(), store.catalog, DefinitionInputs.getTableSql(references)),
                             toNonZeroSql(rollup.target()));
-            store.database.run(
-                    connection -> ChunkIo.exportBatches(connection, sql, Cells.getTypes(rollup.target()), cells::add));
+            store.database.run(connection -> ChunkIo.exportBatches(
+                    connection, sql, Cells.getTypes(rollup.target()), batch -> cells.add(converter.apply(batch))));
         }
         return cells;
     }

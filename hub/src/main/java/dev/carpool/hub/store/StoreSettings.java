@@ -34,7 +34,7 @@ record StoreSettings(
 
     /** Returns the size of one worker's groups above which it leaves a roll-up to DuckDB, which can spill. */
     long getMaxAggregationBytes() {
-        return memoryBytes / 2 / workerCount;
+        return memoryBytes / 3 / workerCount;
     }
 
     static StoreSettings from(Settings settings) {
@@ -44,7 +44,7 @@ record StoreSettings(
                         "retention.worker_count",
                         Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 16))),
                 settings.getLong("retention.budget_mib", 32_768) << 20,
-                settings.getLong("retention.memory_mib", (Runtime.getRuntime().maxMemory() / 2) >> 20) << 20,
+                settings.getLong("retention.memory_mib", (Runtime.getRuntime().maxMemory() * 2 / 5) >> 20) << 20,
                 settings.getLong(
                                 "retention.fragment_cache_mib",
                                 (Runtime.getRuntime().maxMemory() / 16) >> 20)

@@ -3,6 +3,8 @@ package dev.carpool.hub.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.Measure.Kind;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.hub.store.AggregateStore.CoverLease;
 import dev.carpool.hub.store.AggregateStore.FragmentCells;
@@ -16,9 +18,11 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** An aggregate store over {@link TestingSources}, without background work. */
 final class TestingHub implements AutoCloseable {
@@ -39,7 +43,7 @@ final class TestingHub implements AutoCloseable {
     }
 
     static StoreSettings createSettings(boolean isRetaining, long budgetBytes, Duration timeout) {
-        return new StoreSettings(isRetaining, 3, budgetBytes, 64 << 20, 1 << 20, timeout, timeout, 1);
+        return new StoreSettings(isRetaining, 3, budgetBytes, 64 << 20, 1 << 20, timeout, timeout, 20);
     }
 
     CoverLease acquire(Slice cover, long version) {
@@ -67,12 +71,32 @@ final class TestingHub implements AutoCloseable {
                 List<Long> values = batch.columns().stream()
                         .map(column -> column.isNull(row) ? null : (Long) ((ColumnVector.Longs) column).get(row))
                         .toList();
-                assertThat(cells.put(values.subList(0, keyCount), values.subList(keyCount, values.size())))
-                        .isNull();
+                assertThat(values.get(keyCount)).as("row count").isPositive();
+                cells.merge(
+                        values.subList(0, keyCount),
+                        values.subList(keyCount, values.size()),
+                        (first, second) -> combineValues(fragment.definition(), first, second));
             });
         }
         assertThat(cells).as("%s at version %d", fragment, version).isEqualTo(sources.aggregate(fragment, version));
         return result;
+    }
+
+    /** Combines the row counts and measures of two partial cells, as a residual query does. */
+    private static List<Long> combineValues(AggregateDefinition definition, List<Long> first, List<Long> second) {
+        return IntStream.range(0, first.size())
+                .mapToObj(index -> Stream.of(first.get(index), second.get(index))
+                        .filter(Objects::nonNull)
+                        .reduce(
+                                switch (index == 0
+                                        ? Kind.COUNT
+                                        : definition.measures().get(index - 1).kind()) {
+                                    case MIN -> Long::min;
+                                    case MAX -> Long::max;
+                                    default -> Long::sum;
+                                })
+                        .orElse(null))
+                .toList();
     }
 
     @Override

@@ -48,7 +48,7 @@ public final class TestingRollupBenchmark {
 
     private record Read(long timeMs, Slice fragment) {}
 
-    private record Answer(long waitNanos, FragmentCells cells) {}
+    private record Answer(long waitNanos, int keyCount, FragmentCells cells) {}
 
     private TestingRollupBenchmark(Path data, Path directory, Settings settings) throws IOException {
         Metrics.addRegistry(meters);
@@ -105,7 +105,10 @@ public final class TestingRollupBenchmark {
             CoverLease lease = store.acquire(List.of(new Cover(slice, List.of(1L), 0)), version)
                     .getFirst();
             pending.add(lease.read(read.fragment())
-                    .thenApply(cells -> new Answer(System.nanoTime() - dueNanos, cells))
+                    .thenApply(cells -> new Answer(
+                            System.nanoTime() - dueNanos,
+                            read.fragment().definition().keys().size(),
+                            cells))
                     .whenComplete((_, _) -> lease.close()));
         }
         List<Answer> answers = pending.stream().map(CompletableFuture::join).toList();
@@ -130,8 +133,8 @@ public final class TestingRollupBenchmark {
                 store.getMaintenance().getHeldBytes() >> 20,
                 system.getSystemLoadAverage(),
                 answers.stream()
-                        .flatMap(answer -> answer.cells().chunks().stream())
-                        .mapToLong(chunk -> computeDigest(ChunkCodec.decode(chunk)))
+                        .flatMapToLong(answer -> answer.cells().chunks().stream()
+                                .mapToLong(chunk -> computeDigest(ChunkCodec.decode(chunk), answer.keyCount())))
                         .sum());
     }
 
@@ -163,19 +166,19 @@ public final class TestingRollupBenchmark {
         return FilterQuery.evaluate(chain.database, chain.catalog, filter, chain.getConnectedSites(), table -> table);
     }
 
-    /** Returns a hash that ignores the order of rows, so that two builds can be compared. */
-    private static long computeDigest(ColumnBatch batch) {
+    /** Returns a hash that ignores the order of rows and the division of a cell, so that two builds can be compared. */
+    private static long computeDigest(ColumnBatch batch, int keyCount) {
         long digest = 0;
         for (int row = 0; row < batch.rowCount(); row++) {
             long hash = 1;
-            for (ColumnVector column : batch.columns()) {
-                long value = switch (column) {
+            for (int index = 0; index < batch.columns().size(); index++) {
+                long value = switch (batch.columns().get(index)) {
                     case ColumnVector.Longs longs -> longs.isNull(row) ? -1 : longs.get(row);
                     case ColumnVector.Texts texts -> Objects.hashCode(texts.get(row));
                 };
-                hash = Long.rotateLeft((hash + value) * 0x9E3779B97F4A7C15L, 29);
+                hash = Long.rotateLeft((hash + (index < keyCount ? value : 1)) * 0x9E3779B97F4A7C15L, 29);
+                digest += index < keyCount ? 0 : hash * value;
             }
-            digest += hash;
         }
         return digest;
     }

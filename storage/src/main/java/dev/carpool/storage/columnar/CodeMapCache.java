@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class CodeMapCache {
     private static final String ARGUMENT_NAME = "$argument";
     private static final int ENTRY_OVERHEAD_BYTES = 2048;
+    private static final int MAX_UNCHARGED_VALUES = 100_000;
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(30);
 
     private final Database database;
@@ -33,15 +34,15 @@ final class CodeMapCache {
     private record Key(
             Class<?> type, ValueDictionary input, List<Expression> conjuncts, List<Expression> keys, long version) {}
 
-    /** {@code inputSize} is the size of the input when the entry was weighed. */
-    private record Entry(Object value, int inputSize) {}
+    /** {@code byteCount} is the estimate from when the entry was last weighed. */
+    private record Entry(Object value, int byteCount) {}
 
     CodeMapCache(Database database, Catalog catalog, long maxBytes) {
         this.database = database;
         this.catalog = catalog;
         this.cache = Caffeine.newBuilder()
                 .maximumWeight(maxBytes)
-                .weigher(CodeMapCache::estimateBytes)
+                .weigher((Key _, Entry entry) -> entry.byteCount())
                 .expireAfterAccess(IDLE_TIMEOUT)
                 .executor(Runnable::run)
                 .build();
@@ -109,12 +110,12 @@ final class CodeMapCache {
     /** The factory runs outside the cache's locks, since it reads the cache. An entry is weighed again as it grows. */
     private <T> T getOrCreate(Key key, Class<T> type, Supplier<T> factory) {
         Entry entry = cache.getIfPresent(key);
-        int inputSize = key.input().size();
         if (entry == null) {
-            Entry created = new Entry(factory.get(), inputSize);
+            T value = factory.get();
+            Entry created = new Entry(value, estimateBytes(key, value));
             entry = Objects.requireNonNullElse(cache.asMap().putIfAbsent(key, created), created);
-        } else if (inputSize > 2L * entry.inputSize()) {
-            cache.put(key, new Entry(entry.value(), inputSize));
+        } else if (estimateBytes(key, entry.value()) > 2L * entry.byteCount()) {
+            cache.put(key, new Entry(entry.value(), estimateBytes(key, entry.value())));
         }
         return type.cast(entry.value());
     }
@@ -156,11 +157,13 @@ final class CodeMapCache {
                 .orElse(0);
     }
 
-    private static int estimateBytes(Key key, Entry entry) {
-        long bytesPerValue = Integer.BYTES
-                * (entry.value() instanceof ValueDictionary
-                        ? 6L
-                        : 2L + key.keys().size());
-        return (int) Math.min(Integer.MAX_VALUE, ENTRY_OVERHEAD_BYTES + bytesPerValue * entry.inputSize());
+    /** An entry may be all that keeps its input alive, so it is charged for a large input, and for any text. */
+    private static int estimateBytes(Key key, Object value) {
+        ValueDictionary input = key.input();
+        long ownBytes = value instanceof ValueDictionary output
+                ? output.getByteCount()
+                : Integer.BYTES * (1L + key.keys().size()) * input.size();
+        long inputBytes = input.size() > MAX_UNCHARGED_VALUES ? input.getByteCount() : input.getTextBytes();
+        return (int) Math.min(Integer.MAX_VALUE, ENTRY_OVERHEAD_BYTES + ownBytes + inputBytes);
     }
 }

@@ -17,6 +17,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ValueDictionary {
     private static final int TEXT_OVERHEAD_BYTES = 96;
+
+    /** A number, and its key, hash table slots and code. */
+    private static final int BYTES_PER_SLOT = 28;
+
     private static final int RECENT_TEXT_COUNT = 256;
 
     private final SqlType type;
@@ -28,7 +32,7 @@ public final class ValueDictionary {
     private volatile int nullCode = -1;
     private volatile boolean hasOnlyNumbers = true;
     private volatile int size;
-    private long textBytes;
+    private volatile long textBytes;
 
     public ValueDictionary(SqlType type) {
         this.type = type;
@@ -39,8 +43,13 @@ public final class ValueDictionary {
     }
 
     /** Estimates the heap that the dictionary occupies. */
-    public synchronized long getByteCount() {
-        return numberIndex.getByteCount() + (long) (Long.BYTES + Integer.BYTES) * numbers.length + textBytes;
+    public long getByteCount() {
+        return (long) BYTES_PER_SLOT * numbers.length + textBytes;
+    }
+
+    /** Returns the part of {@link #getByteCount} that text values occupy. */
+    long getTextBytes() {
+        return textBytes;
     }
 
     /** Returns the code of each value, and adds the values that are new. */
@@ -185,7 +194,7 @@ public final class ValueDictionary {
         }
         texts[code] = text;
         codesByText.put(text, code);
-        textBytes += TEXT_OVERHEAD_BYTES + text.length();
+        textBytes = textBytes + TEXT_OVERHEAD_BYTES + text.length();
         return code;
     }
 
