@@ -14,6 +14,7 @@ from functools import partial
 import model
 from fast_paths import EXPLAIN_PREFIX
 from oracle import Oracle, TextRows
+from queries import is_ordered
 from record import ACTIVE_STATES, UNKNOWN_OUTCOME_STATUSES, Exchange
 
 STALE_AGE_MS = 60_000
@@ -214,7 +215,7 @@ def describe_difference(answer: Answer, expected_rows: TextRows) -> str | None:
     actual, expected = Counter(map(tuple, rows)), Counter(map(tuple, expected_rows))
     if actual != expected:
         return f"version={answer.version}, extra={list(actual - expected)[:3]}, missing={list(expected - actual)[:3]}"
-    if " LIMIT " in answer.sql and rows != expected_rows:
+    if is_ordered(answer.sql) and rows != expected_rows:
         return f"order={rows}, expected_order={expected_rows}"
     if answer.read.reply["row_count"] != len(rows):
         return f"row_count={answer.read.reply['row_count']}, received_count={len(rows)}"

@@ -55,7 +55,7 @@ def duplicate_row(history: History) -> None:
 
 
 def reverse_order(history: History) -> None:
-    find_answer(history, " LIMIT ").read.reply["rows"].reverse()
+    find_answer(history, " OFFSET ").read.reply["rows"].reverse()
 
 
 def understate_staleness(history: History) -> None:

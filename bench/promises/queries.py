@@ -1,10 +1,11 @@
 """Random queries over the model.
 
 The oracle relies on three conventions: a result column whose name ends in _money has two decimals, a literal with two
-decimals is money, and a query that ends in ORDER BY or LIMIT has a total order.
+decimals is money, and a query that ends in LIMIT or OFFSET has a total order.
 """
 
 import random
+import re
 
 import model
 
@@ -84,6 +85,10 @@ OTHER_MEASURES = (
     "sum(DISTINCT c.seconds)",
     "percentile_disc(0.5) WITHIN GROUP (ORDER BY c.seconds)",
 )
+
+
+def is_ordered(sql: str) -> bool:
+    return re.search(r"(LIMIT|OFFSET) \d+$", sql) is not None
 
 
 def draw_dates(generator: random.Random, alias: str = "c") -> str:
