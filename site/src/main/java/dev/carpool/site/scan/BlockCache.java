@@ -50,11 +50,12 @@ final class BlockCache implements AutoCloseable {
         void readBlocks(Connection connection, OpenCells cells, IntRanges readDates, Consumer<ColumnBlock> output) {
             try {
                 Snapshot snapshot = load(connection, cells, readDates);
-                for (Extent extent : snapshot.extents()) {
-                    if (!extent.dates().intersect(readDates).isEmpty()) {
-                        output.accept(file.readBlock(extent));
-                    }
-                }
+                file.readBlocks(
+                        snapshot.extents().stream()
+                                .filter(extent ->
+                                        !extent.dates().intersect(readDates).isEmpty())
+                                .toList(),
+                        output);
                 IntRanges missingDates = readDates.subtract(snapshot.dates());
                 if (!missingDates.isEmpty()) {
                     source.streamBlocks(connection, cells.getStoredSql(0, snapshot.version(), missingDates), output);
@@ -99,7 +100,7 @@ final class BlockCache implements AutoCloseable {
         }
     }
 
-    private record Snapshot(List<Extent> extents, IntRanges dates, long version) {}
+    record Snapshot(List<Extent> extents, IntRanges dates, long version) {}
 
     BlockCache(Path directory, long maxBytes) {
         this.directory = directory;

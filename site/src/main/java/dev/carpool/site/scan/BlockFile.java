@@ -12,6 +12,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
 /**
@@ -63,8 +65,13 @@ final class BlockFile implements AutoCloseable {
     }
 
     /** Throws IO_ERROR if the file is closed or the bytes are corrupt. */
-    ColumnBlock readBlock(Extent extent) {
-        ByteBuffer bytes = ByteBuffer.allocate(extent.length());
+    void readBlocks(List<Extent> extents, Consumer<ColumnBlock> output) {
+        ByteBuffer buffer = ByteBuffer.allocate(
+                extents.stream().mapToInt(Extent::length).max().orElse(0));
+        extents.forEach(extent -> output.accept(readBlock(extent, buffer.slice(0, extent.length()))));
+    }
+
+    private ColumnBlock readBlock(Extent extent, ByteBuffer bytes) {
         try {
             for (int done = 0; done < extent.length(); ) {
                 int count = channel.read(sliceTransfer(bytes, done), extent.offset() + done);

@@ -82,9 +82,10 @@ final class CellScanner {
 
     /** Returns whether the cells of a derived source are the sum of those of its single dates, at both versions. */
     private boolean addsAcrossDates(ScanInputs inputs, TransferKey key) {
-        return key.definition().isAdditive()
-                && key.definition().source() instanceof Source.Derived derived
-                && derived.datedInput() instanceof Source.DatedInput input
+        Source.DatedInput input =
+                key.definition().source() instanceof Source.Derived derived ? derived.datedInput() : null;
+        return input != null
+                && key.definition().isAdditive()
                 && verifier.isDateProven(inputs, key, input.table(), input.transactionKey());
     }
 

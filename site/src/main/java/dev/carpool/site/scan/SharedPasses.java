@@ -20,17 +20,19 @@ import dev.carpool.storage.columnar.UnsupportedAggregationException;
 import dev.carpool.storage.columnar.ValueDictionary;
 import dev.carpool.transport.codec.ColumnBatch;
 import java.sql.Connection;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -77,7 +79,7 @@ final class SharedPasses {
 
     private record RunningTarget(Target target, Aggregation aggregation) {}
 
-    /** {@code maxBytes} limits the groups of one pass. Its buffered rows, and the dictionaries and code maps, get half as much each. */
+    /** {@code maxBytes} limits the groups of one pass. The dictionaries and the code maps get half as much each. */
     SharedPasses(Database database, Catalog catalog, int siteId, long maxBytes, BlockCache blockCache) {
         this.database = database;
         this.catalog = catalog;
@@ -98,21 +100,18 @@ final class SharedPasses {
                 new RowProjection(siteId, targets.stream().map(Target::rollup).toList(), relation.dateColumn());
         BlockSource source =
                 createSource(relation.scope().source(), projection, relation.dateColumn(), UnaryOperator.identity());
-        Pass pass = new Pass(relation.scope(), source, targets);
-        if (!pass.targets.isEmpty()) {
-            source.streamBlocks(connection, relation.relationSql().apply(pass.getDates()), pass::addBlock);
-            pass.finish();
-        }
+        runPasses(
+                relation.scope(),
+                source,
+                targets,
+                (dates, output) ->
+                        source.streamBlocks(connection, relation.relationSql().apply(dates), output));
     }
 
     /** Like the other method, over the cells of a pre-aggregate. */
     void run(Connection connection, Scope scope, OpenCells cells, List<Target> targets) {
         BlockCache.Entry entry = getCacheEntry(cells);
-        Pass pass = new Pass(scope, entry.source, targets);
-        if (!pass.targets.isEmpty()) {
-            entry.readBlocks(connection, cells, pass.getDates(), pass::addBlock);
-            pass.finish();
-        }
+        runPasses(scope, entry.source, targets, (dates, output) -> entry.readBlocks(connection, cells, dates, output));
     }
 
     /** Returns whether a pass over some dates of a pre-aggregate reads the block cache. */
@@ -157,76 +156,72 @@ final class SharedPasses {
         return new BlockSource(siteId, projection, layout, () -> dictionaries.putAll(usedDictionaries));
     }
 
-    /** Buffers blocks, since each growth of a dictionary between two scans costs a statement for each lookup. */
-    private final class Pass {
-        private final Deque<RunningTarget> targets = new ArrayDeque<>();
-        private final List<ColumnBlock> blocks = new ArrayList<>();
-        private long bufferedBytes;
-
-        Pass(Scope scope, BlockSource source, List<Target> requested) {
-            ColumnAggregator aggregator = aggregatorsByIncarnations.get(
-                    List.of(scope.incarnation(), scope.referenceIncarnation()),
-                    _ -> new ColumnAggregator(database, catalog, maxBytes / 2, maxBytes));
-            for (Target target : requested.stream()
+    /** Targets whose groups do not fit in memory beside the others wait for another pass. */
+    private void runPasses(
+            Scope scope,
+            BlockSource source,
+            List<Target> targets,
+            BiConsumer<IntRanges, Consumer<ColumnBlock>> blockReader) {
+        ColumnAggregator aggregator = aggregatorsByIncarnations.get(
+                List.of(scope.incarnation(), scope.referenceIncarnation()),
+                _ -> new ColumnAggregator(database, catalog, maxBytes / 2, maxBytes));
+        List<Target> pending = new ArrayList<>(targets);
+        while (!pending.isEmpty()) {
+            List<RunningTarget> running = pending.stream()
                     .sorted(Comparator.comparingLong(target -> target.dates().getSize()))
-                    .toList()) {
-                try {
-                    Rollup rollup = source.projection().rewrite(target.rollup());
-                    targets.add(new RunningTarget(
-                            target,
-                            aggregator
-                                    .plan(rollup, source.layout(), target.tables())
-                                    .start()));
-                } catch (UnsupportedAggregationException e) {
-                    LOG.debug("Leaving a scan to SQL: {}", e.getMessage());
-                }
+                    .flatMap(target -> startTarget(aggregator, source, target).stream())
+                    .collect(Collectors.toCollection(ArrayList::new));
+            pending.clear();
+            if (!running.isEmpty()) {
+                IntRanges dates = running.stream()
+                        .map(member -> member.target().dates())
+                        .reduce(IntRanges.EMPTY, IntRanges::union);
+                blockReader.accept(dates, block -> scanBlock(block, running, pending));
+            }
+            running.forEach(member ->
+                    member.target().output().accept(member.aggregation().finish()));
+        }
+    }
+
+    private static Optional<RunningTarget> startTarget(ColumnAggregator aggregator, BlockSource source, Target target) {
+        try {
+            Rollup rollup = source.projection().rewrite(target.rollup());
+            return Optional.of(new RunningTarget(
+                    target,
+                    aggregator.plan(rollup, source.layout(), target.tables()).start()));
+        } catch (UnsupportedAggregationException e) {
+            LOG.debug("Leaving a scan to SQL: {}", e.getMessage());
+            return Optional.empty();
+        }
+    }
+
+    /** The first target that stays is never deferred, so each pass ends at least one. */
+    private void scanBlock(ColumnBlock block, List<RunningTarget> running, List<Target> deferred) {
+        long groupBytes = 0;
+        for (Iterator<RunningTarget> members = running.iterator(); members.hasNext(); ) {
+            RunningTarget member = members.next();
+            if (!addBlock(member, block)) {
+                members.remove();
+            } else if (groupBytes > 0 && groupBytes + member.aggregation().getByteCount() > maxBytes) {
+                members.remove();
+                deferred.add(member.target());
+            } else {
+                groupBytes += member.aggregation().getByteCount();
             }
         }
+    }
 
-        IntRanges getDates() {
-            return targets.stream().map(running -> running.target().dates()).reduce(IntRanges.EMPTY, IntRanges::union);
+    /** Returns false if the target drops out. */
+    private static boolean addBlock(RunningTarget member, ColumnBlock block) {
+        if (member.target().isAbandoned().getAsBoolean()) {
+            return false;
         }
-
-        void addBlock(ColumnBlock block) {
-            blocks.add(block);
-            bufferedBytes += block.getByteCount();
-            if (bufferedBytes < maxBytes / 2) {
-                return;
-            }
-            long groupBytes = 0;
-            for (int remaining = targets.size(); remaining > 0; remaining--) {
-                RunningTarget running = targets.remove();
-                if (scanBlocks(running) && groupBytes + running.aggregation().getByteCount() <= maxBytes) {
-                    groupBytes += running.aggregation().getByteCount();
-                    targets.add(running);
-                }
-            }
-            blocks.clear();
-            bufferedBytes = 0;
-        }
-
-        void finish() {
-            for (RunningTarget running; (running = targets.poll()) != null; ) {
-                if (scanBlocks(running)) {
-                    running.target().output().accept(running.aggregation().finish());
-                }
-            }
-        }
-
-        /** Returns false if the target drops out. */
-        private boolean scanBlocks(RunningTarget running) {
-            if (running.target().isAbandoned().getAsBoolean()) {
-                return false;
-            }
-            try {
-                for (ColumnBlock block : blocks) {
-                    running.aggregation().add(block, running.target().dates());
-                }
-                return true;
-            } catch (UnsupportedAggregationException e) {
-                LOG.debug("Leaving a scan to SQL: {}", e.getMessage());
-                return false;
-            }
+        try {
+            member.aggregation().add(block, member.target().dates());
+            return true;
+        } catch (UnsupportedAggregationException e) {
+            LOG.debug("Leaving a scan to SQL: {}", e.getMessage());
+            return false;
         }
     }
 }

@@ -46,8 +46,11 @@ final class SummedRows implements AutoCloseable {
 
     /** Returns the aggregate whose cells can replace the rows of a source's dated table. */
     static Optional<AggregateDefinition> findDefinition(Source source, Catalog catalog) {
-        if (!(source instanceof Source.Derived derived && derived.datedInput() instanceof Source.DatedInput input)
-                || input.summedColumns().isEmpty()) {
+        if (!(source instanceof Source.Derived derived)) {
+            return Optional.empty();
+        }
+        Source.DatedInput input = derived.datedInput();
+        if (input == null || input.summedColumns().isEmpty()) {
             return Optional.empty();
         }
         TableSchema table = catalog.getTable(input.table());
