@@ -27,6 +27,7 @@ import dev.carpool.core.expression.Expression;
 import dev.carpool.planner.WindowPlan.Cover;
 import dev.carpool.planner.WindowPlan.FragmentPlan;
 import dev.carpool.planner.WindowPlan.QueryPlan;
+import dev.carpool.planner.share.HindsightSearch;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -275,6 +276,25 @@ class PlannerTest {
             assertThat((double) fullBytes).isLessThan(noneBytes * 1.05);
         }
         assertThat(fullBytes).isLessThan(noneBytes / 2);
+    }
+
+    @Test
+    void hindsightFetchesTheDatesThatManyGroupingsRead() {
+        Planner planner = new Planner(CATALOG, SharingMode.FULL, Set.of());
+        HindsightSearch search = new HindsightSearch(CATALOG, VIEW);
+        long rentBytes = 0;
+        for (int dayCount = 1; dayCount <= 28; dayCount++) {
+            WindowPlan plan = plan(planner, VIEW, sumBy(SITES, dayCount, List.of(), ITEM));
+            rentBytes += getBytes(plan);
+            search.addRents(plan);
+        }
+        search.addRents(plan(planner, VIEW, sumBy(SITES, 364, List.of(), ITEM)));
+
+        assertThat(search.findCover().entrySet()).singleElement().satisfies(purchase -> {
+            assertThat(purchase.getKey().definition().keys()).containsExactlyInAnyOrder(ITEM, DAY);
+            assertThat(purchase.getKey().dates().getStart(0)).isBetween(372, 386);
+        });
+        assertThat(search.findCover().values().iterator().next()).isLessThan(rentBytes / 2.0);
     }
 
     @Test
