@@ -15,7 +15,7 @@ record Budget(double unsharedBytes, double spentBytes, int queryCount) {
     private static final int DECAY_QUERY_COUNT = 250_000;
 
     /** journal/rent-or-buy.md has the sweep of these three. */
-    private static final double MIN_RENT_MULTIPLIER = 2;
+    private static final double MIN_RENT_MULTIPLIER = 1.5;
 
     private static final double MAX_RENT_MULTIPLIER = 8;
     private static final double MULTIPLIER_PER_GAIN = 0.25;

@@ -1,0 +1,60 @@
+# The window search
+
+**Problem.** A burst of 2,000 distinct queries for 640 sites must be compiled, shared and placed in 1 s on 8 cores, with
+bytes near those of an unlimited search, and without more scans than a one-core site can run.
+
+## The first version
+
+For 2,000 distinct queries and 640 sites, over half of the search went into evaluating options that could not pay, and into
+matching each fragment to each undated option. Options whose members' shares add up to at most 1 are now skipped, and
+coverage is cached by interned need. Keeping a family's candidates across windows cut the planning of 8 hours from
+126 s to 27 s, on differently loaded machines. A freshly started leader still missed its 700 ms budget in the interpreter
+and shared little (665 queries, 543 transfers), so coordinators of larger clusters plan made-up queries at start.
+
+## Masks and parallel evaluation
+
+For 10,000 queries, 68% of the samples were in the set cover: it cloned bit sets for each containment test, and looked up
+each request's need and sites in hash maps. Members now carry fixed-length masks, options are evaluated in parallel, and
+size estimates are memoized. Planning in a cold JVM fell from 7.4 s to 2.7 s, with the same bytes (single runs, load
+average about 60). `full` also searched twice, to reserve a budget for speculation; it now invests first and searches once.
+
+The budget used to include push-down, which every plan needs. A cold JVM spent it there and then shared nothing: 1,416 MB
+in 1,513 covers, against 1,058 MB in 423. The budget now starts with the search.
+
+## Warm-up
+
+`WarmUp` plans 2,000 made-up queries when a coordinator starts. Alternating runs of a first burst of 2,000 queries for 640
+sites, on 8 cores of a machine with a load average of 88:
+
+| | Compile, ms | Plan, ms |
+| --- | --- | --- |
+| Without | 2,528; 2,401 | 1,001; 1,071 |
+| With | 1,023; 1,115 | 496; 456 |
+
+It costs 25 CPU-seconds, and stays. Half again as many queries, of more varied shapes, did not lower the burst's CPU time.
+
+Compilation is now the larger part, and its profile is flat. At a load average of 120, later passes took 0.8 to 1.4 s to
+compile and 0.36 to 1.2 s to plan 2,000 queries; the best pass used 5.2 CPU-seconds. One pass of six hit the deadline, at 19% more
+bytes. For 10,000 queries the third pass of a JVM took 2.5 s and 1.0 s, the second 5.2 s and 1.0 s.
+
+
+## The price of a scan
+
+A cold burst of 2,000 queries on 10 sites, estimated:
+
+| Bytes for each scanned row | MB | Covers |
+| --- | --- | --- |
+| 0 | 16.7 | 518 |
+| **0.0005** | 16.9 | 412 |
+| 0.002 | 22.6 | 273 |
+| 0.005 | 22.7 | 190 |
+
+## The optimum on small cases
+
+`OptimalityTest` compares the search with every partition of 8 fragments. Its worst window was 8.4 times the optimum. The
+test was at fault: its optimum joined reference tables at the sites for free, while the planner counted the 40 kB column
+for each site and shipped keys. The test now distributes the columns first.
+
+That exposed a real case of 7.8 times: the new price of scans bought a daily aggregate of 43 kB to save one scan of a
+year. A few scans load no site, so that price now applies only to windows with more than 20 unserved fragments. Over 200
+windows, the worst is 1.009 times the optimum, and the test asserts 1.1.
