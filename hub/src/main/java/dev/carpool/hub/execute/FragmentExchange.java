@@ -24,8 +24,7 @@ final class FragmentExchange {
         this.peers = peers;
     }
 
-    static FetchFragment.Reply createReply(FragmentInput cells, int requestedIndex, long receivedAtNanos) {
-        int firstChunkIndex = Math.min(requestedIndex, cells.chunks().size());
+    static FetchFragment.Reply createReply(FragmentInput cells, int firstChunkIndex, long receivedAtNanos) {
         int endIndex = firstChunkIndex;
         for (long size = 0; endIndex < cells.chunks().size() && size < MAX_REPLY_BYTES; endIndex++) {
             size += cells.chunks().get(endIndex).length;

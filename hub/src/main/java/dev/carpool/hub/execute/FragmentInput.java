@@ -33,4 +33,13 @@ record FragmentInput(List<byte[]> chunks, Freshness freshness, RunQuery.InputPro
                         part, freshness, new RunQuery.InputProfile(ChunkCodec.getRowCount(part), 0, 0)))
                 .toList();
     }
+
+    /** Returns these cells with a digest in place of their chunks. */
+    FragmentInput toDigest() {
+        return new FragmentInput(List.of(ResidualCache.computeDigest(List.of(chunks))), freshness, profile);
+    }
+
+    FragmentInput withoutChunks() {
+        return new FragmentInput(List.of(), freshness, profile);
+    }
 }

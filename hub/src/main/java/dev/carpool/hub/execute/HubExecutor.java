@@ -192,9 +192,12 @@ public final class HubExecutor implements AutoCloseable {
 
     private CompletableFuture<FetchFragment.Reply> fetchFragment(FetchFragment request) {
         long receivedAtNanos = System.nanoTime();
-        return windows.getWindow(request.term(), request.windowId())
-                .getFragmentPart(request.fragmentIndex(), config.name(), request.partition())
-                .thenApply(cells -> FragmentExchange.createReply(cells, request.firstChunkIndex(), receivedAtNanos))
+        CompletableFuture<FragmentInput> part = windows.getWindow(request.term(), request.windowId())
+                .getFragmentPart(request.fragmentIndex(), config.name(), request.partition());
+        boolean isDigest = request.firstChunkIndex() == FetchFragment.DIGEST_ONLY;
+        return (isDigest ? part.thenApplyAsync(FragmentInput::toDigest) : part)
+                .thenApply(cells ->
+                        FragmentExchange.createReply(cells, isDigest ? 0 : request.firstChunkIndex(), receivedAtNanos))
                 .exceptionally(error -> new FetchFragment.Reply(List.of(), null, Replies.toFailure(error)));
     }
 

@@ -37,7 +37,7 @@ final class PartitionedMerge {
         this.runner = runner;
     }
 
-    /** Waits until the cells of an input are ready at their hubs, and returns their totals without any chunk. */
+    /** Waits until the cells of an input are ready at their hubs, and returns their totals, with each part's digest as its only chunk. */
     CompletableFuture<Optional<FragmentInput>> describeInput(
             HubWindow window, RunQuery request, RunQuery.Input input, CompletableFuture<?> query) {
         return Replies.collectAll(input.parts().stream()
@@ -49,12 +49,11 @@ final class PartitionedMerge {
     private CompletableFuture<FragmentInput> describePart(
             HubWindow window, RunQuery request, RunQuery.Part part, CompletableFuture<?> query) {
         if (part.hub().equals(hubName)) {
-            return window.getFragmentPart(part.fragmentIndex(), hubName)
-                    .thenApply(cells -> new FragmentInput(List.of(), cells.freshness(), cells.profile()));
+            return window.getFragmentPart(part.fragmentIndex(), hubName).thenApplyAsync(FragmentInput::toDigest);
         }
         long sentAtNanos = System.nanoTime();
         FetchFragment fetch = new FetchFragment(
-                request.term(), request.windowId(), part.fragmentIndex(), FetchFragment.NO_CHUNKS, null);
+                request.term(), request.windowId(), part.fragmentIndex(), FetchFragment.DIGEST_ONLY, null);
         return cancelWith(query, peers.call(part.hub(), HubMethods.FETCH_FRAGMENT, fetch, FragmentExchange.TIMEOUT))
                 .thenApply(reply -> {
                     FetchFragment.Summary summary = reply.cells();
@@ -62,7 +61,7 @@ final class PartitionedMerge {
                         throw new Replies.FailureException(Objects.requireNonNull(reply.failure()));
                     }
                     return new FragmentInput(
-                            List.of(),
+                            reply.chunks(),
                             Replies.toFreshness(summary.confirmation(), sentAtNanos),
                             new RunQuery.InputProfile(summary.cellCount(), 0, summary.siteLinkBytes()));
                 });

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** One attempt of a query at its merge hub: gather the inputs, run the residual, store the result. */
@@ -42,6 +43,21 @@ final class QueryExecution {
                             fragments.stream().flatMap(Optional::stream).map(FragmentInput::freshness),
                             references.map(ReferenceSnapshot::getFreshness).stream())
                     .reduce(Freshness::merge);
+        }
+
+        Inputs withoutChunks() {
+            return new Inputs(
+                    residual,
+                    fragments.stream()
+                            .map(input -> input.map(FragmentInput::withoutChunks))
+                            .toList(),
+                    references);
+        }
+
+        List<List<byte[]>> getChunks() {
+            return fragments.stream()
+                    .map(input -> input.map(FragmentInput::chunks).orElse(List.of()))
+                    .toList();
         }
 
         List<RunQuery.InputProfile> getProfiles() {
@@ -77,7 +93,7 @@ final class QueryExecution {
         failOnError(fragments);
         return fragments
                 .thenCombine(references, (cells, snapshot) -> new Inputs(request, cells, snapshot))
-                .thenCompose(inputs -> findOutdated(inputs).orElseGet(() -> execute(inputs)));
+                .thenCompose(inputs -> findOutdated(inputs).orElseGet(() -> execute(inputs, this::runCached)));
     }
 
     private CompletableFuture<RunQuery.Reply> runPartitionedIfLarge(
@@ -103,8 +119,17 @@ final class QueryExecution {
                 }));
     }
 
-    /** The fragments that only the steps read keep their summaries, for their freshness and their profiles. */
+    /**
+     * Unchanged digests give the earlier result without any exchange. The fragments that only the steps read keep their
+     * summaries, for their freshness and their profiles.
+     */
     private CompletableFuture<RunQuery.Reply> runPartitioned(PartitionedResidual residual, Inputs described) {
+        ResidualCache.Entry entry =
+                services.cache.getEntry(request, described.getChunks(), described.references.orElse(null));
+        Optional<EncodedResult> cached = entry.findResult();
+        if (cached.isPresent()) {
+            return execute(described.withoutChunks(), _ -> cached.get());
+        }
         Metrics.counter("carpool.hub.partitioned_residuals").increment();
         List<RunQuery.Input> inputs = new ArrayList<>(request.inputs());
         List<CompletableFuture<Optional<FragmentInput>>> fragments = new ArrayList<>();
@@ -112,7 +137,8 @@ final class QueryExecution {
             fragments.add(
                     residual.finalFragmentIndexes().contains(index)
                             ? gatherFragment(inputs.get(index))
-                            : CompletableFuture.completedFuture(described.fragments.get(index)));
+                            : CompletableFuture.completedFuture(
+                                    described.withoutChunks().fragments.get(index)));
         }
         Optional<Freshness> freshness = described.mergeFreshness();
         for (PartitionedResidual.Step step : residual.steps()) {
@@ -127,7 +153,9 @@ final class QueryExecution {
         }
         RunQuery finalRequest = request.withResidual(inputs, residual.finalSql());
         return Replies.collectAll(fragments)
-                .thenCompose(cells -> execute(new Inputs(finalRequest, cells, described.references)));
+                .thenCompose(cells -> execute(
+                        new Inputs(finalRequest, cells, described.references),
+                        ready -> entry.putResult(runResidual(ready))));
     }
 
     private void failOnError(CompletableFuture<?> step) {
@@ -152,7 +180,7 @@ final class QueryExecution {
                         CompletableFuture.completedFuture(new RunQuery.Outdated(freshness.latestCommitVersion())));
     }
 
-    private CompletableFuture<RunQuery.Reply> execute(Inputs inputs) {
+    private CompletableFuture<RunQuery.Reply> execute(Inputs inputs, Function<Inputs, EncodedResult> runner) {
         long inputWaitNanos = System.nanoTime() - receivedAtNanos;
         long cellCount = inputs.fragments.stream()
                 .flatMap(Optional::stream)
@@ -160,7 +188,8 @@ final class QueryExecution {
                 .sum();
         return CompletableFuture.completedFuture(inputs)
                 .thenComposeAsync(
-                        ready -> runAndStore(ready, inputWaitNanos), services.pool.getExecutorForCells(cellCount));
+                        ready -> runAndStore(ready, runner, inputWaitNanos),
+                        services.pool.getExecutorForCells(cellCount));
     }
 
     /** A newer version cannot help while a site is unreachable. */
@@ -174,20 +203,23 @@ final class QueryExecution {
                 > limit.maxAgeNanos();
     }
 
-    private CompletableFuture<RunQuery.Reply> runAndStore(Inputs inputs, long inputWaitNanos) {
+    private EncodedResult runCached(Inputs inputs) {
+        return services.cache.getResult(
+                inputs.residual, inputs.getChunks(), inputs.references.orElse(null), () -> runResidual(inputs));
+    }
+
+    private EncodedResult runResidual(Inputs inputs) {
+        return services.runner.runResidual(
+                inputs.residual, window.getVersion(), inputs.getChunks(), inputs.references.orElse(null), reply);
+    }
+
+    private CompletableFuture<RunQuery.Reply> runAndStore(
+            Inputs inputs, Function<Inputs, EncodedResult> runner, long inputWaitNanos) {
         if (reply.isDone()) {
             return reply;
         }
         long startNanos = System.nanoTime();
-        List<List<byte[]>> chunks = inputs.fragments.stream()
-                .map(input -> input.map(FragmentInput::chunks).orElse(List.of()))
-                .toList();
-        ReferenceSnapshot references = inputs.references.orElse(null);
-        EncodedResult result = services.cache.getResult(
-                inputs.residual,
-                chunks,
-                references,
-                () -> services.runner.runResidual(inputs.residual, window.getVersion(), chunks, references, reply));
+        EncodedResult result = runner.apply(inputs);
         RunQuery.Profile profile =
                 new RunQuery.Profile(inputs.getProfiles(), inputWaitNanos, System.nanoTime() - startNanos);
         Confirmation confirmation = inputs.mergeFreshness()

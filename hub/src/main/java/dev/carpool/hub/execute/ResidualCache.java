@@ -15,6 +15,7 @@ import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -56,25 +57,50 @@ final class ResidualCache {
             List<List<byte[]>> chunks,
             @Nullable ReferenceSnapshot references,
             Supplier<EncodedResult> runner) {
+        Entry entry = getEntry(request, chunks, references);
+        return entry.findResult().orElseGet(() -> entry.putResult(runner.get()));
+    }
+
+    /** Returns where the result of a query on these inputs is kept. {@code chunks} may be digests of the cells. */
+    Entry getEntry(RunQuery request, List<List<byte[]>> chunks, @Nullable ReferenceSnapshot references) {
         String sql = request.residualSql();
-        if (CompiledQuery.isVolatile(sql)) {
-            return runner.get();
+        return new Entry(
+                CompiledQuery.isVolatile(sql)
+                        ? null
+                        : new Key(
+                                sql,
+                                request.inputs().stream()
+                                        .map(RunQuery.Input::columns)
+                                        .toList(),
+                                HexFormat.of().formatHex(computeDigest(chunks)),
+                                request.referenceTables().stream()
+                                        .map(table -> getLastChangeVersion(table, Objects.requireNonNull(references)))
+                                        .toList()));
+    }
+
+    /** One result, which may be absent. That of a volatile query always is. */
+    final class Entry {
+        private final @Nullable Key key;
+
+        private Entry(@Nullable Key key) {
+            this.key = key;
         }
-        Key key = new Key(
-                sql,
-                request.inputs().stream().map(RunQuery.Input::columns).toList(),
-                computeDigest(chunks),
-                request.referenceTables().stream()
-                        .map(table -> getLastChangeVersion(table, Objects.requireNonNull(references)))
-                        .toList());
-        EncodedResult result = results.getIfPresent(key);
-        Metrics.counter("carpool.hub.residuals", "source", result == null ? "sql" : "cache")
-                .increment();
-        if (result == null) {
-            result = runner.get();
-            results.put(key, result);
+
+        Optional<EncodedResult> findResult() {
+            EncodedResult result = key == null ? null : results.getIfPresent(key);
+            if (result != null) {
+                Metrics.counter("carpool.hub.residuals", "source", "cache").increment();
+            }
+            return Optional.ofNullable(result);
         }
-        return result;
+
+        EncodedResult putResult(EncodedResult result) {
+            if (key != null) {
+                Metrics.counter("carpool.hub.residuals", "source", "sql").increment();
+                results.put(key, result);
+            }
+            return result;
+        }
     }
 
     private long getLastChangeVersion(String table, ReferenceSnapshot references) {
@@ -84,7 +110,7 @@ final class ResidualCache {
                 .orElseThrow();
     }
 
-    private static String computeDigest(List<List<byte[]>> inputs) {
+    static byte[] computeDigest(List<List<byte[]>> inputs) {
         try {
             MessageDigest digest = MessageDigest.getInstance("SHA-256");
             for (List<byte[]> chunks : inputs) {
@@ -94,7 +120,7 @@ final class ResidualCache {
                     digest.update(chunk);
                 }
             }
-            return HexFormat.of().formatHex(digest.digest());
+            return digest.digest();
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException(e);
         }

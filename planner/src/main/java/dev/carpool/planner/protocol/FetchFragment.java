@@ -10,8 +10,8 @@ public record FetchFragment(
         int fragmentIndex,
         int firstChunkIndex,
         @Nullable Partition partition) {
-    /** The {@code firstChunkIndex} that asks for the summary alone. */
-    public static final int NO_CHUNKS = Integer.MAX_VALUE;
+    /** The {@code firstChunkIndex} that asks for the summary, and for one digest of all chunks in their stead. */
+    public static final int DIGEST_ONLY = Integer.MAX_VALUE;
 
     /** The cells whose values in the columns {@code keyIndexes} hash to {@code index}, of {@code count} partitions. */
     public record Partition(List<Integer> keyIndexes, int index, int count) {}
