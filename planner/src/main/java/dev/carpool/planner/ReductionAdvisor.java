@@ -46,7 +46,7 @@ public final class ReductionAdvisor {
     /** A fragment of this size costs the hubs more to merge than a round does, even if they retain its cells. */
     private static final double LARGE_MERGE_BYTES = 8 << 20;
 
-    /** A site ranks its groups from its rows, not from its pre-aggregates, and takes about a second for this many. */
+    /** Where a site cannot rank its groups from its pre-aggregates, it takes about a second for this many rows. */
     private static final double MAX_RANKED_ROW_COUNT = 16e6;
 
     /** The least share of the unreduced transfer that a run is charged. A repeat costs at most a few small diffs. */
@@ -213,11 +213,19 @@ public final class ReductionAdvisor {
         int maxListSize = (int) Math.min(KeySet.MAX_SIZE, ownBytes / siteCount / 2 / LISTED_KEY_BYTES);
         boolean isTooSlow = savesBytes
                 && reduction.basis() instanceof Reduction.TopN
+                && !ranksPartialSums(reduction)
                 && estimateMaxRowCount(target, view) > MAX_RANKED_ROW_COUNT;
         return (savesBytes && !isTooSlow) || savesMerge
                 ? Optional.of(
                         new Choice(reduction, shape, maxListSize, Math.round(reducedBytes), Math.round(missingBytes)))
                 : Optional.empty();
+    }
+
+    private static boolean ranksPartialSums(Reduction reduction) {
+        return reduction.keyQuery().fragments().stream()
+                .allMatch(fragment -> fragment.definition().source() instanceof Source.Derived derived
+                        && derived.datedInput() != null
+                        && !derived.datedInput().summedColumns().isEmpty());
     }
 
     private static double sumBytes(List<Slice> slices, ToDoubleFunction<Slice> getBytes) {
