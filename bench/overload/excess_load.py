@@ -26,7 +26,9 @@ class Scenario:
         self.arguments = arguments
         tokens = cluster.add_analysts("heavy", "light", "raw")
         urls = [node["http_url"] for node in cluster.get_nodes("coordinator")]
-        statements = itertools.cycle(cluster.generate_distinct_queries(10_000, seed=1))
+        # The number keeps the compiler's and the hubs' result caches from serving a statement's repetitions.
+        texts = itertools.cycle(cluster.generate_distinct_queries(max(arguments.distinct_count, arguments.burst_size), seed=1))
+        statements = (f"SELECT {index}, t.* FROM ({sql}) t" for index, sql in enumerate(texts))
         self.heavy = UserClient(urls, tokens[0], statements)
         self.light = UserClient(urls, tokens[1], statements)
         self.raw = UserClient(urls, tokens[2], self.generate_raw_queries())
@@ -56,9 +58,9 @@ class Scenario:
         peak_per_s = await self.measure_peak()
         if "excess" in self.arguments.cases:
             await self.run_overload("excess", self.heavy, self.arguments.multiple * peak_per_s)
+            await self.measure_peak()
         if "raw" in self.arguments.cases:
             await self.run_overload("raw", self.raw, self.arguments.raw_rate)
-        await self.measure_peak()
 
     async def measure_peak(self) -> float:
         start = time.monotonic()
@@ -109,6 +111,7 @@ def main() -> None:
     add_cluster_arguments(parser)
     parser.add_argument("--cases", nargs="*", choices=["excess", "raw"], default=["excess", "raw"])
     parser.add_argument("--burst-size", type=int, default=2000)
+    parser.add_argument("--distinct-count", type=int, default=2000, help="the workload's statements, which repeat")
     parser.add_argument("--warm-up-seconds", type=int, default=180)
     parser.add_argument("--multiple", type=float, default=10, help="the offered load, in units of the warm goodput")
     parser.add_argument("--raw-rate", type=float, default=20, help="raw-row queries a second")

@@ -28,7 +28,8 @@ import java.util.OptionalLong;
 /** Compiles SQL into fragments and a residual query. Thread-safe. */
 public final class SqlCompiler {
     /** Bounds the cache by the characters of SQL in it, to which the size of a compiled query is proportional. */
-    private static final long MAX_CACHED_CHARACTERS = 32_000_000;
+    private static final long MAX_CACHED_CHARACTERS =
+            Math.min(32_000_000, Runtime.getRuntime().maxMemory() / 64);
 
     private final Catalog catalog;
     private final Cache<CacheKey, CompiledQuery> cache = Caffeine.newBuilder()

@@ -2,6 +2,7 @@ package dev.carpool.coordinator.log;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.github.benmanes.caffeine.cache.Interner;
 import dev.carpool.coordinator.schedule.QueryScheduler.QueryOutcome;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.query.ResultColumn;
@@ -21,6 +22,13 @@ public sealed interface Outcome {
     /** A complete answer. */
     record Succeeded(long completedAtMs, List<ResultColumn> columns, QueryOutcome answer) implements Outcome {
         private static final long MAX_FRESH_AGE_MS = 60_000;
+
+        /** The log retains an hour of outcomes, and most repeat the columns of another. */
+        private static final Interner<List<ResultColumn>> COLUMN_LISTS = Interner.newWeakInterner();
+
+        public Succeeded {
+            columns = COLUMN_LISTS.intern(List.copyOf(columns));
+        }
 
         public boolean isStale() {
             return answer.stalenessMs() > MAX_FRESH_AGE_MS;
