@@ -1,5 +1,6 @@
 package dev.carpool.gateway;
 
+import java.util.Set;
 import dev.carpool.coordinator.schedule.QueryScheduler;
 import dev.carpool.coordinator.schedule.ResultHandle;
 import dev.carpool.coordinator.schedule.ResultReader;
@@ -75,6 +76,11 @@ final class TestingScheduler implements ResultReader, AutoCloseable {
 
             @Override
             public void setRunningLimit(int queryCount) {}
+
+            @Override
+            public Set<String> getSaturatedUsers() {
+                return Set.of();
+            }
 
             @Override
             public int getBlockedQueryCount() {

@@ -35,7 +35,7 @@ final class AdmissionController {
      * The state of the cluster at one time.
      *
      * @param finishedCount the queries that have finished since the log began
-     * @param blockedCount the active queries that wait for an unreachable site, and so use no capacity
+     * @param blockedCount the active queries that wait for an unreachable site or for their own user's, and so use no capacity
      * @param activeQueryIds in ascending order
      */
     record Load(long timeNanos, long finishedCount, int blockedCount, List<Long> activeQueryIds) {}

@@ -1,5 +1,6 @@
 package dev.carpool.coordinator.query;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.carpool.coordinator.CoordinatorPeers;
 import dev.carpool.coordinator.log.Command;
 import dev.carpool.coordinator.log.Outcome;
@@ -25,6 +26,7 @@ import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -32,6 +34,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,6 +59,7 @@ public final class QueryService implements AutoCloseable {
     private final Duration maxClockSkew;
     private final long maxRetainedCount;
     private int blockedCount;
+    private volatile Set<String> saturatedUsers = Set.of();
 
     /** Starts running the log's queries whenever this node leads, on a scheduler from schedulerFactory for each term. */
     public QueryService(
@@ -217,7 +221,11 @@ public final class QueryService implements AutoCloseable {
                 request.timeoutMs());
         reserveSlots(submission);
         try {
-            join(compiler.compile(submission));
+            if (join(compiler.compile(submission)).returnsEveryRow() && saturatedUsers.contains(user.name())) {
+                Metrics.counter("carpool.queries.refused").increment();
+                throw new OverloadException(
+                        "User %s has too many unfinished queries that return many rows".formatted(user.name()), 10);
+            }
             join(log.append(new Command.Submit(submission)));
         } finally {
             admission.release(user.name(), submission.getSlotCount());
@@ -265,6 +273,10 @@ public final class QueryService implements AutoCloseable {
         try {
             blockedCount = reports.getReport(SchedulerReports.Topic.BLOCKED_QUERY_COUNT, 0)
                     .asInt();
+            saturatedUsers = reports.getReport(SchedulerReports.Topic.SATURATED_USERS, 0)
+                    .valueStream()
+                    .map(JsonNode::asText)
+                    .collect(Collectors.toSet());
         } catch (RuntimeException e) {
             LOG.trace("The leader did not report; keeping blocked_count={}", blockedCount, e);
         }

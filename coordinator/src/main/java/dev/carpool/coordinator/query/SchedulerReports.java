@@ -33,6 +33,7 @@ public final class SchedulerReports {
     /** The available reports. */
     public enum Topic {
         BLOCKED_QUERY_COUNT,
+        SATURATED_USERS,
         STATUS,
         /** Takes a query id, or 0 for all windows. */
         WINDOWS,
@@ -83,6 +84,7 @@ public final class SchedulerReports {
                 .orElseThrow(() -> new CarpoolException(ErrorCode.CANNOT_CONNECT_NOW, nodeName + " is not leading"));
         Optional<?> value = switch (request.topic()) {
             case BLOCKED_QUERY_COUNT -> Optional.of(scheduler.getBlockedQueryCount());
+            case SATURATED_USERS -> Optional.of(scheduler.getSaturatedUsers());
             case STATUS ->
                 Optional.of(Json.MAPPER
                         .<ObjectNode>valueToTree(scheduler.getStatus())

@@ -33,7 +33,7 @@ final class PendingQuery {
     @Nullable
     Failure lastFailure;
 
-    /** Whether the query waits for its lagging sites to reconnect. Any thread may read it. */
+    /** Whether the query waits for its lagging sites to reconnect, or for a slot. Any thread may read it. */
     volatile boolean isBlocked;
 
     /** The query to run once {@link #compiled} has found that its result is not too large. */

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Runs acknowledged queries for one leader term. Closing it abandons them; the next leader runs them again. */
@@ -20,8 +21,11 @@ public interface QueryScheduler extends AutoCloseable {
     /** Announces the queries of an earlier term. They have waited already, and their transfers may be running. */
     default void expectRecoveredQueries() {}
 
-    /** Returns the number of queries that wait for an unreachable site. */
+    /** Returns the number of queries that wait for an unreachable site, or behind their user's large results. */
     int getBlockedQueryCount();
+
+    /** Returns the users with too many queries that wait to return many rows. */
+    Set<String> getSaturatedUsers();
 
     /** Limits the distinct queries that run at once. The others wait, and start in turn by user. */
     void setRunningLimit(int queryCount);

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
@@ -77,6 +78,11 @@ final class QueryTracker {
             removeQuery(query);
         }));
         enqueue(query);
+    }
+
+    /** Any thread may call it. */
+    Set<String> getSaturatedUsers() {
+        return largeResultSlots.getSaturatedUsers();
     }
 
     int getRunningAttemptCount() {
@@ -283,8 +289,8 @@ final class QueryTracker {
     }
 
     private void enqueue(PendingQuery query) {
-        query.isBlocked = false;
-        if (!query.outcome.isDone() && (!query.needsLargeResultSlot || largeResultSlots.tryAcquire(query))) {
+        query.isBlocked = !query.outcome.isDone() && query.needsLargeResultSlot && !largeResultSlots.tryAcquire(query);
+        if (!query.outcome.isDone() && !query.isBlocked) {
             gatherer.add(query);
         }
     }

@@ -123,6 +123,11 @@ final class WindowScheduler implements QueryScheduler {
     }
 
     @Override
+    public Set<String> getSaturatedUsers() {
+        return tracker.getSaturatedUsers();
+    }
+
+    @Override
     public int getBlockedQueryCount() {
         return (int) pendingQueries.stream().filter(query -> query.isBlocked).count();
     }

@@ -167,15 +167,19 @@ class WindowSchedulerTest {
     @Test
     void runsAFewLargeResultsOfOneUserAtATime() {
         TestingSimulation limited = new TestingSimulation(1, 3, Map.of("result.max_mib", "0"));
-        List<Submission> submissions = IntStream.range(0, 9)
+        List<Submission> submissions = IntStream.range(0, 2 * LargeResultSlots.MAX_QUERIES_PER_USER)
                 .mapToObj(index -> TestingSimulation.createQuery("SELECT " + index, Sites.ALL, "a"))
                 .map(query -> new CompiledQuery(
                         query.fragments(), query.residualSql(), Map.of(), query.columns(), true, List.of(), null))
                 .map(query -> limited.submit(query, ExplainMode.NONE, 0))
                 .toList();
-        limited.runFor(SECOND.multipliedBy(10));
+        limited.runFor(SECOND.dividedBy(2));
+        assertThat(limited.scheduler.getSaturatedUsers()).hasSize(1);
+        assertThat(limited.scheduler.getBlockedQueryCount()).isGreaterThan(LargeResultSlots.MAX_QUERIES_PER_USER);
+        limited.runFor(SECOND.multipliedBy(30));
 
-        // One window counts the rows of all nine.
+        assertThat(limited.scheduler.getSaturatedUsers()).isEmpty();
+        // One window counts the rows of all queries.
         assertThat(limited.scheduler.getWindows(0))
                 .filteredOn(window -> window.queryCount() > LargeResultSlots.SLOTS_PER_USER)
                 .hasSize(1);
