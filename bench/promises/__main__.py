@@ -14,6 +14,7 @@ from check import History, find_violations, print_report
 from defects import check_defects
 from faults import FaultInjector, LocalCluster
 from load import Load, LoadOptions
+from queries import QUERY_MIXES
 from record import Recorder, read_record
 
 DEFAULT_LAUNCHER = Path(__file__).resolve().parents[2] / "bin/carpool"
@@ -27,7 +28,9 @@ def get_tuning(arguments: argparse.Namespace) -> dict[str, str]:
 
 def create_load(api: ClusterApi, recorder: Recorder, arguments: argparse.Namespace) -> Load:
     api.wait_until_healthy(list(api.roles))
-    options = LoadOptions(arguments.seed, arguments.seconds, arguments.scale, arguments.queries_per_second)
+    options = LoadOptions(
+        arguments.seed, arguments.seconds, arguments.scale, arguments.queries_per_second, arguments.query_mix
+    )
     return Load(api, recorder, options)
 
 
@@ -121,6 +124,7 @@ def create_parser() -> argparse.ArgumentParser:
     traffic.add_argument("--seed", type=int, default=1)
     traffic.add_argument("--seconds", type=float, default=600)
     traffic.add_argument("--queries-per-second", type=float, default=8, help="half of them arrive in bursts")
+    traffic.add_argument("--query-mix", choices=QUERY_MIXES, default="all")
 
     parser = argparse.ArgumentParser(prog="python3 bench/promises", description=__doc__)
     commands = parser.add_subparsers(required=True)

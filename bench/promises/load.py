@@ -30,6 +30,7 @@ class LoadOptions:
     seconds: float
     scale: int
     queries_per_second: float
+    query_mix: str
 
 
 class Load:
@@ -141,7 +142,7 @@ class Load:
             self._start_query(generator)
 
     def _start_query(self, generator: random.Random, min_version: int = 0) -> None:
-        sql = queries.create_query(generator)
+        sql = queries.create_query(generator, self._options.query_mix)
         if generator.random() < 0.06:
             sql = fast_paths.EXPLAIN_PREFIX + sql
         is_cancelled = generator.random() < 0.02

@@ -34,6 +34,7 @@ SOURCES: tuple[tuple[str, tuple[str, ...], tuple[str, ...]], ...] = (
     (ACCOUNT_JOIN, ("a.status",), ("a.balance < 0.00", "a.status = 'active'")),
     (f"LEFT {ACCOUNT_JOIN}", ("a.status",), ("a.balance IS NULL",)),
 )
+REFERENCE_SOURCES = tuple(source for source in SOURCES[3:] if ACCOUNT_JOIN not in source[0])
 KEYS = (
     "c.exchange_id",
     "c.call_date",
@@ -114,6 +115,16 @@ def create_rollup(generator: random.Random) -> str:
     where = f" WHERE {' AND '.join(conditions)}" if conditions else ""
     group_by = f" GROUP BY {', '.join(keys)}" if keys else ""
     return f"SELECT {', '.join(keys + measures)} FROM calls c {joins}{where}{group_by}"
+
+
+def create_additive_rollup(generator: random.Random) -> str:
+    """Few dimensions and many queries make the planner fetch wide aggregates, from which hubs derive coarser ones."""
+    joins, join_keys, join_conditions = generator.choice(REFERENCE_SOURCES)
+    key = generator.choice(("c.exchange_id", "c.call_date", "c.medium", "c.tariff_code", *join_keys * 3))
+    measures = generator.sample(("count(*)", "sum(c.seconds)", "sum(c.charge) AS total_money"), 2)
+    condition = generator.choice(("TRUE", "c.medium = 'voice'", "c.charge < 0.00", *join_conditions))
+    where = f"{condition} AND {draw_dates(generator)}"
+    return f"SELECT {key}, {', '.join(measures)} FROM calls c {joins} WHERE {where} GROUP BY 1"
 
 
 def create_top_n(generator: random.Random) -> str:
@@ -202,9 +213,22 @@ def create_other_query(generator: random.Random) -> str:
     )
 
 
-def create_query(generator: random.Random) -> str:
+QUERY_MIXES = {
+    "all": {
+        create_rollup: 9,
+        create_additive_rollup: 4,
+        create_top_n: 3,
+        create_semi_join: 3,
+        create_nested_aggregate: 3,
+        create_other_query: 2,
+    },
+    "additive": {create_additive_rollup: 1},
+}
+
+
+def create_query(generator: random.Random, query_mix: str) -> str:
     """Half of the queries come from a fixed set, like dashboards, and so read cached results."""
     if generator.random() < 0.5:
         generator = random.Random(model.draw_skewed(generator, 150))
-    factories = (create_rollup, create_top_n, create_semi_join, create_nested_aggregate, create_other_query)
-    return generator.choices(factories, (10, 3, 3, 3, 2))[0](generator)
+    weights = QUERY_MIXES[query_mix]
+    return generator.choices(list(weights), list(weights.values()))[0](generator)
