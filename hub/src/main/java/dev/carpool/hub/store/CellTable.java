@@ -77,7 +77,7 @@ final class CellTable {
                 }
             }
         }
-        decodings.forEach(SqlWorkers::await);
+        decodings.forEach(StoreWorkers::await);
     }
 
     /** Returns whether a segment is decoded, and is not merely a standby copy. */

@@ -66,7 +66,7 @@ final class FragmentReader {
                 }
             }
             try {
-                return SqlWorkers.await(result);
+                return StoreWorkers.await(result);
             } catch (CancellationException e) {
                 if (isCancelled.getAsBoolean()) {
                     throw e;
@@ -130,7 +130,7 @@ final class FragmentReader {
         int splitCount = store.settings.getSplitCount(rowCount, store.workers.getIdleCount());
         List<List<Segment>> groups = splitCount > 1 ? Segment.splitBySite(scan.segments(), splitCount) : List.of();
         if (groups.size() <= 1) {
-            return SqlWorkers.await(submit(rowCount, isCancelled, () -> cover.rollups.scan(scan)));
+            return StoreWorkers.await(submit(rowCount, isCancelled, () -> cover.rollups.scan(scan)));
         }
         List<CompletableFuture<List<byte[]>>> parts = groups.stream()
                 .map(group -> submit(
@@ -139,7 +139,7 @@ final class FragmentReader {
                         () -> cover.rollups.scan(scan.withSegments(scan.table(), group))))
                 .toList();
         // The segments stay pinned until every part has ended, even if one fails.
-        SqlWorkers.await(CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new)));
+        StoreWorkers.await(CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new)));
         List<byte[]> chunks =
                 parts.stream().flatMap(part -> part.join().stream()).toList();
         long cellCount = ChunkCodec.getRowCount(chunks);
@@ -156,7 +156,7 @@ final class FragmentReader {
             long inputRowCount,
             BooleanSupplier isCancelled,
             Supplier<List<ColumnBatch>> computation) {
-        return SqlWorkers.await(submit(inputRowCount + ChunkCodec.getRowCount(chunks), isCancelled, () -> {
+        return StoreWorkers.await(submit(inputRowCount + ChunkCodec.getRowCount(chunks), isCancelled, () -> {
             List<ColumnBatch> cells = computation.get();
             AggregateDefinition fragment = scan.rollup().target();
             if (cells.isEmpty()) {

@@ -35,6 +35,7 @@ public final class HubAggregateStore implements AggregateStore, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(HubAggregateStore.class);
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(5);
     private static final Duration DECODE_INTERVAL = Duration.ofSeconds(1);
+    private static final int STANDBY_PAGE_BYTES = 8 << 20;
 
     /** Copies leave this share of the budget to a hub's own reads, so that it does not copy what it has evicted. */
     private static final double RESERVED_BUDGET_SHARE = 0.2;
@@ -70,7 +71,7 @@ public final class HubAggregateStore implements AggregateStore, AutoCloseable {
         if (store.settings.isRetaining()) {
             schedule(maintenance::decodeCopies, () -> DECODE_INTERVAL, () -> true);
 
-            new StandbyService(store, registry).register(handlers.restrictTo(topology::isHub));
+            new StandbyService(store, registry, STANDBY_PAGE_BYTES).register(handlers.restrictTo(topology::isHub));
             topology.subscribe(current -> updateCopiers(findSharedSites(config.name(), current), peerHubs));
         }
         schedule(maintenance::run, () -> MAINTENANCE_INTERVAL, () -> true);
@@ -157,7 +158,7 @@ public final class HubAggregateStore implements AggregateStore, AutoCloseable {
     }
 
     private boolean hasBudgetForCopies() {
-        return maintenance.getHeldBytes() < (1 - RESERVED_BUDGET_SHARE) * store.settings.budgetBytes();
+        return maintenance.getUsedShare() < 1 - RESERVED_BUDGET_SHARE;
     }
 
     private void copyFromPeers(AggregateDefinition definition) {

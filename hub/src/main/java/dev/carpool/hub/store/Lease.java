@@ -250,7 +250,7 @@ final class Lease implements AggregateStore.CoverLease {
                 throw createClosedException();
             }
         }
-        return SqlWorkers.await(future);
+        return StoreWorkers.await(future);
     }
 
     private synchronized <T> CompletableFuture<T> startTask(Supplier<T> task) {

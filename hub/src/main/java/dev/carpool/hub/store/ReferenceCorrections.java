@@ -92,7 +92,7 @@ final class ReferenceCorrections {
         }
         if (version != 0) {
             try {
-                return scan.withReferences(version, SqlWorkers.await(store.references.open(version)));
+                return scan.withReferences(version, StoreWorkers.await(store.references.open(version)));
             } catch (CarpoolException e) {
                 if (e.getCode() != ErrorCode.SNAPSHOT_TOO_OLD) {
                     throw e;

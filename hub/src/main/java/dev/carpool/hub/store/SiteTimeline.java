@@ -183,7 +183,7 @@ final class SiteTimeline {
     private Confirmation advance(CompletableFuture<Confirmation> previous, long version, List<Long> queryIds) {
         if (!previous.isDone()) {
             try {
-                SqlWorkers.await(previous);
+                StoreWorkers.await(previous);
             } catch (CarpoolException e) {
                 // Otherwise queued advances would each wait for the same unreachable site in turn.
                 if (e.getCode() == ErrorCode.CONNECTION_FAILURE
@@ -202,7 +202,7 @@ final class SiteTimeline {
         Map<String, List<String>> columns = getSubscribedColumns();
         SiteAdvance advance;
         try {
-            advance = SqlWorkers.await(gateway.advance(siteId, fromVersion, version, columns, queryIds));
+            advance = StoreWorkers.await(gateway.advance(siteId, fromVersion, version, columns, queryIds));
         } catch (CarpoolException e) {
             if (e.getCode() != ErrorCode.SNAPSHOT_TOO_OLD) {
                 throw e;
@@ -229,7 +229,7 @@ final class SiteTimeline {
     private Confirmation close(long version, List<Long> queryIds) {
         try {
             return addConfirmation(
-                    version, SqlWorkers.await(gateway.advance(siteId, version, version, Map.of(), queryIds)));
+                    version, StoreWorkers.await(gateway.advance(siteId, version, version, Map.of(), queryIds)));
         } catch (CarpoolException e) {
             synchronized (this) {
                 if (e.getCode() != ErrorCode.CONNECTION_FAILURE || !isConfirmable(version)) {

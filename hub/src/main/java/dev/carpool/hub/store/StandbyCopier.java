@@ -75,7 +75,7 @@ final class StandbyCopier {
                         siteId -> siteId, siteId -> store.getTimeline(siteId).getHeadVersion()));
         long requestedAtNanos = System.nanoTime();
         try {
-            OfferList list = SqlWorkers.await(
+            OfferList list = StoreWorkers.await(
                     peer.get().call(StandbyProtocol.LIST_OFFERS, new OfferRequest(cursor, headVersions), LIST_TIMEOUT));
             list.timelines().forEach(offer -> store.getTimeline(offer.siteId()).adoptOffer(offer, requestedAtNanos));
             for (AggregateOffer aggregate : list.aggregates()) {
@@ -220,7 +220,7 @@ final class StandbyCopier {
         while (!remaining.isEmpty()) {
             CellRequest request = new CellRequest(
                     table.definition, remaining.stream().map(Segment::globalId).toList(), chunks.size());
-            for (List<byte[]> added : SqlWorkers.await(
+            for (List<byte[]> added : StoreWorkers.await(
                             peer.get().call(StandbyProtocol.READ_CELLS, request, PAGE_TIMEOUT))
                     .chunksBySegment()) {
                 added.forEach(ChunkCodec::verifyChecksum);

@@ -20,13 +20,14 @@ import java.util.concurrent.ThreadLocalRandom;
 
 /** Serves this hub's partitions to the {@link StandbyCopier} of another hub. */
 final class StandbyService {
-    private static final int PAGE_BYTES = 8 << 20;
-
     private final long epoch = ThreadLocalRandom.current().nextLong();
     private final StoreContext store;
     private final AggregateRegistry registry;
+    private final int pageBytes;
 
-    StandbyService(StoreContext store, AggregateRegistry registry) {
+    /** A page of cells ends with the chunk that reaches {@code pageBytes}. */
+    StandbyService(StoreContext store, AggregateRegistry registry, int pageBytes) {
+        this.pageBytes = pageBytes;
         this.store = store;
         this.registry = registry;
     }
@@ -84,7 +85,7 @@ final class StandbyService {
             pin.segments.forEach(segment -> segments.put(segment.globalId(), segment));
             List<List<byte[]>> page = new ArrayList<>();
             long byteCount = 0;
-            for (int index = 0; index < request.globalIds().size() && byteCount < PAGE_BYTES; index++) {
+            for (int index = 0; index < request.globalIds().size() && byteCount < pageBytes; index++) {
                 Segment segment = segments.get(request.globalIds().get(index));
                 if (segment == null) {
                     throw new CarpoolException(
@@ -95,7 +96,7 @@ final class StandbyService {
                 List<StoredBlock> blocks = handle.getAggregate().table.getBlocks(segment);
                 List<byte[]> chunks = new ArrayList<>();
                 for (int block = index == 0 ? request.skippedChunkCount() : 0;
-                        block < blocks.size() && byteCount < PAGE_BYTES;
+                        block < blocks.size() && byteCount < pageBytes;
                         block++) {
                     chunks.add(blocks.get(block).toChunk(store.workers));
                     byteCount += chunks.getLast().length;

@@ -24,7 +24,7 @@ final class StoreContext implements AutoCloseable {
     final Database database;
     final SiteGateway gateway;
     final ReferenceStore references;
-    final SqlWorkers workers;
+    final StoreWorkers workers;
     final BlockMemory memory;
     final ColumnAggregator aggregator;
     final PatchedCells patchedCells;
@@ -57,7 +57,7 @@ final class StoreContext implements AutoCloseable {
         this.aggregator = new ColumnAggregator(
                 database, catalog, settings.fragmentCacheBytes() / 2, settings.getMaxAggregationBytes());
         this.patchedCells = new PatchedCells(this);
-        this.workers = new SqlWorkers(settings.workerCount());
+        this.workers = new StoreWorkers(settings.workerCount());
     }
 
     SiteTimeline getTimeline(int siteId) {

@@ -32,6 +32,7 @@ final class StoreMaintenance {
     private final StoreContext store;
     private final AggregateRegistry registry;
     private volatile long heldBytes;
+    private volatile double usedShare;
 
     /** {@code unspillableBytes} is the part of {@code heldBytes} that must stay on the heap. */
     private record Usage(Entry entry, long heldBytes, long unspillableBytes, double savedBytes) {}
@@ -44,6 +45,11 @@ final class StoreMaintenance {
     /** Returns the estimated size of the store after the last pass. */
     long getHeldBytes() {
         return heldBytes;
+    }
+
+    /** Returns how much was in use after the last pass of the nearer of the two limits that cause evictions. */
+    double getUsedShare() {
+        return usedShare;
     }
 
     /** Runs one pass, and blocks until it ends. Reads continue meanwhile. */
@@ -78,7 +84,7 @@ final class StoreMaintenance {
                 if (2 * store.workers.getIdleCount() <= store.settings.workerCount()) {
                     return;
                 }
-                SqlWorkers.await(block.startDecoding(store.workers));
+                StoreWorkers.await(block.startDecoding(store.workers));
             }
         }
     }
@@ -215,6 +221,9 @@ final class StoreMaintenance {
             }
         }
         heldBytes = totalBytes;
+        usedShare = Math.max(
+                (double) totalBytes / Math.max(1, store.settings.budgetBytes()),
+                (double) unspillableBytes / Math.max(1, store.memory.getUnspillableLimit()));
     }
 
     private boolean trySpill() {

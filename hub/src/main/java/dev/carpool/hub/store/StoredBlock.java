@@ -78,7 +78,7 @@ final class StoredBlock {
     }
 
     /** Starts to decode the chunk on a worker, unless that has started. A failure to allocate memory is not final. */
-    CompletableFuture<?> startDecoding(SqlWorkers workers) {
+    CompletableFuture<?> startDecoding(StoreWorkers workers) {
         synchronized (decodingLock) {
             if (decoding == null || decoding.isCompletedExceptionally()) {
                 // Many reads can wait for one chunk, so it goes ahead of roll-ups of the same size.
@@ -89,7 +89,7 @@ final class StoredBlock {
     }
 
     /** Returns the rows as a chunk, which is the one that arrived if that is still held. */
-    byte[] toChunk(SqlWorkers workers) {
+    byte[] toChunk(StoreWorkers workers) {
         byte[] original = chunk;
         return original != null
                 ? original
@@ -122,7 +122,7 @@ final class StoredBlock {
 
     /** Returns the bytes that cannot move to disk. */
     long getUnspillableBytes() {
-        return getByteCount() - (blockBytes < MIN_SPILLED_BYTES ? 0 : blockBytes);
+        return blockBytes < MIN_SPILLED_BYTES ? getByteCount() : 0;
     }
 
     /** Estimates the rows with one of the dates, as if they were spread evenly between the first and the last. */

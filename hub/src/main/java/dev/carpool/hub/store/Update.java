@@ -53,6 +53,6 @@ final class Update {
                 throw new CancellationException("No reader is left for the transfer: siteId=" + partition.siteId);
             }
         }
-        return SqlWorkers.await(future);
+        return StoreWorkers.await(future);
     }
 }

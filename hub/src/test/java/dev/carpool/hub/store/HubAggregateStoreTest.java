@@ -136,7 +136,7 @@ class HubAggregateStoreTest {
             read = lease.read(slice);
             hub.gateway.firstFetch.join();
         }
-        assertThatThrownBy(() -> SqlWorkers.await(read))
+        assertThatThrownBy(() -> StoreWorkers.await(read))
                 .isInstanceOfSatisfying(
                         CarpoolException.class,
                         error -> assertThat(error.getCode()).isEqualTo(ErrorCode.QUERY_CANCELED));
@@ -262,7 +262,7 @@ class HubAggregateStoreTest {
         }
         try (CoverLease lease = hub.acquire(FINE_SLICE, sources.getVersion())) {
             ColumnBatch cells = ChunkCodec.decode(
-                    SqlWorkers.await(lease.read(total)).chunks().getFirst());
+                    StoreWorkers.await(lease.read(total)).chunks().getFirst());
             assertThat(cells.rowCount()).isOne();
             assertThat(ColumnBatches.getText(cells.columns().getLast(), 0)).isEqualTo("27000000000000000000");
         }

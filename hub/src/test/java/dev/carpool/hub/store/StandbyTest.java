@@ -29,7 +29,10 @@ class StandbyTest {
             .map(definition -> new Slice(definition, SITES, IntRanges.ALL))
             .toList();
 
-    private final TestingSources sources = new TestingSources(1, SITES, 100);
+    /** Less than a chunk, so that a segment spans several pages. */
+    private static final int PAGE_BYTES = 150;
+
+    private final TestingSources sources = new TestingSources(1, SITES, 420);
 
     @TempDir
     private Path directory;
@@ -155,7 +158,7 @@ class StandbyTest {
                 .issue("hub-1", List.of("127.0.0.1"), directory.resolve("tls"));
         RpcOptions options = RpcOptions.of("hub-1", tls);
         RpcHandlers handlers = new RpcHandlers();
-        new StandbyService(from.context, from.store.getRegistry()).register(handlers);
+        new StandbyService(from.context, from.store.getRegistry(), PAGE_BYTES).register(handlers);
         try (RpcServer server = RpcServer.start("127.0.0.1", 0, options, handlers);
                 RpcClient client = RpcClient.start(
                         new NodeAddress("hub-1", "127.0.0.1", server.getPort(), 0, "north"),

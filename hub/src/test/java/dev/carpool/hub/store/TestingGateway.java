@@ -29,6 +29,8 @@ import java.util.stream.Stream;
 
 /** Serves {@link TestingSources} as sites and reference tables, and records the requests. */
 final class TestingGateway implements SiteGateway, ReferenceStore {
+    private static final int CHUNK_ROWS = 350;
+
     final List<Fetch> fetches = new CopyOnWriteArrayList<>();
     final List<Map<String, List<String>>> advances = new CopyOnWriteArrayList<>();
     final Map<Integer, CompletableFuture<Boolean>> transferGates = new ConcurrentHashMap<>();
@@ -162,6 +164,11 @@ final class TestingGateway implements SiteGateway, ReferenceStore {
     }
 
     private static List<byte[]> encode(List<List<Long>> rows) {
+        if (rows.size() > CHUNK_ROWS) {
+            return Stream.of(rows.subList(0, CHUNK_ROWS), rows.subList(CHUNK_ROWS, rows.size()))
+                    .flatMap(part -> encode(part).stream())
+                    .toList();
+        }
         if (rows.isEmpty()) {
             return List.of();
         }

@@ -62,7 +62,7 @@ final class TestingHub implements AutoCloseable {
     }
 
     FragmentCells verifyCells(CompletableFuture<FragmentCells> read, Slice fragment, long version) {
-        FragmentCells result = SqlWorkers.await(read.orTimeout(60, TimeUnit.SECONDS));
+        FragmentCells result = StoreWorkers.await(read.orTimeout(60, TimeUnit.SECONDS));
         Map<List<Long>, List<Long>> cells = new HashMap<>();
         int keyCount = fragment.definition().keys().size();
         for (byte[] chunk : result.chunks()) {

@@ -18,14 +18,14 @@ import java.util.function.Supplier;
  * a delay that grows with its cost, so expensive work cannot starve. Each queued task has a blocked caller, so
  * admission bounds the queue.
  */
-final class SqlWorkers implements AutoCloseable {
+final class StoreWorkers implements AutoCloseable {
     private static final long DELAY_NANOS_PER_ROW = 500;
     private static final long MAX_DELAY_NANOS = Duration.ofSeconds(60).toNanos();
 
     private final long startNanos = System.nanoTime();
     private final ThreadPoolExecutor executor;
 
-    SqlWorkers(int workerCount) {
+    StoreWorkers(int workerCount) {
         executor = new ThreadPoolExecutor(
                 workerCount,
                 workerCount,
