@@ -43,7 +43,7 @@ million rows ran 327 scans in 19.5 s:
 That bounds the gain at 17%, before the cost of building the shared aggregates. Equal requests do share one computation.
 The balance changes on a site of billions of rows, where the fixed cost is negligible; that case is not measured.
 
-## Shared scans: built
+## Shared scans in DuckDB: built, then replaced
 
 That judgement was wrong for the generator's data. The planner merges requests only where that saves bytes, so a cold
 burst of 2,000 sent a store 976 scans, 972 of them at one version. They read 35,422 days in all, or 88 times the table.
@@ -79,3 +79,73 @@ that. A higher `BUILD_COST_IN_SCANS`, or integer codes for looked-up keys (19 ns
 
 What remains at a site: about 11 s of JIT compilation in a fresh JVM, the fixed cost of 1,500 statements, distinct
 counts, and scans by product, whose aggregate would be too large.
+
+## Shared passes in Java, and pre-aggregates
+
+All runs below had one hub, and each store pinned to one core of a machine at a load average of 70 to 210, which
+inflates CPU time too. They are single runs unless they list several. The burst is
+`replay --templates standard --seed 3 --workload cold-burst`; the planner changed between them.
+
+**Problem.** A burst sent a store of 10 million rows 1,348 scans of 158 shapes, and took 35 s in its scan threads (43 s
+at the other store, of 17 million). A site of 2 billion rows cannot read its rows for a burst at all.
+
+**Choice.** Pre-aggregates over base columns only, since lookups on their keys cost the engine one array access, and
+reference changes then need no maintenance. Exactness under commits comes from the store's history: cells at the stored
+version plus the signed difference. The schema declares no foreign keys, so dimensions come from names and statistics.
+Keys for the hour, the signs and NULL-ness cover the predicates that would otherwise need a query to be seen first.
+
+Scan threads of the store of 17 million rows, each step added to the ones before:
+
+| Step | CPU | What the profile showed next |
+| --- | --- | --- |
+| Shared DuckDB tables | 42.7 s | The fixed cost of statements, joins |
+| Pre-aggregates, streamed through the engine once for each batch | 25.9 s, 26.8 s | 10 s of streaming and packing, 7 s of sorting and encoding, 1.8 s of dependency checks; aggregation only 4.5 s |
+| Proven dependencies, bitmaps for distinct values, blocks cached on the heap, bulk vector reads, the new codec | 19.2 s | Customers' rows, encoding |
+
+Wrong guesses:
+
+- *One pass serves a burst.* It arrives in several windows and up to three versions, so the cells by product were streamed
+  eight times. Hence the block cache.
+- *The heap can hold that cache.* Not at a store of 40 million rows, where streaming was again most of the time. The blocks
+  are now in a file, which also keeps an idle site small.
+- *Buffer 64 MB of blocks, so that dictionaries stop growing.* The blocks outlived the young generation. In a mixed workload
+  at a store of 100 million rows, the collector took 7.9 s with the buffer and 1.5 s without.
+- *A hierarchy of intermediate aggregates within a pass is needed.* Aggregation was a fifth of the time. It was not built.
+- *Compiler directives that keep C2 to the engine and codec halve the JIT's time.* It stayed at 7.4 s against 7.6 s.
+
+The first round of a top-N query is a site-local subquery, and bypassed all this: 14.7 s of 32.9 s in a burst at the store
+of 100 million rows. With partial sums from a pre-aggregate, all SQL scans together took 3.4 s.
+
+Pre-aggregates are not free. CPU or wall time of the build, after the import:
+
+| Rows | Cells | Time |
+| --- | --- | --- |
+| 17 million | 6.4 million in 7 | 15 s |
+| 100 million | 61 million in 7 | 138 s |
+| 2 billion | 617 million in 6 | 24 minutes on 2 cores |
+
+## Diffs under a compressed clock
+
+`replay --templates standard --seed 3 --duration 1200 --speed 20` with `snapshot.interval_ms=500`, the second of two equal
+replays, at the store of 17 million rows.
+
+Batching diffs by their two versions cut a repeated burst from 3.6 s of diffs to 1.2 s, but did little here: each dashboard
+has its own earlier version. The diff thread took 98.5 s, and the p99 was 60 s.
+
+| Cost | CPU | Change |
+| --- | --- | --- |
+| Scanning all dates twice, for the rows of a moved product or a changed receipt | 52 s | Both versions from a cached pre-aggregate; receipts only on the changed dates |
+| Evaluating each lookup again at the earlier version | 16 s | Remember when each column was constant |
+| Site-local subqueries | 12 s | Only the changed dates |
+| Finding the changed dates of each pair of versions | 7 s | Compose them from the advances |
+
+With all four, the diff thread took 18.6 s and the p99 was 6.2 s. They were not measured one by one. The slower run lasted
+longer, and so had twice the commits.
+
+## Starvation
+
+Some queries timed out while later ones finished. The site's queue was the suspect, but its delay is bounded. The cause was at
+the hub: a partition had one update in flight, and when that ended, the readers of all other versions raced to start the
+next. With a round trip longer than the snapshot interval, most lost every time. Maintenance also kept only 32 revisions,
+so it could drop one that a read needed while it waited for another site. This was found by reading, and
+`HubAggregateStoreTest` holds both cases. Versions now update a partition at once, and their diffs may overlap.

@@ -135,12 +135,28 @@ public final class ChunkIo {
     public static long exportBatches(
             Connection connection, String selectSql, List<SqlType> types, Consumer<ColumnBatch> consumer)
             throws SQLException {
+        return exportBatches(connection, selectSql, types, CHUNK_ROWS, consumer);
+    }
+
+    /** Like the other method, with batches of about {@code batchRowCount} rows. */
+    public static long exportBatches(
+            Connection connection,
+            String selectSql,
+            List<SqlType> types,
+            int batchRowCount,
+            Consumer<ColumnBatch> consumer)
+            throws SQLException {
         return Database.callInTransaction(
-                connection.unwrap(DuckDBConnection.class), _ -> readBatches(connection, selectSql, types, consumer));
+                connection.unwrap(DuckDBConnection.class),
+                _ -> readBatches(connection, selectSql, types, batchRowCount, consumer));
     }
 
     private static long readBatches(
-            Connection connection, String selectSql, List<SqlType> types, Consumer<ColumnBatch> consumer)
+            Connection connection,
+            String selectSql,
+            List<SqlType> types,
+            int batchRowCount,
+            Consumer<ColumnBatch> consumer)
             throws SQLException {
         List<VectorLayout> layouts = types.stream().map(VectorLayout::of).toList();
         String sql = IntStream.range(0, layouts.size())
@@ -157,7 +173,7 @@ public final class ChunkIo {
                 isFull = false;
                 while (!isFull && result.nextChunk()) {
                     rowCount += appendVectors(result.chunk(), builders);
-                    isFull = rowCount >= CHUNK_ROWS
+                    isFull = rowCount >= batchRowCount
                             || builders.stream()
                                             .mapToLong(VectorBuilder::getTextLength)
                                             .sum()

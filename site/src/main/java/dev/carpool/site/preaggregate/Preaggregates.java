@@ -79,6 +79,16 @@ public final class Preaggregates {
             return tables.findDifferenceSql(state, reader, storedVersion, version, dates);
         }
 
+        /** Returns the latest part of the table's dates, and all later ones. */
+        public IntRanges getRecentDates(double share) {
+            return findStatistics(state.getTable())
+                    .map(TableStatistics::dates)
+                    .filter(dates -> !dates.isEmpty())
+                    .map(dates -> IntRanges.range(
+                            dates.getEnd(0) - (int) Math.ceil(share * (double) dates.getSize()), Integer.MAX_VALUE))
+                    .orElse(IntRanges.EMPTY);
+        }
+
         public long getId() {
             return state.id();
         }

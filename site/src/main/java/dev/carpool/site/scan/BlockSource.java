@@ -8,7 +8,10 @@ import dev.carpool.storage.columnar.ColumnBlock;
 import io.micrometer.core.instrument.Metrics;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,6 +24,28 @@ import org.slf4j.LoggerFactory;
 record BlockSource(int siteId, RowProjection projection, BlockLayout layout, Runnable onGrowth) {
     private static final Logger LOG = LoggerFactory.getLogger(BlockSource.class);
 
+    /** The vectors of such a batch stay in the CPU cache, and are garbage before a small young generation fills. */
+    private static final int BLOCK_ROWS = 16_384;
+
+    private static final int HELD_BLOCK_COUNT = 48;
+
+    /**
+     * Holds back the first blocks, which add most values to new dictionaries. Each growth of a dictionary between two
+     * scans costs a statement for each lookup.
+     */
+    void streamAhead(Connection connection, String relationSql, Consumer<ColumnBlock> output) {
+        List<ColumnBlock> firstBlocks = new ArrayList<>();
+        AtomicInteger blockCount = new AtomicInteger();
+        streamBlocks(connection, relationSql, block -> {
+            firstBlocks.add(block);
+            if (blockCount.incrementAndGet() >= HELD_BLOCK_COUNT) {
+                firstBlocks.forEach(output);
+                firstBlocks.clear();
+            }
+        });
+        firstBlocks.forEach(output);
+    }
+
     void streamBlocks(Connection connection, String relationSql, Consumer<ColumnBlock> output) {
         Collection<Column> columns = projection.getColumnsByExpression().values();
         try {
@@ -28,6 +53,7 @@ record BlockSource(int siteId, RowProjection projection, BlockLayout layout, Run
                     connection,
                     projection.getSelectSql(relationSql),
                     columns.stream().map(Column::type).toList(),
+                    BLOCK_ROWS,
                     batch -> output.accept(layout.createBlock(siteId, batch)));
             Metrics.counter("carpool.site.scan.streamed.rows").increment((double) rowCount);
             LOG.debug("Streamed row_count={}: {}", rowCount, columns);

@@ -40,6 +40,7 @@ import org.slf4j.LoggerFactory;
 /** Streams a relation out of DuckDB once, through the aggregations of many targets. It is thread-safe. */
 final class SharedPasses {
     private static final Logger LOG = LoggerFactory.getLogger(SharedPasses.class);
+    private static final double PRELOADED_SHARE = 0.1;
 
     private final Database database;
     private final Catalog catalog;
@@ -105,7 +106,7 @@ final class SharedPasses {
                 source,
                 targets,
                 (dates, output) ->
-                        source.streamBlocks(connection, relation.relationSql().apply(dates), output));
+                        source.streamAhead(connection, relation.relationSql().apply(dates), output));
     }
 
     /** Like the other method, over the cells of a pre-aggregate. */
@@ -119,9 +120,10 @@ final class SharedPasses {
         return blockCache.canHold(cells, dates);
     }
 
-    /** Loads a whole pre-aggregate into the block cache, if it fits. */
+    /** Loads a pre-aggregate into the block cache, or if it does not fit, the recent dates that most scans read. */
     void preload(Connection connection, OpenCells cells) {
-        getCacheEntry(cells).load(connection, cells, IntRanges.ALL);
+        IntRanges dates = isCacheable(cells, IntRanges.ALL) ? IntRanges.ALL : cells.getRecentDates(PRELOADED_SHARE);
+        getCacheEntry(cells).load(connection, cells, dates);
     }
 
     private BlockCache.Entry getCacheEntry(OpenCells cells) {
