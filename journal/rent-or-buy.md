@@ -137,3 +137,7 @@ The third hour's 1.48 MB are 0.76 of new cells in 415 transfers, 0.19 in 2,671 d
 and 0.32 of change log and the replies' framing. Under the first rule, one hour had 7,498 diffs, mostly of a dashboard's own
 aggregate after a product had moved. A fragment now prefers a dated aggregate, whose diffs serve all of its readers; the
 same hour then had 1,587.
+
+The drifting hour, with the final bounds, cost 13.6 MB against 31.5 ± 1.8 for `none`: 2.3x, where the target is 3x. That run had a
+backlog, 13 stale answers, and a moment at which the machine's disk was full. The simulation predicts 6.3x for this seed on 8
+stores, but it runs no key queries, which make `none` cheaper too. Whether they explain the difference was not measured.
