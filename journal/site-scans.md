@@ -105,7 +105,7 @@ Scan threads of the store of 17 million rows, each step added to the ones before
 Wrong guesses:
 
 - *One pass serves a burst.* It arrives in several windows and up to three versions, so the cells by product were streamed
-  eight times. Hence the block cache.
+  six times. Hence the block cache.
 - *The heap can hold that cache.* Not at a store of 40 million rows, where streaming was again most of the time. The blocks
   are now in a file, which also keeps an idle site small.
 - *Buffer 64 MB of blocks, so that dictionaries stop growing.* The blocks outlived the young generation. In a mixed workload
@@ -116,7 +116,7 @@ Wrong guesses:
 The first round of a top-N query is a site-local subquery, and bypassed all this: 14.7 s of 32.9 s in a burst at the store
 of 100 million rows. With partial sums from a pre-aggregate, all SQL scans together took 3.4 s.
 
-Pre-aggregates are not free. CPU or wall time of the build, after the import:
+Pre-aggregates are not free. Wall time of the build, after the import:
 
 | Rows | Cells | Time |
 | --- | --- | --- |
