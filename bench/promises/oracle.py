@@ -51,7 +51,7 @@ class Oracle:
         self._database = sqlite3.connect(":memory:")
         self._database.executescript(
             model.SCHEMA + "PRAGMA case_sensitive_like = ON; CREATE INDEX by_handover ON events (handover_id);"
-            " CREATE INDEX by_subscriber ON calls (subscriber_id);"
+            " CREATE INDEX by_subscriber ON calls (subscriber_id); CREATE INDEX by_session ON calls (session_id);"
         )
         aggregates: dict[str, Any] = {"sum_exactly": ExactSum, "lower_median": LowerMedian}
         for name, aggregate in aggregates.items():

@@ -162,6 +162,9 @@ def create_semi_join(generator: random.Random) -> str:
             f" WHERE c.subscriber_id = a.subscriber_id AND {dates}) FROM accounts a WHERE {debtors}",
             "SELECT c.medium, count(*), sum(d.seconds) FROM calls d JOIN calls c"
             f" ON c.subscriber_id = d.subscriber_id AND c.call_date = d.call_date WHERE {rare} GROUP BY 1",
+            f"{select} JOIN calls d ON d.session_id = c.session_id WHERE {rare} GROUP BY 1",
+            "SELECT d.call_date, count(*), count(c.leg), sum(c.seconds) FROM calls d LEFT JOIN calls c"
+            f" ON c.session_id = d.session_id AND c.charge < 0.00 WHERE {rare} GROUP BY 1",
             f"SELECT a.status, count(*) FROM accounts a WHERE {debtors}"
             f" AND a.subscriber_id NOT IN (SELECT d.subscriber_id FROM calls d WHERE {rare}) GROUP BY 1",
             f"SELECT a.status, count(*) FROM accounts a WHERE {debtors} AND NOT EXISTS"
