@@ -110,6 +110,8 @@ Wrong guesses:
   are now in a file, which also keeps an idle site small.
 - *Buffer 64 MB of blocks, so that dictionaries stop growing.* The blocks outlived the young generation. In a mixed workload
   at a store of 100 million rows, the collector took 7.9 s with the buffer and 1.5 s without.
+- *`lag(...) OVER ()` streams, so it can prove a dependency on sorted rows.* Over the union of a snapshot, `EXPLAIN` shows a blocking
+  window. At 2 billion rows its spill filled the disk three times. It streams over a single table.
 - *A hierarchy of intermediate aggregates within a pass is needed.* Aggregation was a fifth of the time. It was not built.
 - *Compiler directives that keep C2 to the engine and codec halve the JIT's time.* It stayed at 7.4 s against 7.6 s.
 
