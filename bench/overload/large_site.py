@@ -10,9 +10,15 @@ import sys
 import time
 from pathlib import Path
 
-from local_cluster import LocalCluster, add_cluster_arguments, print_figures
+from local_cluster import LocalCluster, add_cluster_arguments, print_figures, wait_until
 
 SITE = "site-1"
+
+
+def is_site_idle(cluster: LocalCluster) -> bool:
+    cpu_before_s = cluster.get_cpu_seconds(SITE)
+    time.sleep(5)
+    return cluster.get_cpu_seconds(SITE) - cpu_before_s < 0.2
 
 
 def write_rollup_trace(cluster: LocalCluster, burst_size: int, seed: int) -> Path:
@@ -63,6 +69,8 @@ def main() -> int:
         cluster.kill(*(name for name in cluster.get_names() if name != SITE))
         cluster.cpus = other_cpus
         cluster.run_command("up")
+        # A site that has commits is healthy before it has loaded its pre-aggregates.
+        wait_until(lambda: is_site_idle(cluster), f"{SITE} to become idle", timeout_s=3600)
         return 0 if replay_burst(cluster, arguments, arguments.seed) else 1
 
 

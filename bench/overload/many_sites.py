@@ -34,6 +34,7 @@ def measure_memory(cluster: LocalCluster) -> dict[str, int]:
     return {
         "site_rss_mib": sum(cluster.get_memory_mib(site["name"]) for site in sites) // len(sites),
         "total_pss_mib": total_kib >> 10,
+        "threads": sum(len(os.listdir(f"/proc/{node['pid']}/task")) for node in cluster.get_nodes()),
     }
 
 

@@ -82,6 +82,9 @@ public final class SiteNode implements Node {
         Database database = register(Database.open(getDatabaseOptions(config)));
         // Otherwise DuckDB returns freed memory only during later allocations, of which an idle site has none.
         database.execute("SET allocator_background_threads = true");
+        // A statement that spills past this fails alone. A full disk would stop the site.
+        database.execute("SET max_temp_directory_size = '%dMiB'"
+                .formatted(Math.max(64, config.dataDirectory().toFile().getUsableSpace() >> 21)));
         database.run(PostgresFunctions::install);
         SiteSource source = register(config.settings()
                 .find("source." + config.siteId())

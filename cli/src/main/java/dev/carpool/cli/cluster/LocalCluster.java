@@ -5,6 +5,7 @@ import dev.carpool.cli.cluster.ProgressWait.Pending;
 import dev.carpool.cli.wan.LinkProfile;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.config.Role;
 import dev.carpool.core.config.SiteLink;
 import dev.carpool.site.postgres.PostgresSource;
 import dev.carpool.site.preaggregate.PreaggregateMaintenance;
@@ -238,10 +239,12 @@ public final class LocalCluster {
     }
 
     private ProcessHandle launch(Node node, List<String> wrapper) throws IOException {
-        // The user's options come last, so they override the limit.
-        String variable = "CARPOOL_JAVA_OPTIONS=-Xmx%dm %s %s"
+        ClusterFile clusterFile = readClusterFile();
+        // The user's options come last, so they override the limits.
+        String variable = "CARPOOL_JAVA_OPTIONS=-Xmx%dm -XX:ActiveProcessorCount=%d %s %s"
                 .formatted(
-                        HeapLimits.computeHeapMib(readClusterFile(), node),
+                        HeapLimits.computeHeapMib(clusterFile, node),
+                        computeProcessorCount(clusterFile, node),
                         javaOptions.apply(node),
                         System.getenv().getOrDefault("CARPOOL_JAVA_OPTIONS", ""));
         Process process = Processes.start(
@@ -250,6 +253,14 @@ public final class LocalCluster {
                 getLogFile(node));
         directory.updateClusterFile(cluster -> cluster.withPids(Map.of(node.name(), process.pid())));
         return process.toHandle();
+    }
+
+    /** A JVM sizes its thread pools by this count, and hundreds of sites would exhaust the machine's process ids. */
+    private static int computeProcessorCount(ClusterFile cluster, Node node) {
+        int coreCount = Runtime.getRuntime().availableProcessors();
+        return node.siteId() == null
+                ? coreCount
+                : Math.clamp(4L * coreCount / cluster.getNodes(Role.SITE).size(), 1, coreCount);
     }
 
     private Optional<String> findUnhealthyReason(ClusterClient client, Node node, ProcessHandle process)

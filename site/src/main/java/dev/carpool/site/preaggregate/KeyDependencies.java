@@ -72,12 +72,18 @@ public final class KeyDependencies {
         String changeSql = columns.stream()
                 .map(column -> "%1$s IS DISTINCT FROM lag(%1$s) OVER ()".formatted(SqlText.quoteIdentifier(column)))
                 .collect(Collectors.joining(" OR "));
-        // This streams, unlike a hash table of all keys. Only the first row may lack a predecessor.
+        // This streams, unlike a hash table of all keys, but only over a single table: DuckDB materializes a window
+        // over
+        // a union. Only the first row may lack a predecessor.
         String sql = """
                 SELECT 1 FROM %1$s AS r
                 QUALIFY lag(true) OVER () IS NULL OR %2$s < lag(%2$s) OVER () OR (%2$s = lag(%2$s) OVER () AND (%3$s))
-                LIMIT 2""".formatted(reader.getSnapshotSql(table.name(), version), keySql, changeSql);
-        if (database.query(sql, _ -> true).size() <= 1) {
+                LIMIT 2""".formatted(reader.getUnchangedRowsSql(table.name()), keySql, changeSql);
+        if (database.query(sql, _ -> true).size() <= 1
+                && holdsForKeys(
+                        proof,
+                        reader.getSnapshotSql(table.name(), version),
+                        reader.getOtherRowsSql(table.name(), version))) {
             proofsByTable.put(table.name(), proof);
             saveProof(table.name());
         }
@@ -104,15 +110,12 @@ public final class KeyDependencies {
             if (version != proof.version()
                     && recentProofs.getIfPresent(extended) == null
                     && reader.getLastChangeVersion(proof.table()) > earlierVersion) {
-                String sql = """
-                        SELECT 1 FROM (SELECT DISTINCT %2$s FROM %3$s AS r SEMI JOIN (
-                            SELECT %1$s FROM %4$s AS d GROUP BY %2$s HAVING min("$weight") > 0) AS added USING (%1$s))
-                        GROUP BY %1$s HAVING count(*) > 1 LIMIT 1""".formatted(
+                String addedSql = "(SELECT %s FROM %s AS d GROUP BY %s HAVING min(\"$weight\") > 0)"
+                        .formatted(
                                 joinNames(proof.determinant().stream()),
-                                joinNames(Stream.concat(proof.determinant().stream(), proof.columns().stream())),
-                                reader.getSnapshotSql(proof.table(), version),
-                                reader.getDifferenceSql(proof.table(), proof.version(), version));
-                if (!database.query(sql, _ -> true).isEmpty()) {
+                                reader.getDifferenceSql(proof.table(), proof.version(), version),
+                                joinAllNames(proof));
+                if (!holdsForKeys(proof, reader.getSnapshotSql(proof.table(), version), addedSql)) {
                     return false;
                 }
             }
@@ -127,6 +130,18 @@ public final class KeyDependencies {
             proofsByTable.replace(proof.table(), proof, extended);
         }
         return true;
+    }
+
+    /** Checks the rows of rowsSql whose determinant occurs in keysSql. */
+    private boolean holdsForKeys(Proof proof, String rowsSql, String keysSql) {
+        String sql = """
+                SELECT 1 FROM (SELECT DISTINCT %2$s FROM %3$s AS r SEMI JOIN %4$s AS k USING (%1$s))
+                GROUP BY %1$s HAVING count(*) > 1 LIMIT 1""".formatted(joinNames(proof.determinant().stream()), joinAllNames(proof), rowsSql, keysSql);
+        return database.query(sql, _ -> true).isEmpty();
+    }
+
+    private static String joinAllNames(Proof proof) {
+        return joinNames(Stream.concat(proof.determinant().stream(), proof.columns().stream()));
     }
 
     private void saveProof(String table) {

@@ -16,11 +16,11 @@ import dev.carpool.transport.http.Routes;
 import io.micrometer.core.instrument.Metrics;
 import java.nio.file.Path;
 import java.util.Optional;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -40,12 +40,15 @@ public final class EmbeddedSource implements SiteSource {
     private final TableLoader loader;
     private final TransactionParser parser;
     private final Semaphore parsedBodyBytes = new Semaphore(MAX_PARSED_BODY_BYTES, true);
+    private final Semaphore threadPermits = new Semaphore(MAX_THREAD_COUNT, true);
+
+    /** Bounded by {@link #threadPermits}. A pool of a fixed size would start a thread even while others are idle. */
     private final ThreadPoolExecutor executor = new ThreadPoolExecutor(
-            MAX_THREAD_COUNT,
-            MAX_THREAD_COUNT,
+            0,
+            Integer.MAX_VALUE,
             10,
             TimeUnit.SECONDS,
-            new ArrayBlockingQueue<>(MAX_QUEUED_REQUEST_COUNT),
+            new SynchronousQueue<>(),
             Thread.ofPlatform().name("commit-", 0).daemon().factory());
 
     record CommitResponse(long commitVersion) {}
@@ -58,7 +61,6 @@ public final class EmbeddedSource implements SiteSource {
         this.store = store;
         this.loader = loader;
         this.parser = parser;
-        executor.allowCoreThreadTimeOut(true);
     }
 
     /** Opens the store, and imports the site's files into it if it is new. */
@@ -122,20 +124,25 @@ public final class EmbeddedSource implements SiteSource {
 
     /** Keeps fsync and DuckDB off the virtual threads' carriers, of which a small site has one. */
     private HttpResponse callOnPool(Supplier<Object> action) {
+        if (threadPermits.getQueueLength() >= MAX_QUEUED_REQUEST_COUNT) {
+            throw new CarpoolException(
+                    ErrorCode.INSUFFICIENT_RESOURCES,
+                    "The site already has %d transactions waiting".formatted(MAX_QUEUED_REQUEST_COUNT));
+        }
+        threadPermits.acquireUninterruptibly();
         try {
             return HttpResponse.json(
                     200, CompletableFuture.supplyAsync(action, executor).join());
         } catch (RejectedExecutionException e) {
-            throw new CarpoolException(
-                    ErrorCode.INSUFFICIENT_RESOURCES,
-                    "The site already has %d transactions waiting".formatted(MAX_QUEUED_REQUEST_COUNT),
-                    e);
+            throw new CarpoolException(ErrorCode.CANNOT_CONNECT_NOW, "The site is stopping", e);
         } catch (CompletionException e) {
             CarpoolException error = CarpoolException.from(e);
             if (error.getCode() == ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE) {
                 return HttpResponse.error(409, error);
             }
             throw error;
+        } finally {
+            threadPermits.release();
         }
     }
 }

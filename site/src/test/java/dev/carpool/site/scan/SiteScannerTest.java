@@ -195,6 +195,14 @@ class SiteScannerTest {
     }
 
     @Test
+    void proofCoversRowsThatWereCommittedBeforeIt() {
+        long version = site.addReceipt();
+        site.runMaintenance();
+
+        assertThat(site.isDateProven(version)).isTrue();
+    }
+
+    @Test
     void violatedDependencyGetsNoProof() {
         long invalid = site.splitReceipt(5900);
         site.runMaintenance();

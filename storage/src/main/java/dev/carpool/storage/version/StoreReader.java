@@ -48,6 +48,17 @@ public final class StoreReader implements AutoCloseable {
         return tables.getTable(table).getSnapshotSql(version);
     }
 
+    /** Returns the imported rows that no commit has changed, in their stored order. Every version contains them. */
+    public String getUnchangedRowsSql(String table) {
+        return tables.getTable(table).getUnchangedRowsSql();
+    }
+
+    /** Returns at least those rows at a version that an earlier statement over {@link #getUnchangedRowsSql} lacked. */
+    public String getOtherRowsSql(String table, long version) {
+        checkReadable(version);
+        return tables.getTable(table).getOtherRowsSql(version);
+    }
+
     /**
      * Returns every row that a commit after fromVersion, up to toVersion, added or removed: the table's columns, then
      * {@link #VERSION_COLUMN} and {@link #WEIGHT_COLUMN}.

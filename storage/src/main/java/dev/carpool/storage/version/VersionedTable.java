@@ -121,6 +121,16 @@ public final class VersionedTable {
                 selectSql("", historySql, "%s <= %d AND %s > %d".formatted(ADDED, version, REMOVED, version)));
     }
 
+    String getUnchangedRowsSql() {
+        return "(" + selectSql("", liveSql, ADDED + " <= " + VersionedStore.IMPORT_VERSION) + ")";
+    }
+
+    String getOtherRowsSql(long version) {
+        return unionSql(
+                selectSql("", liveSql, getRangeSql(ADDED, VersionedStore.IMPORT_VERSION, version)),
+                selectSql("", historySql, "%s <= %d AND %s > %d".formatted(ADDED, version, REMOVED, version)));
+    }
+
     String getChangesSql(long fromVersion, long toVersion) {
         String addition = ", %s, CAST(1 AS BIGINT) AS %s".formatted(ADDED, WEIGHT);
         String removal = ", %s, CAST(-1 AS BIGINT)".formatted(REMOVED);
