@@ -95,5 +95,9 @@ raise the next version, which bounds that to about 30 s for a connected site. Th
 
 - **Site 0's catch-up.** The new `long-outage` scenario first limited it to 25% of the first copy, and measured 33%:
   728 rows of small tables had changed. Counting the copies instead was too weak, as a second model's review showed, so the
-  scenario also bounds the bytes for each changed row.
+  scenario also bounds the bytes for each changed row. In that first run, 258 queries also timed out after 30 s in a
+  burst that was still progressing; in the second, none did.
+- **A store's catch-up.** The ledger charges the shared change log to whichever query asks first, so the probes' bytes
+  (188 of 85,125) show only that their aggregate was not fetched again. In the 30 s after its return, the store's link
+  carried 143 kB in all, new covers included.
 - **The hub scenario's burst** is 2,000 queries instead of 1,000, since a burst once drained before any hub held 300.
