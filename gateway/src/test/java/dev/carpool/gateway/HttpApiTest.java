@@ -38,6 +38,21 @@ class HttpApiTest {
     }
 
     @Test
+    void laterPageIsNeverUnfinishedAtAnotherCoordinator() {
+        int leader = cluster.getLeaderIndex(0);
+        for (int index = 0; index < 30; index++) {
+            String queryId = cluster.submitQuery(leader, Map.of("sql", "SELECT id FROM items ORDER BY id"));
+            String nextUrl =
+                    cluster.awaitQuery(leader, queryId).body().get("next_url").asText();
+
+            assertThat(cluster.send((leader + 1) % 3, "ann", "GET", nextUrl, "")
+                            .body()
+                            .get("rows"))
+                    .isNotEmpty();
+        }
+    }
+
+    @Test
     void pagesOfAnAnswerComeFromAnyCoordinator() {
         String queryId = cluster.submitQuery(
                 0, Map.of("sql", "SELECT id, price FROM items ORDER BY id", "min_version", 5_000_000));

@@ -147,6 +147,13 @@ public final class QueryService implements AutoCloseable {
         return getQuery(user, queryId);
     }
 
+    /** Waits until this replica holds any outcome of the query that another coordinator has returned. */
+    public void synchronizeIfActive(User user, long queryId) {
+        if (getQuery(user, queryId) instanceof QueryRecord.Active) {
+            synchronizeWithLeader();
+        }
+    }
+
     /** Cancels a query unless it has finished, and returns its final state. */
     public QueryRecord cancelQuery(User user, long queryId) {
         if (getQuery(user, queryId) instanceof QueryRecord.Active) {
