@@ -7,14 +7,19 @@ import dev.carpool.core.query.QueryContext;
 import dev.carpool.sql.QueryDescription;
 import dev.carpool.sql.SqlCompiler;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
-/** Runs the compiler on one platform thread per core. Admission and the connection limit bound its queue. */
+/** Runs the compiler on one platform thread per core, for the users in turn. Admission and the connection limit bound its queue. */
 final class CompilerPool implements AutoCloseable {
     private static final long STACK_BYTES = 16 << 20;
 
+    /** Descriptions take their turns as one user, whose name no other has. */
+    private static final String DESCRIPTION_QUEUE_NAME = "";
+
     private final SqlCompiler compiler;
+    private final FairTaskQueue tasks = new FairTaskQueue();
     private final ExecutorService executor = Executors.newFixedThreadPool(
             Runtime.getRuntime().availableProcessors(),
             Thread.ofPlatform()
@@ -32,15 +37,24 @@ final class CompilerPool implements AutoCloseable {
         return compiler.findCached(submission.sql(), submission.context())
                 .map(CompletableFuture::completedFuture)
                 .orElseGet(() -> CompletableFuture.supplyAsync(
-                        () -> compiler.compile(submission.sql(), submission.context()), executor));
+                        () -> compiler.compile(submission.sql(), submission.context()),
+                        getExecutor(submission.userName())));
     }
 
     CompletableFuture<QueryDescription> describe(String sql, QueryContext context) {
-        return CompletableFuture.supplyAsync(() -> compiler.describe(sql, context), executor);
+        return CompletableFuture.supplyAsync(
+                () -> compiler.describe(sql, context), getExecutor(DESCRIPTION_QUEUE_NAME));
     }
 
     @Override
     public void close() {
         executor.shutdown();
+    }
+
+    private Executor getExecutor(String userName) {
+        return task -> {
+            tasks.addTask(userName, task);
+            executor.execute(() -> tasks.removeTask().run());
+        };
     }
 }
