@@ -65,5 +65,7 @@ The planner's estimates in kB, for 6 stores and 3 warehouses with `sharing=full`
   (15,874 against 15,428 kB, and 22,594 against 21,854, with an earlier cost model).
 - **Rounds only for large fragments.** A threshold of 32 kB a site, instead of 4, was worse on all three cold bursts, and
   worse than no rounds on two. Over 8 hours it was 2% better, on the one seed compared.
+- **That the rent of repeats ends the rounds too early.** With free repeats, 8 hours were 73,145 and 71,270 kB, against
+  72,552 and 71,336 (a later planner than the table's).
 
 Ranking within partitions by a window function, as in `top_products_per_region`, is not reduced.
