@@ -86,15 +86,15 @@ All runs below had one hub, and each store pinned to one core of a machine at a 
 inflates CPU time too. They are single runs unless they list several. The burst is
 `replay --templates standard --seed 3 --workload cold-burst`; the planner changed between them.
 
-**Problem.** A burst sent a store of 10 million rows 1,348 scans of 158 shapes, and took 35 s in its scan threads (43 s
-at the other store, of 17 million). A site of 2 billion rows cannot read its rows for a burst at all.
+**Problem.** A burst sent a store of 7.5 million rows 1,348 scans of 158 shapes, and took 35 s in its scan threads (43 s
+at the other store, of 12.7 million). A site of 2 billion rows cannot read its rows for a burst at all.
 
 **Choice.** Pre-aggregates over base columns only, since lookups on their keys cost the engine one array access, and
 reference changes then need no maintenance. Exactness under commits comes from the store's history: cells at the stored
 version plus the signed difference. The schema declares no foreign keys, so dimensions come from names and statistics.
 Keys for the hour, the signs and NULL-ness cover the predicates that would otherwise need a query to be seen first.
 
-Scan threads of the store of 17 million rows, each step added to the ones before:
+Scan threads of the store of 12.7 million rows, each step added to the ones before:
 
 | Step | CPU | What the profile showed next |
 | --- | --- | --- |
@@ -122,14 +122,28 @@ Pre-aggregates are not free. Wall time of the build, after the import:
 
 | Rows | Cells | Time |
 | --- | --- | --- |
-| 17 million | 6.4 million in 7 | 15 s |
+| 12.7 million | 6.4 million in 7 | 15 s |
 | 100 million | 61 million in 7 | 138 s |
-| 2 billion | 617 million in 6 | 24 minutes on 2 cores |
+| 2 billion | 612.7 million in 6 | 24 minutes on 2 cores |
+
+Old and new alternately, two runs each, with `--write-multiplier 3`. Both also differ in the planner, the codec and the hub,
+and the other nodes shared four busy cores, which set the waits.
+
+| | Before | After |
+| --- | --- | --- |
+| Cold burst, scan threads, 7.5 million rows | 24.0 s, 28.1 s | 13.6 s, 12.6 s |
+| Cold burst, scan threads, 12.7 million rows | 35.9 s, 36.1 s | 17.8 s, 14.0 s |
+| Cold burst, whole process, 12.7 million rows | 47.8 s, 51.8 s | 32.7 s, 26.4 s |
+| Cold burst, p99 | 56 s, 65 s | 41 s, 35 s |
+| Repeated burst, whole process, 12.7 million rows | 12.4 s, 8.1 s | 1.7 s, 1.8 s |
+| Repeated burst, p99 | 10.2 s, 11.1 s | 8.4 s, 7.6 s |
+
+The goal of under 10 s of scans is missed. At 100 million rows, the scan threads took 33 s and the p99 was 50 s.
 
 ## Diffs under a compressed clock
 
 `replay --templates standard --seed 3 --duration 1200 --speed 20` with `snapshot.interval_ms=500`, the second of two equal
-replays, at the store of 17 million rows.
+replays, at the store of 12.7 million rows.
 
 Batching diffs by their two versions cut a repeated burst from 3.6 s of diffs to 1.2 s, but did little here: each dashboard
 has its own earlier version. The diff thread took 98.5 s, and the p99 was 60 s.
