@@ -47,4 +47,23 @@ After copying a million rows, a site stayed at 588 MB resident, because DuckDB k
 
 After a burst of 600,000 replicated rows, a site stayed at 500 MB. We suspected DuckDB's allocator, but its background thread changed nothing (508 MB, then 502 MB after 15 s).
 The cause is the Java heap: the serial collector grew the old generation to 294 MB, of which 34 MB remained after a full collection, and an idle process never runs one.
-An idle site with little data takes 185 MB and is ready 3.2 s after its start. With only the C1 compiler and native heap trimming it takes 159 MB and 2.3 s.
+[process-memory.md](process-memory.md) has the remedy.
+
+## Two billion rows
+
+One store with 2.75 million lines a day for 730 days, on two cores of a busy machine, single runs. The limits are the site's settings and not a cgroup, so the page cache was not limited.
+
+| Step | CPU time for each row, on 13 million rows |
+| --- | --- |
+| Validate the file | 47 ns |
+| Check the date order | 7 ns |
+| Insert: DuckDB's statistics and compression | 520 ns |
+| Duplicate keys with a hash table | about 300 ns |
+| Duplicate keys by checking that they ascend, which replaces it for ordered files | 17 ns |
+
+The insert is the floor for this engine: 520 s for 2 billion rows on two cores. The import took 685 s, with a peak of 3.1 GiB resident, and the store has 26 GiB.
+A file that is not in date order still takes a sort that spills, and a PostgreSQL copy is staged whole first. Neither is tested at this size.
+
+The six pre-aggregates (617 million cells, 9 GiB) took 1,451 s, of which five passes over the rows took 216 to 396 s each.
+The proof that a receipt determines its date then filled the disk with 29 GB of spill: `lag() OVER ()` streams over a table, but is materialized over a `UNION ALL`, and a snapshot is one.
+It now streams the unchanged imported rows, and checks the others by key.

@@ -7,7 +7,10 @@ The figures are single runs on a 32-core machine that other jobs kept busy, ofte
 The live writer must void and correct old receipts, also when the sites' files are on other machines, and its new receipts must look like the generated ones. A generator in DuckDB SQL would have needed the basket model a second time in Java, so it was not built.
 Instead each receipt is a pure function of (seed, store, receipt id), and each shipment of (seed, store, date). The writer regenerates any old receipt without reading a file, and a warehouse and a store derive the same shipment independently.
 
-The cost is the appender: 92.6 million rows took 86 s and 325 CPU seconds, against a goal of about a minute. One store of 23.6 million rows on one thread set that time. Splitting a site by date range would fix it, and matters for a single site of 2 billion rows.
+The first version passed the rows through DuckDB's appender, one thread a site: 92.6 million rows took 86 s and 325 CPU seconds.
+Splitting a site into receipt ranges, with a DuckDB instance for each and their Parquet files concatenated, used all cores but still took 3.5 µs a row on a busy machine.
+Encoding the row groups in Java (a dictionary, runs or byte-aligned indexes, zstd) and a guide table for the product sampler take 1.05 µs: 2.0 billion rows in 378 s on 8 shared cores, in 8 bytes a row. More than half of what remains is the basket model.
+All 16 files of a realistic chain have the same rows in the same order as before.
 
 ## Oracle: one mutable copy that moves forward
 
