@@ -103,7 +103,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     add_cluster_arguments(parser)
     cluster = LocalCluster(parser.parse_args())
-    with cluster.run_nodes({"raft.snapshot_entries": 100, "hub.memory_mib": 128, "retention.memory_mib": 32}):
+    with cluster.run_nodes({"raft.snapshot_entries": 100, "hub.memory_mib": 128, "retention.fragment_cache_mib": 1}):
         cluster.run_command("down")
         for name in ("hub-1", "site-1", "coordinator-1"):
             move_to_tmpfs(cluster, name)

@@ -70,6 +70,7 @@ final class ChunkScanFunction
                     break;
                 }
                 moveCursor(cursor, next, scan.getColumns().size());
+                continue;
             }
             int count = (int) Math.min(output.capacity() - written, cursor.batch.rowCount() - cursor.row);
             for (int index = 0; index < scan.getColumns().size(); index++) {
@@ -86,7 +87,7 @@ final class ChunkScanFunction
         cursor.batch = next.supplier().get();
         cursor.row = 0;
         int columnCount = cursor.labels.size() + cursor.batch.columns().size();
-        if (columnCount != expectedColumnCount) {
+        if (columnCount != expectedColumnCount && cursor.batch.rowCount() > 0) {
             throw new CarpoolException(
                     ErrorCode.DATA_CORRUPTED,
                     "Chunk does not match its schema: columnCount=%d, expectedColumnCount=%d"

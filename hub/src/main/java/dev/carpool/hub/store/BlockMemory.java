@@ -3,11 +3,13 @@ package dev.carpool.hub.store;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -31,28 +33,35 @@ final class BlockMemory implements AutoCloseable {
     private final long maxBytes;
     private final AtomicLong heapBytes = new AtomicLong();
     private final AtomicLong fileCount = new AtomicLong();
-    private final Set<StoredBlock> spillableBlocks = ConcurrentHashMap.newKeySet();
+    private final Set<Spillable> spillableBlocks = ConcurrentHashMap.newKeySet();
     private final ReentrantLock spillLock = new ReentrantLock();
     private volatile long dictionaryBytes;
 
-    /** A block's bytes on disk. */
-    record SpillFile(Path path, int checksum) {
+    /** Rows that can leave the heap. */
+    interface Spillable {
+        long getUsedNanos();
+
+        /** Throws if the rows have no file yet, and it cannot be written. */
+        void spill();
+    }
+
+    /** Bytes on disk. */
+    record FileRegion(Path path, long position, int length, int checksum) {
         /** Throws DATA_CORRUPTED if the file is unreadable or has changed. */
         ByteBuffer read() {
-            try {
-                ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(path));
-                if (computeChecksum(bytes) != checksum) {
+            // An interrupt would close a FileChannel, and pass for a lost file.
+            try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
+                byte[] bytes = new byte[length];
+                file.seek(position);
+                file.readFully(bytes);
+                if (computeChecksum(ByteBuffer.wrap(bytes)) != checksum) {
                     throw new IOException("Checksum mismatch");
                 }
-                return bytes;
+                return ByteBuffer.wrap(bytes);
             } catch (IOException e) {
                 throw new CarpoolException(
                         ErrorCode.DATA_CORRUPTED, "Cannot read spilled cells: path=%s, cause=%s".formatted(path, e), e);
             }
-        }
-
-        void delete() {
-            deleteFile(path);
         }
     }
 
@@ -84,7 +93,7 @@ final class BlockMemory implements AutoCloseable {
         heapBytes.addAndGet(byteCount);
     }
 
-    void setSpillable(StoredBlock block, boolean isSpillable) {
+    void setSpillable(Spillable block, boolean isSpillable) {
         if (isSpillable) {
             spillableBlocks.add(block);
         } else {
@@ -95,7 +104,14 @@ final class BlockMemory implements AutoCloseable {
     /** Spills blocks if the heap is over the limit. Throws if a file cannot be written. The caller holds no block's lock. */
     void enforceLimit() {
         if (isOverLimit()) {
-            spillUntil((long) (SPILL_TARGET_SHARE * maxBytes));
+            spillLock.lock();
+            try {
+                if (isOverLimit()) {
+                    spillUntil((long) (SPILL_TARGET_SHARE * maxBytes));
+                }
+            } finally {
+                spillLock.unlock();
+            }
         }
     }
 
@@ -103,7 +119,7 @@ final class BlockMemory implements AutoCloseable {
     void spillUntil(long targetBytes) {
         spillLock.lock();
         try {
-            List<Map.Entry<StoredBlock, Long>> candidates = spillableBlocks.stream()
+            List<Map.Entry<Spillable, Long>> candidates = spillableBlocks.stream()
                     .map(block -> Map.entry(block, block.getUsedNanos()))
                     .sorted(Comparator.comparingLong(Map.Entry::getValue))
                     .toList();
@@ -115,22 +131,26 @@ final class BlockMemory implements AutoCloseable {
         }
     }
 
-    SpillFile writeFile(ByteBuffer bytes) {
-        SpillFile file =
-                new SpillFile(directory.resolve(fileCount.incrementAndGet() + ".block"), computeChecksum(bytes));
+    /** Writes buffers to one new file, and returns the region of each. */
+    List<FileRegion> writeFile(List<ByteBuffer> buffers) {
+        Path path = directory.resolve(fileCount.incrementAndGet() + ".block");
+        List<FileRegion> regions = new ArrayList<>();
         try {
             Files.createDirectories(directory);
             try (FileChannel channel =
-                    FileChannel.open(file.path(), StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
-                while (bytes.hasRemaining()) {
-                    channel.write(bytes);
+                    FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+                for (ByteBuffer bytes : buffers) {
+                    regions.add(new FileRegion(path, channel.position(), bytes.remaining(), computeChecksum(bytes)));
+                    while (bytes.hasRemaining()) {
+                        channel.write(bytes);
+                    }
                 }
             }
-            return file;
+            return regions;
         } catch (IOException e) {
-            file.delete();
+            deleteFile(path);
             throw new CarpoolException(
-                    ErrorCode.IO_ERROR, "Cannot spill cells: path=%s, cause=%s".formatted(file.path(), e), e);
+                    ErrorCode.IO_ERROR, "Cannot spill cells: path=%s, cause=%s".formatted(path, e), e);
         }
     }
 

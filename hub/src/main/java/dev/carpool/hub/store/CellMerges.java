@@ -61,7 +61,9 @@ final class CellMerges {
         List<ColumnBatch> batches = new ArrayList<>();
         for (Segment segment : segments.reversed()) {
             for (StoredBlock block : table.getBlocks(segment)) {
-                batches.add(merger.selectCurrentRows(block.getBlock(), dates, !segment.isBase(), keepsRemovals));
+                block.readBlocks(dates)
+                        .forEach(rows ->
+                                batches.add(merger.selectCurrentRows(rows, dates, !segment.isBase(), keepsRemovals)));
             }
         }
         return ColumnBatches.coalesce(batches);

@@ -4,6 +4,7 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.storage.columnar.BlockLayout;
+import dev.carpool.storage.columnar.ColumnBlock;
 import dev.carpool.transport.codec.ColumnBatch;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -103,7 +104,8 @@ final class CellTable {
     IntRanges getDates(List<Segment> segments) {
         return segments.stream()
                 .flatMap(segment -> getBlocks(segment).stream())
-                .map(block -> block.getBlock().getDates())
+                .flatMap(block -> block.readBlocks(IntRanges.ALL).stream())
+                .map(ColumnBlock::getDates)
                 .reduce(IntRanges.EMPTY, IntRanges::union);
     }
 

@@ -76,9 +76,10 @@ final class ColumnBatches {
         return new ColumnVector.Longs(values, nulls);
     }
 
-    private static ColumnBatch concatenate(List<ColumnBatch> batches) {
-        if (batches.size() == 1) {
-            return batches.getFirst();
+    /** Returns a batch without columns if there are no batches. */
+    static ColumnBatch concatenate(List<ColumnBatch> batches) {
+        if (batches.size() <= 1) {
+            return batches.isEmpty() ? new ColumnBatch(0, List.of()) : batches.getFirst();
         }
         int rowCount = (int) countRows(batches);
         return new ColumnBatch(

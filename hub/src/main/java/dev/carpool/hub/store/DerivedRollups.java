@@ -263,9 +263,7 @@ final class DerivedRollups {
         return store.workers.callFirst(() -> {
             IntRanges dates = splitDates(segment).getFirst();
             List<BlockRange> sample = cover.table.selectRows(List.of(segment), dates);
-            long rowCount = sample.stream()
-                    .mapToLong(range -> range.block().get().countRows(dates))
-                    .sum();
+            long rowCount = sample.stream().mapToLong(BlockRange::countRows).sum();
             return (double) ColumnBatches.countRows(
                             new PreparedRollup(store, rollup, cover.table.layout, references).compute(sample))
                     / Math.max(1, rowCount);

@@ -56,7 +56,7 @@ final class PreparedRollup {
             try {
                 Aggregation aggregation = plan.start();
                 for (BlockRange range : input) {
-                    aggregation.add(range.block().get(), range.dates());
+                    range.blocks().get().forEach(block -> aggregation.add(block, range.dates()));
                 }
                 return aggregation.finish().stream().map(converter).toList();
             } catch (UnsupportedAggregationException e) {
@@ -79,9 +79,7 @@ final class PreparedRollup {
         Metrics.counter("carpool.store.sql.rollups").increment();
         List<ChunkScan.LazyBatch> batches = input.stream()
                 .map(range -> new ChunkScan.LazyBatch(
-                        List.of((long) range.siteId()),
-                        (int) range.estimatedRowCount(),
-                        () -> range.block().get().toBatch(range.dates())))
+                        List.of((long) range.siteId()), (int) range.estimatedRowCount(), range::toBatch))
                 .toList();
         List<T> cells = new ArrayList<>();
         try (ChunkScan scan = ChunkScan.openBatches(layout.getColumns(), batches)) {

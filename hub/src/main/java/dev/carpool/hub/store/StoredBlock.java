@@ -9,20 +9,24 @@ import dev.carpool.storage.columnar.ValueDictionary;
 import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.codec.Compression;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One chunk's worth of a segment's rows. It starts as a chunk or a block, is decoded when it is first read, and moves
- * between the heap and a spill file after that. It is thread-safe.
+ * One chunk's worth of a segment's rows. It starts as a chunk or a block, is decoded when it is first read, and
+ * becomes {@link SpilledSlice}s when the heap is short. It is thread-safe.
  */
-final class StoredBlock {
+final class StoredBlock implements BlockMemory.Spillable {
     /** A decoded chunk stays this long, so that the standby hub can copy it without a second encoding. */
     private static final long CHUNK_TIMEOUT_NANOS = Duration.ofMinutes(1).toNanos();
 
     /** A smaller block would waste most of its file. */
     private static final int MIN_SPILLED_BYTES = 2048;
+
+    private static final int MIN_SLICE_ROWS = 4096;
 
     final int siteId;
     final int rowCount;
@@ -37,7 +41,7 @@ final class StoredBlock {
     private @Nullable CompletableFuture<Integer> decoding;
     private volatile byte @Nullable [] chunk;
     private volatile @Nullable ColumnBlock block;
-    private volatile BlockMemory.@Nullable SpillFile file;
+    private volatile @Nullable List<SpilledSlice> slices;
     private volatile boolean hasFailed;
     private volatile long usedNanos = createdNanos;
 
@@ -66,15 +70,28 @@ final class StoredBlock {
         setBlock(block);
     }
 
-    /** Returns the rows, after decoding them or reading their spill file if need be. */
-    ColumnBlock getBlock() {
+    /** Returns blocks that include the rows of some dates, after decoding them or reading their file if need be. */
+    List<ColumnBlock> readBlocks(IntRanges dates) {
         usedNanos = System.nanoTime();
-        ColumnBlock current = block;
-        if (current == null) {
+        if (!isDecoded()) {
             memory.enforceLimit();
-            current = loadBlock();
+            decodeChunk();
         }
-        return current;
+        ColumnBlock whole = block;
+        if (whole != null) {
+            return List.of(whole);
+        }
+        try {
+            return Objects.requireNonNull(slices).stream()
+                    .filter(slice -> slice.overlaps(dates))
+                    .map(SpilledSlice::getBlock)
+                    .toList();
+        } catch (CarpoolException e) {
+            if (e.getCode() == ErrorCode.DATA_CORRUPTED) {
+                hasFailed = true;
+            }
+            throw e;
+        }
     }
 
     /** Starts to decode the chunk on a worker, unless that has started. A failure to allocate memory is not final. */
@@ -82,7 +99,8 @@ final class StoredBlock {
         synchronized (decodingLock) {
             if (decoding == null || decoding.isCompletedExceptionally()) {
                 // Many reads can wait for one chunk, so it goes ahead of roll-ups of the same size.
-                decoding = workers.submit(rowCount / 16, () -> getBlock().getRowCount());
+                decoding = workers.submit(
+                        rowCount / 16, () -> readBlocks(IntRanges.EMPTY).size());
             }
             return decoding;
         }
@@ -93,7 +111,9 @@ final class StoredBlock {
         byte[] original = chunk;
         return original != null
                 ? original
-                : workers.call(rowCount, () -> ChunkCodec.encode(getBlock().toBatch(IntRanges.ALL), Compression.FAST));
+                : workers.call(
+                        rowCount,
+                        () -> ChunkCodec.encode(new BlockRange(this, IntRanges.ALL).toBatch(), Compression.FAST));
     }
 
     boolean isDecoded() {
@@ -105,12 +125,12 @@ final class StoredBlock {
         return hasFailed;
     }
 
-    /** Returns whether the only copy of the rows is in a spill file. */
     boolean isSpilled() {
-        return block == null && file != null;
+        return slices != null;
     }
 
-    long getUsedNanos() {
+    @Override
+    public long getUsedNanos() {
         return usedNanos;
     }
 
@@ -144,13 +164,17 @@ final class StoredBlock {
         }
     }
 
-    /** Moves the rows off the heap. Their file is written once. Throws if it cannot be written. */
-    synchronized void spill() {
-        ColumnBlock current = block;
-        if (current != null && !isReleased) {
-            if (file == null) {
-                file = memory.writeFile(current.toBytes());
-            }
+    @Override
+    public synchronized void spill() {
+        ColumnBlock whole = block;
+        if (whole != null && !isReleased) {
+            List<ColumnBlock> parts = whole.splitByDate(MIN_SLICE_ROWS);
+            List<BlockMemory.FileRegion> regions =
+                    memory.writeFile(parts.stream().map(ColumnBlock::toBytes).toList());
+            slices = IntStream.range(0, parts.size())
+                    .mapToObj(index -> new SpilledSlice(
+                            memory, layout, regions.get(index), parts.get(index).getDates()))
+                    .toList();
             block = null;
             chunk = null;
             updateAccount();
@@ -160,40 +184,26 @@ final class StoredBlock {
     /** Frees the memory and the file. No reader may need the rows any more. */
     synchronized void release() {
         isReleased = true;
-        BlockMemory.SpillFile current = file;
-        if (current != null) {
-            current.delete();
-        }
+        Objects.requireNonNullElse(slices, List.<SpilledSlice>of()).forEach(SpilledSlice::release);
         updateAccount();
     }
 
-    private synchronized ColumnBlock loadBlock() {
-        ColumnBlock current = block;
-        if (current != null) {
-            return current;
-        }
-        BlockMemory.SpillFile spillFile = file;
-        if (spillFile == null) {
+    private synchronized void decodeChunk() {
+        if (!isDecoded()) {
             verifyDictionarySize();
+            try {
+                setBlock(layout.createBlock(siteId, ChunkCodec.decode(Objects.requireNonNull(chunk))));
+            } catch (RuntimeException e) {
+                hasFailed = true;
+                throw e;
+            }
         }
-        try {
-            current = spillFile != null
-                    ? layout.readBlock(spillFile.read())
-                    : layout.createBlock(siteId, ChunkCodec.decode(Objects.requireNonNull(chunk)));
-        } catch (RuntimeException e) {
-            hasFailed = true;
-            throw e;
-        }
-        setBlock(current);
-        return current;
     }
 
     private synchronized void setBlock(ColumnBlock newBlock) {
-        if (!isDecoded()) {
-            IntRanges dates = newBlock.getDates();
-            firstDate = dates.isEmpty() ? 0 : dates.getStart(0);
-            endDate = dates.isEmpty() ? 0 : dates.getEnd(dates.getRangeCount() - 1);
-        }
+        IntRanges dates = newBlock.getDates();
+        firstDate = dates.isEmpty() ? 0 : dates.getStart(0);
+        endDate = dates.isEmpty() ? 0 : dates.getEnd(dates.getRangeCount() - 1);
         block = newBlock;
         blockBytes = newBlock.getByteCount();
         updateAccount();

@@ -61,7 +61,9 @@ public final class TestingScanBenchmark {
             System.out.printf(
                     "%.1f bytes a cell; reading memory takes %.3f ns a byte%n",
                     table.streamBlocks()
-                                    .mapToDouble(block -> block.getBlock().getByteCount())
+                                    .mapToDouble(block -> block.readBlocks(IntRanges.ALL)
+                                            .getFirst()
+                                            .getByteCount())
                                     .sum()
                             / cellCount
                             / SITE_COUNT,

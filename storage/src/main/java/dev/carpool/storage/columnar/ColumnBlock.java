@@ -106,6 +106,35 @@ public final class ColumnBlock {
         return output.flip();
     }
 
+    /** Divides the block into blocks of consecutive dates, of which all but the last have at least minRowCount rows. */
+    public List<ColumnBlock> splitByDate(int minRowCount) {
+        if (layout.dateIndex < 0) {
+            return List.of(this);
+        }
+        List<ColumnBlock> parts = new ArrayList<>();
+        int startRun = 0;
+        for (int endRun = 1; endRun <= runs.dates.length; endRun++) {
+            int start = runs.starts[startRun];
+            int end = runs.starts[endRun];
+            if (end - start >= minRowCount || end == rowCount) {
+                DateRuns partRuns = new DateRuns(
+                        Arrays.copyOfRange(runs.dates, startRun, endRun),
+                        Arrays.stream(runs.starts, startRun, endRun + 1)
+                                .map(row -> row - start)
+                                .toArray());
+                parts.add(new ColumnBlock(
+                        layout,
+                        siteId,
+                        end - start,
+                        partRuns,
+                        copyRange(numbers, start, end),
+                        copyRange(codes, start, end)));
+                startRun = endRun;
+            }
+        }
+        return parts;
+    }
+
     public int getSiteId() {
         return siteId;
     }
@@ -238,6 +267,15 @@ public final class ColumnBlock {
                     row -> longs.isNull(sortedRows == null ? row : sortedRows[row]) ? PackedColumn.NULL : values[row]);
         }
         return hasNullValue ? null : values;
+    }
+
+    private static @Nullable PackedColumn[] copyRange(@Nullable PackedColumn[] columns, int start, int end) {
+        @Nullable PackedColumn[] copies = new PackedColumn[columns.length];
+        for (int index = 0; index < columns.length; index++) {
+            PackedColumn column = columns[index];
+            copies[index] = column == null ? null : column.copyRange(start, end);
+        }
+        return copies;
     }
 
     private static long[] reorder(long[] values, int @Nullable [] sortedRows) {

@@ -99,6 +99,15 @@ final class PackedColumn {
         output.position(output.position() + width * rowCount);
     }
 
+    /** Returns a copy of the rows from start, inclusive, to end. */
+    PackedColumn copyRange(int start, int end) {
+        Object copy = allocate(width, end - start);
+        if (width > 0) {
+            System.arraycopy(offsets, start, copy, 0, end - start);
+        }
+        return new PackedColumn(copy, width, base, nullMarker, hasNulls);
+    }
+
     long getByteCount(int rowCount) {
         return OVERHEAD_BYTES + (long) width * rowCount;
     }

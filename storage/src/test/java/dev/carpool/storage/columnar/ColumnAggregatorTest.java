@@ -174,8 +174,12 @@ class ColumnAggregatorTest {
     void blockReturnsItsRowsAtEveryWidth(String amountSql) {
         ColumnBlock block = layout.readBlock(addRows(1, 100, 1, amountSql).toBytes());
         IntRanges dates = IntRanges.of(0, 1, 5, 11);
-        assertThat(readBatches(COLUMNS, List.of(block.toBatch(dates))))
+        List<ColumnBatch> parts =
+                block.splitByDate(20).stream().map(part -> part.toBatch(dates)).toList();
+        assertThat(parts).hasSizeGreaterThan(2);
+        assertThat(readBatches(COLUMNS, parts))
                 .isNotEmpty()
+                .isEqualTo(readBatches(COLUMNS, List.of(block.toBatch(dates))))
                 .isEqualTo(readRows("SELECT * EXCLUDE (\"$site\") FROM " + selectSales(dates)));
     }
 
