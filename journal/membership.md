@@ -60,13 +60,35 @@ follower, restart the cluster.
 | Command time for an addition, with the start of two JVMs | 19 to 32 s |
 | Command time for a removal | 3 to 11 s |
 
-The maximum is unexplained. After site 4 joined while site 3 was down, all clients waited 10 s, until site 3 was removed,
-instead of falling back to an older version. A second run of that step fell back at once: 739 answers at the last version
-before the addition. A guess is that the restarted planner chose a cover that the hubs did not hold for site 3.
+In that run, after site 4 joined while site 3 was down, all clients waited 10 s, until site 3 was removed, instead of
+falling back to an older version. `bench/overload/site_addition.py` reproduces such waits with 200 covered queries.
+
+| Planner | Queries that wait for the stopped site after the addition |
+| --- | --- |
+| Prices what a cover lacks of an offline site prohibitively, and counts no date that is in flight | 23 of 200 |
+| Also counts a date that is in flight if the hubs report it for the offline site | 0 of 200 |
+
+The first query's transfer from the new site marked its cover's dates as in flight for all sites. Later queries then saw
+no usable cover, and chose a new one. Each row is one run.
+
+## The recovery gate
+
+The gate computed its majority from the topology, which also lists joining and leaving coordinators. With four listed and
+three voting, it accepted one voter and the leaving node, and missed an entry that only the other voter held. Peers now
+report their Raft configurations, and the reports must intersect every majority of each. Using only the newest reported
+configuration would trust a lagging peer. This was found by reading, and `RecoveryGateTest` holds it.
+
+## Result repair after a restart
+
+| Option | Outcome |
+| --- | --- |
+| Store each page's other hub | Needs a new file format, and a write after each repair. |
+| Ask the other hubs once, after the start | Chosen. It uses the existing `find_missing_pages` call. |
+
+A repaired copy gets a whole retention, so hubs that restart often would renew a result for ever. A result's id now ends
+in its time, and repair stops at twice the retention.
 
 ## Known gaps
 
-- For a moment during a removal, the recovery gate counts a coordinator that no longer votes. A disk lost in exactly that
-  moment is checked against too few voters.
 - A removed node's certificate stays valid, and is refused only by name. If the name returns, so does the old certificate.
 - Users, settings and the schema are not part of the membership.
