@@ -1,5 +1,7 @@
 # Throughput of a hub
 
+The cells have since left DuckDB, with their statements and checkpoints: see [columnar-engine.md](columnar-engine.md).
+
 ## Problem
 
 On 8 stores of 11 million lines, a cold burst of 2,000 queries cost the two hubs 207 s of CPU, and its repetition 61 s,
