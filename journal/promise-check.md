@@ -1,10 +1,67 @@
 # Independent check of the promises
 
-The fault scenarios in `bench/faults` kill processes on one machine, so they cannot lose unsynchronized writes, and they
-share their author's assumptions. This check took the promises from the brief and the docs, and tested them from outside
-with a separate client and oracle, on machines that lose power.
+The fault scenarios in `bench/faults` share their author's assumptions and the product's test bed. This check takes the
+promises from the brief and the docs, and tests them from outside with its own client and oracle.
+[docs/promise-check.md](../docs/promise-check.md) describes it.
 
-## Method
+## The committed check, after the fast paths
+
+The first client, described further down, was never committed. A review found that it could not have caught several defects:
+
+| Gap | Change |
+| --- | --- |
+| 700 rows a store and 11 query shapes reach no pre-aggregate, key query or partitioned merge | Random queries, lowered thresholds, and a count of each path in the report |
+| No NULL key, decimal, overflow, reference delete or update of one column | A new schema and new transactions |
+| It ignored row order and further pages | Both are compared |
+| A transaction lost after the last answer went unnoticed | The last queries read every table whole |
+| A client thread that died left a clean record | That is a violation |
+| No cancellation, and no check of a 429 | Both are recorded and checked |
+
+PostgreSQL would be the closer oracle, but the check must run on machines with only Python. So SQLite stores money in
+cents, and six rewrite rules cover the dialect. That excludes `avg`, floats and grouping sets, which `DifferentialIT` covers.
+
+These runs used one machine: 8 shared cores at a load above 100, so their waits mean little. All but the upgrade with a
+clean stop kept their files in memory. Nodes had 768 MiB heaps and only the C1 compiler. No run had a violation.
+
+| Commit | Options of `run` | Faults | Transactions | Queries acknowledged |
+| --- | --- | --- | --- | --- |
+| ff84cf7 | `--seconds 600 --seed 1` | 31 | 7,961 | 4,877 |
+| 2ecf0f3 | `--seconds 90 --seed 2 --scale 10 --query-mix additive --queries-per-second 24 --set retention.memory_mib=16` | 3 | 966 | 2,125 |
+| 2ecf0f3 | `--seconds 80 --seed 3 --set sharing=window --set admission.max_active_queries=60` | 6 | 1,093 | 704 |
+| 490ae58 | `--seconds 100 --queries-per-second 5 --upgrade-from` 0.1.0 | 1 | 1,350 | 542 |
+| 2ecf0f3 | `--seconds 60 --seed 4 --crash --upgrade-from` 0.1.0 | 1 | 786 | 498 |
+
+The first run had 98 stale answers, each naming the site that was down. It took these paths:
+
+| Evidence | Path and count |
+| --- | --- |
+| `/metrics` of sites | Transfers from pre-aggregates 290, from rows in the Java engine 1,784, from changes 1,395, in SQL 10,070 |
+| `/metrics` of hubs | Roll-ups 38,491, with 2,118 SQL fallbacks; partitioned merges 791; diffs 2,517; log replays 4,224; 36 samples with spilled cells |
+| `/metrics` of coordinators | Key queries that restricted a fragment 1,067; violated dependencies 3 |
+| 293 plans | Several covers 105, partitioned 75, semi-join 42, top N 39, site-local subquery 37 |
+| Logs | Slow hubs excluded 2 |
+
+`plant-defects` caught all 16 defects in that record. They alter the record, not the product.
+
+What went wrong:
+
+- The first run reported 20 wrong answers. The checker compared row order for a `LIMIT` in a subquery. With that
+  fixed, the same record passes.
+- Retention hides the sites' fast paths: once the hubs hold the additive covers, pre-aggregates are hardly read until
+  the hubs restart. Derived roll-ups scanned only 2,608 cells in the full mix, and 40,127 in the additive one. Hence the
+  second and third runs.
+- `retention.memory_mib=1` is too small, since dictionaries do not spill. A hub logged that the distinct keys exceeded
+  half of it, and did so at 16 MiB and scale 10 too. No query failed.
+- One run was discarded, because the machine's disk filled up and the client could not write its record.
+
+Only the final dump of a table has several pages, so paging during a fault is not tested. Nor are partitions, clock
+jumps and power loss on one machine.
+
+## The first check, on separate machines
+
+It ran before the fast paths, on machines that lose power.
+
+### Method
 
 - 3 coordinators, 3 hubs, site 0 and 4 stores, each on its own virtual machine, with default settings and unshaped links.
   A power loss drops every write that was not synchronized. The client has its own machine, and its clock is never changed.
@@ -31,7 +88,7 @@ starts empty and is then restored; a store cut off for 78 s; and clock jumps of 
 
 The full sequence did not run again after the two changes to the query log that followed run 3.
 
-## Promises
+### Promises
 
 | Promise | Observed |
 | --- | --- |
@@ -50,7 +107,7 @@ The full sequence did not run again after the two changes to the query log that 
 After power loss of all nodes, answers stopped for 17 to 21 s, of which 2 to 4 s passed before the restart. While a store
 was cut off, queries with a `min_version` waited for it, up to 78 s. The others waited at most 5.2 s in run 3.
 
-## Defects
+### Defects
 
 1. **A power loss erased a site's ledger**: 57,406 bytes became 0, because appends were never synchronized. They are now.
    No automated test covers this, since killing a process keeps the page cache.
@@ -62,13 +119,13 @@ was cut off, queries with a `min_version` waited for it, up to 78 s. The others 
    requested step-down. Dropping its vote requests for 5 s gives 5.8 s: about 2.5 s to detect the silence, 1 s of checks,
    and then the election and the new plan.
 
-## A difference that is not a defect
+### A difference that is not a defect
 
 With one store's clock 180 s ahead, 8 answers in run 1 and 32 in run 3 omitted a commit older than their `staleness_ms`, at
 a site that the query does not read. The age covers only the sites that a query reads, and the docs now say so. The
 checker reports the two cases separately, and found none at a site that was read.
 
-## Not tested
+### Not tested
 
 Overload and 429, cancellation and timeouts, the PostgreSQL protocol and source, results of several pages, large
 transfers, slow or lossy links, full disks, a store with an old disk, membership changes, five coordinators, and the

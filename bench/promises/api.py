@@ -44,6 +44,8 @@ class ClusterApi:
             response = connection.getresponse()
             content = response.read()
             exchange.status = response.status
+            if retry_after := response.getheader("Retry-After"):
+                exchange.retry_after_s = float(retry_after)
             exchange.reply = json.loads(content) if content[:1] in (b"{", b"[") else content.decode()
             self._idle_connections[exchange.node].append(connection)
         except (OSError, http.client.HTTPException) as error:

@@ -104,7 +104,10 @@ def check_submissions(history: History) -> Iterator[Violation]:
             first_id = history.acknowledgements[submit.key].reply["query_id"]
             if query_id != first_id or keys_by_id.setdefault(query_id, submit.key) != submit.key:
                 yield Violation("keys and ids are not one to one", submit, f"query_id={query_id}, first_id={first_id}")
-        elif submit.status not in (429, *UNKNOWN_OUTCOME_STATUSES):
+        elif submit.status == 429:
+            if submit.retry_after_s is None:
+                yield Violation("refusal without Retry-After", submit)
+        elif submit.status not in UNKNOWN_OUTCOME_STATUSES:
             yield Violation("valid request refused", submit, f"{submit.reply} {submit.body}")
 
 

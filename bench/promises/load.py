@@ -168,7 +168,7 @@ class Load:
                 body = body | {"sql": queries.EVENT_SQL}
             elif submit.status not in (429, *UNKNOWN_OUTCOME_STATUSES):
                 return
-            time.sleep(RETRY_DELAY_S)
+            time.sleep(submit.retry_after_s if submit.status == 429 and submit.retry_after_s else RETRY_DELAY_S)
         query_id = submit.reply["query_id"]
         self._acknowledged_queries.append((query_id, body))
         if is_cancelled:

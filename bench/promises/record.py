@@ -22,6 +22,7 @@ class Exchange:
     body: Any = None
     status: int = NO_RESPONSE
     reply: Any = None
+    retry_after_s: float | None = None
     start: float = field(default_factory=time.time)
     end: float = field(default_factory=time.time)
 
