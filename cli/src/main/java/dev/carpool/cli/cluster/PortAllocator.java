@@ -2,6 +2,7 @@ package dev.carpool.cli.cluster;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.IntRanges;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -14,13 +15,15 @@ import java.util.Random;
 import java.util.stream.IntStream;
 
 /**
- * Reserves loopback ports for local clusters. The ports lie below the kernel's ephemeral range, so no outgoing
+ * Reserves loopback ports for local clusters. The ports lie outside the kernel's ephemeral range, so no outgoing
  * connection takes one while its node is stopped. A reservation lasts while its owner's file exists.
  */
 final class PortAllocator {
     private static final int FIRST_PORT = 12_000;
     private static final int BLOCK_SIZE = 32;
     private static final int BLOCK_COUNT = 640;
+
+    private static final Path EPHEMERAL_RANGE_FILE = Path.of("/proc/sys/net/ipv4/ip_local_port_range");
 
     private PortAllocator() {}
 
@@ -32,6 +35,7 @@ final class PortAllocator {
         try (FileChannel channel = FileChannel.open(
                         registry.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
                 var _ = channel.lock()) {
+            IntRanges allowedPorts = findAllowedPorts(portCount);
             // A random start keeps the clusters of different users apart.
             int offset = new Random().nextInt(BLOCK_COUNT);
             for (int attempt = 0; attempt < BLOCK_COUNT; attempt++) {
@@ -41,7 +45,7 @@ final class PortAllocator {
                         .mapToObj(block -> registry.resolve(Integer.toString(block)))
                         .toList();
                 // Each reservation is a symbolic link to its owner, so it stops existing with the owner.
-                if (firstBlock + blockCount <= BLOCK_COUNT
+                if (allowedPorts.containsAll(IntRanges.range(firstPort, firstPort + blockCount * BLOCK_SIZE))
                         && blockFiles.stream().noneMatch(Files::exists)
                         && IntStream.range(firstPort, firstPort + portCount).allMatch(PortAllocator::isFree)) {
                     for (Path blockFile : blockFiles) {
@@ -55,6 +59,16 @@ final class PortAllocator {
         throw new CarpoolException(
                 ErrorCode.INSUFFICIENT_RESOURCES,
                 "No %d consecutive ports are free; delete the directories of unused clusters".formatted(portCount));
+    }
+
+    /** Allows ephemeral ports only if the kernel's range leaves too few others. */
+    private static IntRanges findAllowedPorts(int portCount) throws IOException {
+        IntRanges allPorts = IntRanges.range(FIRST_PORT, FIRST_PORT + BLOCK_COUNT * BLOCK_SIZE);
+        // A file under /proc has no size, and must be read in one call.
+        String[] bounds = Files.readAllLines(EPHEMERAL_RANGE_FILE).getFirst().split("\\s+", -1);
+        IntRanges stablePorts =
+                allPorts.subtract(IntRanges.range(Integer.parseInt(bounds[0]), Integer.parseInt(bounds[1]) + 1));
+        return stablePorts.getSize() >= 2L * (portCount + BLOCK_SIZE) ? stablePorts : allPorts;
     }
 
     private static boolean isFree(int port) {
