@@ -33,6 +33,52 @@ refusal had `Retry-After`, and the largest process had 1.5 GiB resident with a h
 A running limit at all times would remove that transient. It would also split a cold burst over windows, and hold warm
 queries behind those that wait for links, so it applies only during an overload.
 
+## Cold starts
+
+An 8-hour replay at 24 times the speed, 167 queries a second from an empty cluster, needed `admission.max_backlog_ms=400000`.
+A cold cluster finishes nothing until its first transfers arrive, so its rate of completions measures latency and not
+capacity. At that rate the queue passes 3,000 after 18 s, which counted as an overload, and the running limit falls to 128.
+That is derived from the code; the long replay was not repeated.
+
+| Option | Outcome |
+| --- | --- |
+| Ask the hubs which queries wait for links | Not built: links and sites can be overloaded too. |
+| An overload once half of the first queries have finished and the queue still grows | Not built: in a cold burst the cheap half finishes early. |
+| The same at 90%, judged at once | In simulation it refused 167 a second in the very second in which a transfer released them. |
+| The same, judged 5 s later | Chosen. `AdmissionControllerTest` simulates ten cold starts. |
+
+The cost is a longer transient: a real overload is admitted for 15 to 30 s, or up to 15,000 queries, which then have to drain.
+
+These runs use `excess_load.py` on 2 small stores and a warehouse, with heaps of 512 MiB, hubs and sites on 2 or 3 cores, and a load
+average of 40 to 260 on 32 cores. Each ran once.
+
+| Cold burst, beside 25,000 mixed queries an hour | Refused | Median wait | Last answer |
+| --- | --- | --- | --- |
+| 2,000 | 0 | 39 s | 48 s |
+| 10,000 | 0 | 122 s | 238 s |
+
+## Ten times the warm capacity
+
+The cluster is warmed in a closed loop of 1,024 queries, and one user then offers ten times its goodput for 150 s. A
+second user sends 2 queries a second, and a third replays the mixed workload and commits.
+
+| Version | Result |
+| --- | --- |
+| 10,000 statements that repeat | Caches took over during the overload, and goodput rose from 268 to over 1,000 a second. Every statement now has its own text. |
+| One queue for the compiler | The light user waited a median of 44 s, as long as the heavy one: the leader's compiler was the bottleneck. |
+| The compiler takes the users in turn | See below. |
+
+| Seconds at 2,518 offered a second | 15 | 30 | 45 | 60 | 75 | 91 | 107 | 122 | 137 | 150 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Goodput a second | 211 | 248 | 216 | 216 | 227 | 217 | 202 | 172 | 226 | 212 |
+| Backlog, s | 36 | 27 | 17 | 8.0 | 7.9 | 8.1 | 9.9 | 8.2 | 8.0 | 8.1 |
+| Light user's median wait, s | 2.1 | 2.4 | 1.9 | 2.5 | 1.9 | 2.0 | 2.0 | 2.5 | 1.8 | 1.9 |
+
+That run used `--cases excess --warm-up-seconds 270 --seconds 150 --mixed-rate 7200`. Goodput averaged 215 a second, which is
+85% of the 252 before it; the worst interval had 68%. The closed loop gave 214 afterwards. All 314,456 refusals had `Retry-After`.
+The client could not send 8% of its queries, in the first 30 s, because 3,000 submissions were unanswered. The other two users
+were never refused, and the light one's p99 was 14 s. No query failed, and the largest process had 854 MiB resident.
+
 ## Raw rows
 
 `query_limits.py`, on 23.5 million sales lines in two stores.
@@ -56,6 +102,17 @@ queries behind those that wait for links, so it applies only during an overload.
 `result.max_mib` went from 128 to 256, since a million rows of 13 columns are close to the former. The first `EXPLAIN` of a
 raw-row query also made the planner count on that cover, so later queries were planned on it at an estimated 0 bytes. A
 cancelled query did the same. Both now take their covers back.
+
+A query just below the size limits is harder. In `excess_load.py`, one analyst sends 20 queries a second, each for all
+rows or for 100,000, beside a light user and the mixed workload with its burst.
+
+| Version | Result |
+| --- | --- |
+| Admission alone | Both hubs ran out of heap within about a minute, before the backlog counted as an overload. |
+| Two slots for each user, and the waiting queries count as backlog | No node failed, but 1,893 of 5,220 mixed queries were refused, since the cluster counted as overloaded. |
+| They do not count, and the analyst gets 429 past 64 of them | The analyst got 208 answers and 2,727 refusals in 150 s. The light user got all 300, with a median of 0.11 s and a p99 of 10 s. 2 mixed queries were refused in the whole run, which included an overload. The largest process had 937 MiB resident. |
+
+The slots cover only queries that return raw rows. Many concurrent aggregates with nearly a group for each row were not tried.
 
 | Case | Result |
 | --- | --- |
@@ -95,21 +152,48 @@ now runs last, and the scenario has not run since. Expect a miss of the 10% targ
 
 ## Soak
 
-`soak.py --minutes 26 --rate 7200`, on a build from before the running limit: 17 kills and 9 pauses, and 1,519 commits.
-All 3,293 queries were answered, and the 352 compared with the oracle were right. 217 answers were marked stale, and the longest
-wait was 98 s; about 400 queries were in flight while two other clusters shared the cores. An hour was not run.
+A first soak of 26 minutes committed too little: the ledger, the commit log and DuckDB's log were still below the sizes
+at which they are rewritten. The ledger's threshold went from 1 MiB to 64 KiB, and the history is now purged at a tenth of
+its retention instead of every 10 minutes.
 
-| Size on a node that was never killed | Minute 1 | 7 | 13 | 19 | 25 |
+`soak.py --minutes 65 --rate 18000` ran at commit 020e74c, on 2 small stores and a warehouse, with heaps of 512 MiB. It had 39 kills, 40
+pauses and 33,443 commits. These settings are scaled down so that their plateaus fall within the hour:
+
+| Setting | Soak | Default |
+| --- | --- | --- |
+| `query.retention_ms` | 120,000 | 3,600,000 |
+| `raft.snapshot_entries` | 1,000 | 20,000 |
+| `site.history_retention_s`, `reference.retention_s` | 300 | 43,200, 86,400 |
+| `site.idempotency_key_count` | 1,000 | 100,000 |
+| `ledger.retention_s`, `retention.history_s` | 180 | 10,800, 3,600 |
+| `transfer.spool_expiry_s` | 60 | 600 |
+| `retention.budget_mib` | 256 | 32,768 |
+
+The machine's disk was filled by another program in minutes 57 and 64, which tore two lines of the history and ended the
+replay with an error. The check therefore covers the first 64 minutes, without one query whose submission was lost: 19,007
+queries, all answered, with no violation among the 1,901 that were compared with the oracle. Over the whole run the median
+wait was 0.15 s and the longest 30 s, and 96 answers were marked stale.
+
+| Largest value in minutes | 0-13 | 13-26 | 26-39 | 39-52 | 52-65 |
 | --- | --- | --- | --- | --- | --- |
-| Raft log, KiB | 4,124 | 4,220 | 4,644 | 4,340 | 4,316 |
-| Coordinator, MiB resident | 271 | 298 | 461 | 485 | 486 |
-| `cells.duckdb`, MiB | 10 | 64 | 115 | 115 | 114 |
-| Results, KiB | 48 | 208 | 544 | 556 | 456 |
-| Hub, MiB resident | 345 | 481 | 863 | 869 | 843 |
-| Site, MiB resident | 202 | 221 | 247 | 241 | 241 |
-| Ledger, KiB | 4 | 20 | 44 | 60 | 76 |
-| Commit log, KiB | 12 | 52 | 96 | 128 | 172 |
-| Site's DuckDB log, KiB | 456 | 692 | 1,052 | 1,120 | 1,200 |
+| Raft log, KiB | 10,188 | 10,040 | 7,940 | 7,940 | 8,768 |
+| Retained cells, MiB | 255 | 255 | 255 | 255 | 255 |
+| Results, KiB | 1,200 | 1,544 | 1,468 | 1,528 | 1,536 |
+| Largest store: history rows | 11,106 | 10,636 | 10,601 | 10,696 | 10,605 |
+| Its ledger, KiB | 44 | 64 | 76 | 72 | 76 |
+| Its commit log, KiB | 4,004 | 4,056 | 4,148 | 4,056 | 3,744 |
+| Its DuckDB log, KiB | 6,676 | 13,708 | 16,224 | 10,160 | 16,336 |
+| Its spool, KiB | 4 | 4 | 4 | 4 | 228 |
+| Coordinator: MiB resident | 516 | 507 | 539 | 546 | 591 |
+| Threads, open files | 59, 588 | 56, 259 | 57, 396 | 56, 171 | 56, 262 |
+| Hub: MiB resident | 713 | 711 | 776 | 892 | 893 |
+| Threads, open files | 54, 95 | 53, 95 | 53, 95 | 53, 95 | 53, 95 |
+| Warehouse: MiB resident | 270 | 314 | 329 | 331 | 335 |
+| Threads, open files | 45, 82 | 45, 83 | 45, 83 | 45, 83 | 45, 83 |
 
-The last three were still growing, below the sizes at which they are rewritten (1 MiB for the ledger, 4 MiB for a commit log
-segment), so this run does not show their bounds. Spools stayed empty, and too few rows changed to show that old versions are purged.
+The coordinator, the hub and the warehouse were paused but never killed. Disk, threads and files level off. Resident
+memory still rises slowly, and the hub's smallest heap sample went from 57 MiB in the second period to 91 MiB in the last, so
+this run does not exclude a slow leak. Its two caches can hold 96 MiB. Transfers were too small to load the spool.
+
+That commit precedes the hubs' Java cell store and the sites' pre-aggregates. A soak of 22 minutes with both, and with 26 faults,
+answered all 6,825 queries, and the 683 that were compared were right. Its longest wait was 33 s.
