@@ -26,6 +26,7 @@ clean stop kept their files in memory. Nodes had 768 MiB heaps and only the C1 c
 | Commit | Options of `run` | Faults | Transactions | Queries acknowledged |
 | --- | --- | --- | --- | --- |
 | ff84cf7 | `--seconds 600 --seed 1` | 31 | 7,961 | 4,877 |
+| 4765b7b | `--seconds 420 --seed 5` | 24 | 5,621 | 3,433 |
 | 2ecf0f3 | `--seconds 90 --seed 2 --scale 10 --query-mix additive --queries-per-second 24 --set retention.memory_mib=16` | 3 | 966 | 2,125 |
 | 2ecf0f3 | `--seconds 80 --seed 3 --set sharing=window --set admission.max_active_queries=60` | 6 | 1,093 | 704 |
 | 490ae58 | `--seconds 100 --queries-per-second 5 --upgrade-from` 0.1.0 | 1 | 1,350 | 542 |
@@ -41,7 +42,8 @@ The first run had 98 stale answers, each naming the site that was down. It took 
 | 293 plans | Several covers 105, partitioned 75, semi-join 42, top N 39, site-local subquery 37 |
 | Logs | Slow hubs excluded 2 |
 
-`plant-defects` caught all 16 defects in that record. They alter the record, not the product.
+The run at 4765b7b also had 4 plans with a reduction to dates. `plant-defects` caught all 16 defects in the first run's record.
+They alter the record, not the product.
 
 What went wrong:
 
@@ -49,9 +51,12 @@ What went wrong:
   fixed, the same record passes.
 - Retention hides the sites' fast paths: once the hubs hold the additive covers, pre-aggregates are hardly read until
   the hubs restart. Derived roll-ups scanned only 2,608 cells in the full mix, and 40,127 in the additive one. Hence the
-  second and third runs.
+  runs with that mix and with `sharing=window`.
 - `retention.memory_mib=1` is too small, since dictionaries do not spill. A hub logged that the distinct keys exceeded
   half of it, and did so at 16 MiB and scale 10 too. No query failed.
+- At 4765b7b, 89 standby reads failed with "The segment is not in its table", and the peer listed the offers again. No
+  query failed. The likely cause is that `StandbyCopier` registers a segment before its blocks arrive, so
+  `pinByGlobalId` can return an unfinished copy.
 - One run was discarded, because the machine's disk filled up and the client could not write its record.
 
 Only the final dump of a table has several pages, so paging during a fault is not tested. Nor are partitions, clock
