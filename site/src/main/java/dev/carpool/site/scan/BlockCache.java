@@ -87,9 +87,16 @@ final class BlockCache implements AutoCloseable {
             return new Snapshot(List.copyOf(extents), dates, version);
         }
 
+        /** After a failure, such as an interrupt or a full disk, the file has its previous size. */
         private void addCells(Connection connection, String cellsSql) {
             List<Extent> added = new ArrayList<>();
-            source.streamBlocks(connection, cellsSql, block -> added.add(file.appendBlock(block)));
+            long previousByteCount = file.getByteCount();
+            try {
+                source.streamBlocks(connection, cellsSql, block -> added.add(file.appendBlock(block)));
+            } catch (RuntimeException | Error e) {
+                file.truncate(previousByteCount);
+                throw e;
+            }
             extents.addAll(added);
         }
 

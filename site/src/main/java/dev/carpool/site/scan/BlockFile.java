@@ -64,6 +64,16 @@ final class BlockFile implements AutoCloseable {
         return extent;
     }
 
+    /** Removes the blocks from an offset on. No reader may have their extents. */
+    void truncate(long offset) {
+        try {
+            channel.truncate(offset);
+        } catch (IOException e) {
+            throw createIoError(e);
+        }
+        byteCount = offset;
+    }
+
     /** Throws IO_ERROR if the file is closed or the bytes are corrupt. */
     void readBlocks(List<Extent> extents, Consumer<ColumnBlock> output) {
         ByteBuffer buffer = ByteBuffer.allocate(

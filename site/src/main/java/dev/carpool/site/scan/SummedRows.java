@@ -2,6 +2,8 @@ package dev.carpool.site.scan;
 
 import static dev.carpool.core.SqlText.quoteIdentifier;
 
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Cells;
@@ -24,12 +26,16 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Supplies a derived source that only sums some columns of its dated table with partial sums from a pre-aggregate, in
  * the shape of that table's rows. The relations stay readable until it is closed.
  */
 final class SummedRows implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(SummedRows.class);
+
     private final Context context;
     private final Connection connection;
     private final long incarnation;
@@ -90,6 +96,12 @@ final class SummedRows implements AutoCloseable {
                 context.passes()
                         .run(connection, new Scope(incarnation, 0, definition.source()), cells, List.of(target));
             }
+        } catch (CarpoolException e) {
+            if (e.getCode() != ErrorCode.IO_ERROR) {
+                throw e;
+            }
+            // The block cache's file is corrupt, or was dropped during the pass. The table's rows serve instead.
+            LOG.info("Cannot read partial sums of source={}: {}", definition.source(), e.getMessage());
         }
         return Optional.ofNullable(result.get());
     }

@@ -94,17 +94,7 @@ class SiteScannerTest {
     @Test
     void derivedSourceReadsPartialSumsAtEachVersion() {
         site.runMaintenance();
-        Column total = new Column("total", SqlType.numeric(38, 2));
-        Source source = new Source.Derived(
-                """
-                SELECT product_id, CAST(coalesce(sum(amount), 0) AS DECIMAL(38,2)) FROM "sales" WHERE site_id = 1
-                GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 30""",
-                List.of(TestingScanSite.PRODUCT, total),
-                Map.of("sales", List.of("amount", "product_id", "site_id")),
-                new Source.DatedInput("sales", List.of(), List.of("amount")),
-                30);
-        AggregateDefinition best =
-                new AggregateDefinition(source, List.of(), List.of(TestingScanSite.PRODUCT, total), List.of());
+        AggregateDefinition best = TestingScanSite.TOP_PRODUCTS;
         long version = site.commitChanges(100);
         List<Task> tasks = List.of(
                 site.createTask(best, IntRanges.of(1, 4), 0, version),
@@ -115,6 +105,39 @@ class SiteScannerTest {
 
         tasks.forEach(site::verifyCells);
         assertThat(tasks).allMatch(task -> task.route.estimatedRowCount() < 3000);
+    }
+
+    /** The last interval splits a receipt across two dates, so the cells of single dates no longer add up. */
+    @Test
+    void diffsOfAPerReceiptSubqueryEqualSqlWhileTheDateIsProvenAndAfterwards() {
+        site.runMaintenance();
+        Column lineCount = new Column("line_count", SqlType.BIGINT);
+        Column total = new Column("total", SqlType.numeric(38, 2));
+        Source receipts = new Source.Derived(
+                """
+                SELECT min(sale_date), count(*), CAST(sum(amount) AS DECIMAL(38,2)) FROM "sales" GROUP BY receipt_id""",
+                List.of(TestingScanSite.DATE, lineCount, total),
+                Map.of("sales", List.of("amount", "receipt_id", "sale_date")),
+                new Source.DatedInput("sales", List.of("receipt_id")),
+                Long.MAX_VALUE);
+        AggregateDefinition basketSizes = new AggregateDefinition(
+                receipts, List.of(), List.of(lineCount), List.of(Measure.of(Measure.Kind.SUM, total)));
+        List<Long> versions = List.of(1L, site.addLine(), site.addReceipt(), site.deleteLine(5999, 0), 1L);
+        long split = site.splitReceipt(5);
+        assertThat(versions).allMatch(site::isDateProven);
+        assertThat(site.isDateProven(split)).isFalse();
+
+        List<Task> diffs = new ArrayList<>();
+        for (IntRanges dates : List.of(IntRanges.ALL, IntRanges.of(0, 5), IntRanges.of(1, 2))) {
+            for (int index = 1; index < versions.size(); index++) {
+                diffs.add(site.createTask(basketSizes, dates, versions.get(index - 1), versions.get(index)));
+            }
+            diffs.add(site.createTask(basketSizes, dates, versions.get(3), split));
+        }
+        site.runTasks(diffs);
+
+        diffs.forEach(site::verifyCells);
+        assertThat(diffs.subList(0, versions.size())).noneMatch(diff -> diff.chunks.isEmpty());
     }
 
     @Test

@@ -18,6 +18,8 @@ import dev.carpool.core.expression.Expression.Literal;
 import dev.carpool.core.expression.Expression.Lookup;
 import dev.carpool.core.expression.Expressions;
 import dev.carpool.site.preaggregate.PreaggregateMaintenance;
+import dev.carpool.site.preaggregate.Preaggregates;
+import dev.carpool.site.preaggregate.Preaggregates.OpenCells;
 import dev.carpool.site.reference.ReferenceView;
 import dev.carpool.storage.ChunkScan;
 import dev.carpool.storage.Database;
@@ -53,6 +55,21 @@ final class TestingScanSite implements AutoCloseable {
     static final Expression CATEGORY = new Lookup("products", "category", List.of(PRODUCT), SqlType.INTEGER);
     static final Column DATE = new Column("sale_date", SqlType.DATE);
     static final Column RECEIPT = new Column("receipt_id", SqlType.INTEGER);
+    private static final List<Column> TOP_COLUMNS = List.of(PRODUCT, new Column("total", SqlType.numeric(38, 2)));
+
+    /** A site-local subquery that can read partial sums from a pre-aggregate. */
+    static final AggregateDefinition TOP_PRODUCTS = new AggregateDefinition(
+            new Source.Derived(
+                    """
+                    SELECT product_id, CAST(coalesce(sum(amount), 0) AS DECIMAL(38,2)) FROM "sales" WHERE site_id = 1
+                    GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 30""",
+                    TOP_COLUMNS,
+                    Map.of("sales", List.of("amount", "product_id", "site_id")),
+                    new Source.DatedInput("sales", List.of(), List.of("amount")),
+                    30),
+            List.of(),
+            List.copyOf(TOP_COLUMNS),
+            List.of());
 
     private static final Catalog CATALOG = SchemaParser.parse("""
             CREATE TABLE products (product_id integer PRIMARY KEY, category integer);
@@ -170,6 +187,21 @@ final class TestingScanSite implements AutoCloseable {
         return maintenance.getDependencies().isProven("sales", List.of("receipt_id"), List.of("sale_date"), version);
     }
 
+    Database getDatabase() {
+        return database;
+    }
+
+    OpenCells openSmallestPreaggregate() {
+        Preaggregates preaggregates = maintenance.getPreaggregates();
+        return preaggregates.openCells(preaggregates.getIds().getFirst()).orElseThrow();
+    }
+
+    long deleteLine(int receiptId, int lineNumber) {
+        List<String> values = Arrays.asList(
+                "1", Integer.toString(receiptId), Integer.toString(lineNumber), null, null, null, null, null, null);
+        return commit(List.of(new Change("sales", Change.Operation.DELETE, values)));
+    }
+
     /** Adds a receipt of one line. */
     long addReceipt() {
         return commit(List.of(createSale(RECEIPT_COUNT + random.nextInt(1_000_000), LocalDate.ofEpochDay(1))));
@@ -239,7 +271,7 @@ final class TestingScanSite implements AutoCloseable {
             try {
                 database.run(connection -> scanner.scanBatch(connection, batch, members));
             } catch (RuntimeException e) {
-                assertThat(e).hasMessageContaining("convert");
+                assertThat(e).hasMessageFindingMatch("convert|Checksum mismatch");
             }
         });
         for (Task task : tasks) {
