@@ -5,6 +5,7 @@ import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.Settings;
 import dev.carpool.hub.link.ReferenceStore;
+import dev.carpool.hub.memory.HeapShare;
 import dev.carpool.hub.result.ResultLog;
 import dev.carpool.hub.result.ResultRepairer;
 import dev.carpool.hub.result.ResultReplicator;
@@ -93,9 +94,7 @@ public final class HubExecutor implements AutoCloseable {
         replicator = new ResultReplicator(config.name(), resultLog, peers, repairer);
         FragmentMemory memory = new FragmentMemory(
                 settings.getLong("hub.max_fragment_mib", 512) << 20,
-                settings.getLong(
-                                "hub.fragment_memory_mib", (Runtime.getRuntime().maxMemory() >> 20) / 3)
-                        << 20);
+                settings.getLong("hub.fragment_memory_mib", HeapShare.RUNNING_FRAGMENTS.getMib()) << 20);
 
         CostOrderedPool pool = new CostOrderedPool(
                 "residual",
@@ -111,9 +110,7 @@ public final class HubExecutor implements AutoCloseable {
                 runner,
                 new ResidualCache(
                         config.catalog(),
-                        settings.getLong(
-                                        "hub.residual_cache_mib",
-                                        Math.min(256, (Runtime.getRuntime().maxMemory() >> 20) / 16))
+                        settings.getLong("hub.residual_cache_mib", Math.min(256, HeapShare.RESIDUAL_CACHE.getMib()))
                                 << 20),
                 replicator,
                 new PartitionedMerge(config.name(), peers, sources.references, pool, runner));

@@ -10,6 +10,7 @@ import dev.carpool.core.config.SiteLink;
 import dev.carpool.core.config.Topology;
 import dev.carpool.core.statistics.TableStatistics;
 import dev.carpool.hub.link.PendingRequest.Response;
+import dev.carpool.hub.memory.HeapShare;
 import dev.carpool.transport.protocol.ChangeReport;
 import dev.carpool.transport.protocol.LinkProtocol;
 import dev.carpool.transport.protocol.LinkProtocol.Bytes;
@@ -57,8 +58,7 @@ final class SiteConnections implements ConnectionListener {
     private final Map<Integer, SiteChannel> channels = new ConcurrentHashMap<>();
     private final Set<RpcConnection> connections = ConcurrentHashMap.newKeySet();
     private final LiveTopology topology;
-    private final DownloadBudget budget =
-            new DownloadBudget(Runtime.getRuntime().maxMemory() / 4);
+    private final DownloadBudget budget = new DownloadBudget(HeapShare.DOWNLOADS.getMib() << 20);
     private final Map<Integer, StatisticsRequest> statisticsRequests = new ConcurrentHashMap<>();
     private volatile Map<Integer, Map<String, TableStatistics>> statistics = Map.of();
 

@@ -7,6 +7,7 @@ import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.hub.memory.HeapShare;
 import dev.carpool.hub.store.ChangeHistory.LogPart;
 import dev.carpool.storage.columnar.BlockLayout;
 import dev.carpool.storage.columnar.ColumnBlock;
@@ -47,7 +48,7 @@ final class LogReplay {
     LogReplay(StoreContext store) {
         this.store = store;
         this.decodedParts = Caffeine.newBuilder()
-                .maximumWeight(store.settings.fragmentCacheBytes() / 4)
+                .maximumWeight(store.settings.getCacheBytes(HeapShare.CHANGE_LOG_CACHE))
                 .<PartKey, DecodedPart>weigher((_, part) -> (int) Math.min(
                         Integer.MAX_VALUE,
                         ENTRY_OVERHEAD_BYTES

@@ -3,6 +3,7 @@ package dev.carpool.hub.store;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.carpool.core.IntRanges;
+import dev.carpool.hub.memory.HeapShare;
 import dev.carpool.storage.columnar.ColumnBlock;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,7 +27,7 @@ final class PatchedCells {
     PatchedCells(StoreContext store) {
         this.store = store;
         this.cache = Caffeine.newBuilder()
-                .maximumWeight(store.settings.fragmentCacheBytes() / 2)
+                .maximumWeight(store.settings.getCacheBytes(HeapShare.PATCHED_CELL_CACHE))
                 .<DateGroup, List<ColumnBlock>>weigher((_, blocks) -> (int) Math.min(
                         Integer.MAX_VALUE,
                         ENTRY_OVERHEAD_BYTES

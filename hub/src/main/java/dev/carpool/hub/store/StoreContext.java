@@ -3,6 +3,7 @@ package dev.carpool.hub.store;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.hub.link.ReferenceStore;
 import dev.carpool.hub.link.SiteGateway;
+import dev.carpool.hub.memory.HeapShare;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.columnar.ColumnAggregator;
 import java.nio.file.Path;
@@ -55,7 +56,7 @@ final class StoreContext implements AutoCloseable {
         BlockMemory.deleteFile(directory.resolve(OBSOLETE_FILE_NAME));
         this.memory = new BlockMemory(directory.resolve(SPILL_DIRECTORY_NAME), settings.memoryBytes());
         this.aggregator = new ColumnAggregator(
-                database, catalog, settings.fragmentCacheBytes() / 2, settings.getMaxAggregationBytes());
+                database, catalog, settings.getCacheBytes(HeapShare.CODE_MAP_CACHE), settings.getMaxAggregationBytes());
         this.patchedCells = new PatchedCells(this);
         this.workers = new StoreWorkers(settings.workerCount());
     }

@@ -2,6 +2,7 @@ package dev.carpool.hub.store;
 
 import dev.carpool.core.SharingMode;
 import dev.carpool.core.config.Settings;
+import dev.carpool.hub.memory.HeapShare;
 import java.time.Duration;
 
 /**
@@ -34,7 +35,12 @@ record StoreSettings(
 
     /** Returns the size of one worker's groups above which it leaves a roll-up to DuckDB, which can spill. */
     long getMaxAggregationBytes() {
-        return memoryBytes / 3 / workerCount;
+        return HeapShare.ROLLUP_GROUPS.scaleFrom(HeapShare.RETAINED_CELLS, memoryBytes) / workerCount;
+    }
+
+    /** Returns the limit of a cache that grows and shrinks with the fragment cache. */
+    long getCacheBytes(HeapShare cache) {
+        return cache.scaleFrom(HeapShare.FRAGMENT_CACHE, fragmentCacheBytes);
     }
 
     static StoreSettings from(Settings settings) {
@@ -44,11 +50,8 @@ record StoreSettings(
                         "retention.worker_count",
                         Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 16))),
                 settings.getLong("retention.budget_mib", 32_768) << 20,
-                settings.getLong("retention.memory_mib", (Runtime.getRuntime().maxMemory() * 2 / 5) >> 20) << 20,
-                settings.getLong(
-                                "retention.fragment_cache_mib",
-                                (Runtime.getRuntime().maxMemory() / 16) >> 20)
-                        << 20,
+                settings.getLong("retention.memory_mib", HeapShare.RETAINED_CELLS.getMib()) << 20,
+                settings.getLong("retention.fragment_cache_mib", HeapShare.FRAGMENT_CACHE.getMib()) << 20,
                 Duration.ofSeconds(settings.getLong("retention.history_s", 3600)),
                 Duration.ofSeconds(settings.getLong("retention.subscription_timeout_s", 600)),
                 settings.getLong("retention.min_rollup_cells", 200_000));
