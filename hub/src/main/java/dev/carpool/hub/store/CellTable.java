@@ -128,6 +128,11 @@ final class CellTable {
                         blocksBySegment.get(segment.id()), () -> "The segment is not in its table: " + segment);
     }
 
+    /** Returns false for a copy that is unfinished or has failed, which may share its global id with a complete one. */
+    boolean hasSegment(Segment segment) {
+        return segment.rowCount() == 0 || blocksBySegment.containsKey(segment.id());
+    }
+
     Stream<StoredBlock> streamBlocks() {
         return blocksBySegment.values().stream().flatMap(List::stream);
     }

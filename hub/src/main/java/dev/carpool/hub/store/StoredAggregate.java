@@ -220,7 +220,7 @@ final class StoredAggregate {
     /** Pins the stored segments with some global ids. */
     synchronized Pin pinByGlobalId(Set<Long> globalIds) {
         return pin(storedSegments.values().stream()
-                .filter(segment -> globalIds.contains(segment.globalId()))
+                .filter(segment -> globalIds.contains(segment.globalId()) && table.hasSegment(segment))
                 .toList());
     }
 
