@@ -39,15 +39,16 @@ The sites' ledgers, by version and destination, showed these sources of extra by
 | --- | --- | --- |
 | A paused hub's kernel accepts packets, so a site sent it every outstanding reply, and then the standby. | 41 kB in 365 transfers, of 845 kB | The hub acknowledges one packet in 2 KiB, and the site holds its scan results while that is overdue. |
 | The standby lagged by up to 250 ms. | Not separated | It polls every 20 ms while offers arrive. A listing skips the aggregates without new offers. |
-| Diffs reached the standby only every 30 s, so it asked the site for them again. | 29 diffs to the primary, then 35 to the standby | A diff is offered at once. |
+| Diffs reached the standby only every 30 s, so it asked the site for them again. | 29 diffs to the primary, then 35 to the standby | A diff is offered at once. No gain was shown: a later run still sent 21 transfers to the primary and 38 to the standby, against 23 without a fault. |
 | A returning hub fetched what was in flight to its standby. | From the code | It gets no work until the burst ends. |
 | The standby repeats the outstanding requests, with their definitions. | 17 kB of 845 kB | None |
 | Each new connection costs a TLS handshake and the statistics. | About 4 kB for each site | None |
 | A replanned query earns the planner credit a second time. | Twice, a warm burst spent about 100 kB on a few large transfers, where the control spent 40 kB in all. A purchase is the likely cause, but was not confirmed. | None |
 
 The last three are fixed costs or investments, but the scenario's data is so small that they exceed 10% of a warm burst,
-which takes 20 to 40 kB. Cold bursts have the opposite problem: three controls on equal machines took 690, 713 and
-817 kB, because windows and covers depend on timing.
+which takes 12 to 40 kB. Cold bursts have the opposite problem: three controls on equal machines took 690, 713 and
+817 kB, because windows and covers depend on timing. On those machines, with bursts of 1,000 and before the planner was
+rewritten, 6 of 11 cold cases held (waits -5.3 to +6.6 s, bytes -12% to +35%), and 2 of 11 warm ones.
 
 **Mirroring each segment of a download to the standby was not built.** The guess was that partial downloads cause the
 extra bytes. The ledgers show none: every transfer of the scenario fits in its reply. A spooled transfer is pulled, so a
