@@ -66,4 +66,4 @@ A file that is not in date order still takes a sort that spills, and a PostgreSQ
 
 The six pre-aggregates (617 million cells, 9 GiB) took 1,451 s, of which five passes over the rows took 216 to 396 s each.
 The proof that a receipt determines its date then filled the disk with 29 GB of spill: `lag() OVER ()` streams over a table, but is materialized over a `UNION ALL`, and a snapshot is one.
-It now streams the unchanged imported rows, and checks the others by key.
+It now streams the unchanged imported rows, and checks the others by key. A statement may spill to half of the free disk.
