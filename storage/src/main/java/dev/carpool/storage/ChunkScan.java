@@ -48,6 +48,15 @@ public final class ChunkScan implements AutoCloseable {
                         .toList());
     }
 
+    /** Like {@link #open}, for rows that are decoded already. */
+    public static ChunkScan openDecoded(List<Column> columns, List<ColumnBatch> batches) {
+        return openBatches(
+                columns,
+                batches.stream()
+                        .map(batch -> new LazyBatch(List.of(), batch.rowCount(), () -> batch))
+                        .toList());
+    }
+
     /** {@code columns} lists the label columns, which have integer types, and then the columns of the batches. */
     public static ChunkScan openBatches(List<Column> columns, List<LazyBatch> batches) {
         ChunkScan scan = new ChunkScan(columns, batches);

@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -26,6 +27,13 @@ public final class Expressions {
     public static final Comparator<Expression> CANONICAL_ORDER = Comparator.comparing(Expressions::toSql);
 
     private Expressions() {}
+
+    /** Returns the placeholders of a call's template from startIndex, inclusive, to endIndex. */
+    public static String joinPlaceholders(int startIndex, int endIndex, String separator) {
+        return IntStream.range(startIndex, endIndex)
+                .mapToObj(index -> "{" + index + "}")
+                .collect(Collectors.joining(separator));
+    }
 
     public static Expression isNotNull(Expression value) {
         return new Call("is_not_null", "({0} IS NOT NULL)", List.of(value), SqlType.BOOLEAN, false);

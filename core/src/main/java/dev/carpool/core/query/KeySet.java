@@ -2,19 +2,17 @@ package dev.carpool.core.query;
 
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.expression.Conditions;
 import dev.carpool.core.expression.Expression;
-import dev.carpool.core.expression.Expression.Call;
 import dev.carpool.core.expression.Expression.Literal;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,20 +98,18 @@ public record KeySet(List<Range> ranges, List<String> values, boolean hasNull, b
             if (isListed) {
                 LongStream.rangeClosed(low, high).mapToObj(Long::toString).forEach(listed::add);
             } else if (low <= high) {
-                terms.add(combine("and", List.of(compare(key, ">=", low), compare(key, "<=", high))));
+                terms.add(Conditions.combine("and", List.of(compare(key, ">=", low), compare(key, "<=", high))));
             }
         }
         if (!listed.isEmpty()) {
-            terms.add(createCall(
-                    "in",
-                    "({0} IN (" + joinPlaceholders(1, listed.size() + 1, ", ") + "))",
-                    Stream.concat(Stream.of(key), listed.stream().map(text -> new Literal(text, key.type())))
-                            .toList()));
+            terms.add(Conditions.createIn(
+                    key,
+                    listed.stream().map(text -> new Literal(text, key.type())).toList()));
         }
         if (hasNull || terms.isEmpty()) {
-            terms.add(createCall("is_null", "({0} IS NULL)", List.of(key)));
+            terms.add(Conditions.createCall("is_null", "({0} IS NULL)", List.of(key)));
         }
-        return Optional.of(combine("or", terms));
+        return Optional.of(Conditions.combine("or", terms));
     }
 
     /** Returns at most MAX_RANGE_COUNT ranges, separated by the widest gaps. */
@@ -147,22 +143,7 @@ public record KeySet(List<Range> ranges, List<String> values, boolean hasNull, b
     }
 
     private static Expression compare(Expression key, String operator, long value) {
-        return createCall(
+        return Conditions.createCall(
                 operator, "({0} " + operator + " {1})", List.of(key, new Literal(Long.toString(value), key.type())));
-    }
-
-    private static Expression combine(String operator, List<Expression> terms) {
-        String separator = " " + operator.toUpperCase(Locale.ROOT) + " ";
-        return terms.size() == 1
-                ? terms.getFirst()
-                : createCall(operator, "(" + joinPlaceholders(0, terms.size(), separator) + ")", terms);
-    }
-
-    private static String joinPlaceholders(int start, int end, String separator) {
-        return IntStream.range(start, end).mapToObj(index -> "{" + index + "}").collect(Collectors.joining(separator));
-    }
-
-    private static Expression createCall(String name, String template, List<Expression> arguments) {
-        return new Call(name, template, arguments, SqlType.BOOLEAN, false);
     }
 }

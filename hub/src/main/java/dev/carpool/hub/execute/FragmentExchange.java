@@ -4,6 +4,7 @@ import dev.carpool.planner.protocol.FetchFragment;
 import dev.carpool.planner.protocol.HubCaller;
 import dev.carpool.planner.protocol.HubMethods;
 import dev.carpool.planner.protocol.RunQuery;
+import dev.carpool.transport.codec.ChunkCodec;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -94,7 +95,7 @@ final class FragmentExchange {
                         chunks,
                         Replies.toFreshness(summary.confirmation(), sentAtNanos),
                         new RunQuery.InputProfile(
-                                summary.cellCount(), FragmentMemory.countBytes(chunks), summary.siteLinkBytes())));
+                                summary.cellCount(), ChunkCodec.getByteCount(chunks), summary.siteLinkBytes())));
             }
         }
     }

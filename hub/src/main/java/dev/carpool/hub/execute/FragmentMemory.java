@@ -2,6 +2,7 @@ package dev.carpool.hub.execute;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.transport.codec.ChunkCodec;
 import java.util.List;
 
 /** Bounds the heap that the encoded cells of open windows hold. Large fragments cannot crowd out small ones. */
@@ -25,7 +26,7 @@ final class FragmentMemory {
 
         /** Throws PROGRAM_LIMIT_EXCEEDED past the limit of one fragment, and OUT_OF_MEMORY past that of all. */
         void addChunks(List<byte[]> chunks) {
-            long addedBytes = countBytes(chunks);
+            long addedBytes = ChunkCodec.getByteCount(chunks);
             synchronized (FragmentMemory.this) {
                 if (byteCount + addedBytes > maxFragmentBytes) {
                     throw new CarpoolException(
@@ -57,9 +58,5 @@ final class FragmentMemory {
 
     Reservation createReservation() {
         return new Reservation();
-    }
-
-    static long countBytes(List<byte[]> chunks) {
-        return chunks.stream().mapToLong(chunk -> chunk.length).sum();
     }
 }

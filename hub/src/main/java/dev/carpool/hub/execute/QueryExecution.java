@@ -149,7 +149,7 @@ final class QueryExecution {
                             chunks,
                             freshness.orElseThrow(),
                             new RunQuery.InputProfile(
-                                    ChunkCodec.getRowCount(chunks), FragmentMemory.countBytes(chunks), 0)))));
+                                    ChunkCodec.getRowCount(chunks), ChunkCodec.getByteCount(chunks), 0)))));
         }
         RunQuery finalRequest = request.withResidual(inputs, residual.finalSql());
         return Replies.collectAll(fragments)

@@ -87,7 +87,7 @@ final class ResidualRunner {
         List<byte[]> result = new ArrayList<>();
         executeStatement(statement, version, chunks, references, query, batch -> {
             result.add(ChunkCodec.encode(batch, Compression.FAST));
-            if (FragmentMemory.countBytes(result) > maxResultSize) {
+            if (ChunkCodec.getByteCount(result) > maxResultSize) {
                 throw new CarpoolException(
                         ErrorCode.PROGRAM_LIMIT_EXCEEDED,
                         "A partial result exceeds result.max_mib=%d; add a filter, an aggregate or a LIMIT"

@@ -1,6 +1,7 @@
 package dev.carpool.hub.result;
 
 import dev.carpool.core.CarpoolException;
+import dev.carpool.core.Checksums;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.planner.protocol.ResultPage;
 import java.io.BufferedInputStream;
@@ -15,7 +16,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -61,7 +61,7 @@ final class ResultSegment {
                 .array();
         ByteBuffer record = ByteBuffer.allocate(PREFIX_LENGTH + header.length + page.payload().length)
                 .putInt(header.length)
-                .putInt(computeChecksum(header))
+                .putInt(Checksums.computeCrc32c(header))
                 .put(header)
                 .put(page.payload())
                 .flip();
@@ -119,16 +119,10 @@ final class ResultSegment {
         int checksum = input.readInt();
         if (length >= FIXED_HEADER_LENGTH && length <= MAX_HEADER_LENGTH) {
             byte[] header = input.readNBytes(length);
-            if (computeChecksum(header) == checksum) {
+            if (Checksums.computeCrc32c(header) == checksum) {
                 return ByteBuffer.wrap(header);
             }
         }
         throw new EOFException("Record header is invalid");
-    }
-
-    private static int computeChecksum(byte[] bytes) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(bytes);
-        return (int) checksum.getValue();
     }
 }

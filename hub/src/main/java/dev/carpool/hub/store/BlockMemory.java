@@ -1,6 +1,7 @@
 package dev.carpool.hub.store;
 
 import dev.carpool.core.CarpoolException;
+import dev.carpool.core.Checksums;
 import dev.carpool.core.ErrorCode;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -18,7 +19,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Stream;
-import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,7 +54,7 @@ final class BlockMemory implements AutoCloseable {
                 byte[] bytes = new byte[length];
                 file.seek(position);
                 file.readFully(bytes);
-                if (computeChecksum(ByteBuffer.wrap(bytes)) != checksum) {
+                if (Checksums.computeCrc32c(bytes) != checksum) {
                     throw new IOException("Checksum mismatch");
                 }
                 return ByteBuffer.wrap(bytes);
@@ -140,7 +140,8 @@ final class BlockMemory implements AutoCloseable {
             try (FileChannel channel =
                     FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
                 for (ByteBuffer bytes : buffers) {
-                    regions.add(new FileRegion(path, channel.position(), bytes.remaining(), computeChecksum(bytes)));
+                    regions.add(new FileRegion(
+                            path, channel.position(), bytes.remaining(), Checksums.computeCrc32c(bytes)));
                     while (bytes.hasRemaining()) {
                         channel.write(bytes);
                     }
@@ -175,11 +176,5 @@ final class BlockMemory implements AutoCloseable {
                 LOG.warn("Cannot list the spilled cells: directory={}", directory, e);
             }
         }
-    }
-
-    private static int computeChecksum(ByteBuffer bytes) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(bytes.duplicate());
-        return (int) checksum.getValue();
     }
 }

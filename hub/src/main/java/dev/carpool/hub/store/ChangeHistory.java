@@ -3,6 +3,7 @@ package dev.carpool.hub.store;
 import dev.carpool.core.IntRanges;
 import dev.carpool.hub.link.SiteGateway.TableChanges;
 import dev.carpool.hub.store.StandbyProtocol.IntervalOffer;
+import dev.carpool.transport.codec.ChunkCodec;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -32,8 +33,7 @@ final class ChangeHistory {
             long fromVersion, Map<String, List<String>> columns, Map<String, TableChanges> changes, long addedNanos) {
         long getLogBytes() {
             return changes.values().stream()
-                    .flatMap(change -> change.chunks().stream())
-                    .mapToLong(chunk -> chunk.length)
+                    .mapToLong(change -> ChunkCodec.getByteCount(change.chunks()))
                     .sum();
         }
     }

@@ -1,11 +1,8 @@
 package dev.carpool.hub.store;
 
-import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.ColumnVector;
-import dev.carpool.transport.codec.Compression;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -21,16 +18,6 @@ final class ColumnBatches {
         return batches.stream().mapToLong(ColumnBatch::rowCount).sum();
     }
 
-    static List<byte[]> encode(List<ColumnBatch> batches) {
-        return batches.stream()
-                .map(batch -> ChunkCodec.encode(batch, Compression.FAST))
-                .toList();
-    }
-
-    static List<ColumnBatch> decode(List<byte[]> chunks) {
-        return chunks.stream().map(ChunkCodec::decode).toList();
-    }
-
     /** Concatenates consecutive small batches, so that repeated merges do not accumulate them. */
     static List<ColumnBatch> coalesce(List<ColumnBatch> batches) {
         List<List<ColumnBatch>> groups = new ArrayList<>();
@@ -43,37 +30,12 @@ final class ColumnBatches {
         return groups.stream().map(ColumnBatches::concatenate).toList();
     }
 
-    static ColumnBatch selectRows(ColumnBatch batch, int[] rows) {
-        return new ColumnBatch(
-                rows.length,
-                batch.columns().stream()
-                        .map(vector -> selectValues(vector, rows))
-                        .toList());
-    }
-
     /** Returns a text, or the digits of an unscaled decimal. */
     static @Nullable String getText(ColumnVector vector, int row) {
         return switch (vector) {
             case ColumnVector.Texts texts -> texts.get(row);
             case ColumnVector.Longs longs -> longs.isNull(row) ? null : Long.toString(longs.get(row));
         };
-    }
-
-    private static ColumnVector selectValues(ColumnVector vector, int[] rows) {
-        if (!(vector instanceof ColumnVector.Longs longs)) {
-            List<@Nullable String> texts = new ArrayList<>(rows.length);
-            Arrays.stream(rows).forEach(row -> texts.add(getText(vector, row)));
-            return new ColumnVector.Texts(texts);
-        }
-        long[] values = new long[rows.length];
-        BitSet nulls = new BitSet();
-        for (int index = 0; index < rows.length; index++) {
-            values[index] = longs.get(rows[index]);
-            if (longs.isNull(rows[index])) {
-                nulls.set(index);
-            }
-        }
-        return new ColumnVector.Longs(values, nulls);
     }
 
     /** Returns a batch without columns if there are no batches. */

@@ -35,11 +35,7 @@ final class FragmentReader {
                 .maximumWeight(store.settings.fragmentCacheBytes())
                 .<Key, List<byte[]>>weigher((key, chunks) -> (int) Math.min(
                         Integer.MAX_VALUE,
-                        ESTIMATED_KEY_BYTES
-                                + 24L * key.segmentIds().size()
-                                + chunks.stream()
-                                        .mapToLong(chunk -> chunk.length)
-                                        .sum()))
+                        ESTIMATED_KEY_BYTES + 24L * key.segmentIds().size() + ChunkCodec.getByteCount(chunks)))
                 .executor(store.executor)
                 .buildAsync();
     }
@@ -146,7 +142,7 @@ final class FragmentReader {
         // Parts of this size have few keys in common, as a rule, and the residual query combines those.
         return cellCount > 3 * store.settings.minRollupCells()
                 ? chunks
-                : addCells(scan, List.of(), cellCount, isCancelled, () -> ColumnBatches.decode(chunks));
+                : addCells(scan, List.of(), cellCount, isCancelled, () -> ChunkCodec.decodeAll(chunks));
     }
 
     /** Combines chunks with the cells that a worker computes from about inputRowCount rows. */
@@ -165,10 +161,10 @@ final class FragmentReader {
             if (ChunkCodec.getRowCount(chunks) > store.settings.minRollupCells() / 20) {
                 return PartialCells.addCells(store, fragment, chunks, cells);
             }
-            return ColumnBatches.encode(CellMerges.combineResults(
+            return ChunkCodec.encodeFast(CellMerges.combineResults(
                     store,
                     fragment,
-                    Stream.concat(ColumnBatches.decode(chunks).stream(), cells.stream())
+                    Stream.concat(ChunkCodec.decodeAll(chunks).stream(), cells.stream())
                             .toList()));
         }));
     }

@@ -11,6 +11,7 @@ import dev.carpool.hub.memory.HeapShare;
 import dev.carpool.hub.store.ChangeHistory.LogPart;
 import dev.carpool.storage.columnar.BlockLayout;
 import dev.carpool.storage.columnar.ColumnBlock;
+import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.ColumnVector;
 import java.time.Duration;
@@ -103,7 +104,7 @@ final class LogReplay {
         long sign = Long.compare(toVersion, fromVersion);
         LongSummaryStatistics allVersions = new LongSummaryStatistics();
         List<ColumnBlock> blocks = new ArrayList<>();
-        for (ColumnBatch batch : ColumnBatches.decode(key.part().chunks())) {
+        for (ColumnBatch batch : ChunkCodec.decodeAll(key.part().chunks())) {
             List<ColumnVector> columns = new ArrayList<>(batch.columns());
             ColumnVector.Longs versions = (ColumnVector.Longs) columns.removeFirst();
             ColumnVector.Longs weights = (ColumnVector.Longs) columns.getFirst();

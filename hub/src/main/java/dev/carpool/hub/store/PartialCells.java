@@ -6,6 +6,7 @@ import dev.carpool.core.catalog.SqlType;
 import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.ColumnVector;
+import dev.carpool.transport.codec.Compression;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -40,14 +41,14 @@ final class PartialCells {
             if (matches.length == 0) {
                 result.add(chunk);
             } else {
-                combined.add(ColumnBatches.selectRows(batch, matches));
+                combined.add(batch.selectRows(matches));
                 if (matches.length < hashes.length) {
-                    result.addAll(ColumnBatches.encode(
-                            List.of(ColumnBatches.selectRows(batch, findRows(hashes, cancelledKeys, false)))));
+                    result.add(ChunkCodec.encode(
+                            batch.selectRows(findRows(hashes, cancelledKeys, false)), Compression.FAST));
                 }
             }
         }
-        result.addAll(ColumnBatches.encode(CellMerges.combineResults(store, definition, combined)));
+        result.addAll(ChunkCodec.encodeFast(CellMerges.combineResults(store, definition, combined)));
         return result;
     }
 

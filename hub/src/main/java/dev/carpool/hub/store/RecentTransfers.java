@@ -2,6 +2,7 @@ package dev.carpool.hub.store;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.carpool.transport.codec.ChunkCodec;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -21,22 +22,19 @@ final class RecentTransfers {
 
     private final Cache<Long, List<byte[]>> chunksByGlobalId = Caffeine.newBuilder()
             .maximumWeight(MAX_TOTAL_BYTES)
-            .weigher((Long _, List<byte[]> chunks) -> ENTRY_OVERHEAD_BYTES + Math.toIntExact(countBytes(chunks)))
+            .weigher((Long _, List<byte[]> chunks) ->
+                    ENTRY_OVERHEAD_BYTES + Math.toIntExact(ChunkCodec.getByteCount(chunks)))
             .expireAfterWrite(Duration.ofSeconds(30))
             .executor(Runnable::run)
             .build();
 
     void addChunks(Segment base, List<byte[]> chunks) {
-        if (countBytes(chunks) <= MAX_TRANSFER_BYTES) {
+        if (ChunkCodec.getByteCount(chunks) <= MAX_TRANSFER_BYTES) {
             chunksByGlobalId.put(base.globalId(), chunks);
         }
     }
 
     Optional<List<byte[]>> takeChunks(Segment base) {
         return Optional.ofNullable(chunksByGlobalId.asMap().remove(base.globalId()));
-    }
-
-    static long countBytes(List<byte[]> chunks) {
-        return chunks.stream().mapToLong(chunk -> chunk.length).sum();
     }
 }

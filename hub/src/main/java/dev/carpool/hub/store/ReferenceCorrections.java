@@ -7,6 +7,7 @@ import dev.carpool.core.SqlText;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.core.expression.Conditions;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Lookup;
 import dev.carpool.core.expression.Expressions;
@@ -24,7 +25,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -187,25 +187,13 @@ final class ReferenceCorrections {
                 return Optional.empty();
             }
             if (!changedKeys.isEmpty()) {
-                List<Expression> arguments = new ArrayList<>(changedKeys);
-                arguments.addFirst(join.key().getFirst());
-                conditions.add(createCondition(
-                        "in", "({0} IN (%s))".formatted(joinPlaceholders(1, arguments.size(), ", ")), arguments));
+                conditions.add(Conditions.createIn(join.key().getFirst(), changedKeys));
             }
         }
         return Optional.of(
                 conditions.isEmpty()
                         ? new Expression.Literal("false", SqlType.BOOLEAN)
-                        : createCondition(
-                                "or", "(%s)".formatted(joinPlaceholders(0, conditions.size(), " OR ")), conditions));
-    }
-
-    private static Expression createCondition(String name, String template, List<Expression> arguments) {
-        return new Expression.Call(name, template, arguments, SqlType.BOOLEAN, false);
-    }
-
-    private static String joinPlaceholders(int start, int end, String separator) {
-        return IntStream.range(start, end).mapToObj(index -> "{" + index + "}").collect(Collectors.joining(separator));
+                        : Conditions.combine("or", conditions));
     }
 
     /** Copies all base segments at once, since other fragments follow. Returns whether the copy is small enough. */

@@ -12,7 +12,6 @@ import dev.carpool.hub.store.StandbyProtocol.IntervalOffer;
 import dev.carpool.hub.store.StandbyProtocol.SubscriptionOffer;
 import dev.carpool.hub.store.StandbyProtocol.TimelineOffer;
 import dev.carpool.transport.codec.ChunkCodec;
-import dev.carpool.transport.codec.Compression;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -280,8 +279,6 @@ final class SiteTimeline {
     private static TableChanges transcode(TableChanges changes) {
         return new TableChanges(
                 changes.dates(),
-                changes.chunks().stream()
-                        .map(chunk -> ChunkCodec.encode(ChunkCodec.decode(chunk), Compression.FAST))
-                        .toList());
+                changes.chunks().stream().map(ChunkCodec::toFastChunk).toList());
     }
 }

@@ -77,7 +77,7 @@ final class UpdateRunner {
         ReadContext context = update.context;
         Transfer transfer = update.awaitRequest(store.gateway.fetch(
                 update.partition.siteId, aggregate.definition, dates, fromVersion, context.version, context.queryIds));
-        context.transferredBytes.addAndGet(countBytes(transfer));
+        context.transferredBytes.addAndGet(ChunkCodec.getByteCount(transfer.chunks()));
         return transfer;
     }
 
@@ -94,7 +94,7 @@ final class UpdateRunner {
             aggregate.table.addTransfer(segment, transfer.chunks());
         }
         if (segment.isBase()) {
-            update.partition.transferBytes = countBytes(transfer);
+            update.partition.transferBytes = ChunkCodec.getByteCount(transfer.chunks());
             if (store.settings.isRetaining()) {
                 store.recentTransfers.addChunks(segment, transfer.chunks());
             }
@@ -121,9 +121,5 @@ final class UpdateRunner {
         return segment.isBase() || segment.rowCount() > 0
                 ? Stream.concat(source.stream(), Stream.of(segment)).toList()
                 : source;
-    }
-
-    private static long countBytes(Transfer transfer) {
-        return RecentTransfers.countBytes(transfer.chunks());
     }
 }

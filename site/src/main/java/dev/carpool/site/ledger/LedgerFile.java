@@ -8,6 +8,7 @@ import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.carpool.core.CarpoolException;
+import dev.carpool.core.Checksums;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.transport.protocol.WireReader;
 import dev.carpool.transport.protocol.WireWriter;
@@ -17,7 +18,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.zip.CRC32C;
 
 /** The ledger's append-only file: a format version, then checksummed updates. A torn last update is ignored. */
 final class LedgerFile {
@@ -60,7 +60,7 @@ final class LedgerFile {
             }
             byte[] body = new byte[length];
             input.get(body);
-            if (computeChecksum(body) != checksum) {
+            if (Checksums.computeCrc32c(body) != checksum) {
                 break;
             }
             updates.add(decodeUpdate(body));
@@ -111,7 +111,7 @@ final class LedgerFile {
         byte[] body = output.toByteArray();
         return ByteBuffer.allocate(FRAME_HEADER_BYTES + body.length)
                 .putInt(body.length)
-                .putInt(computeChecksum(body))
+                .putInt(Checksums.computeCrc32c(body))
                 .put(body)
                 .array();
     }
@@ -128,11 +128,5 @@ final class LedgerFile {
                         in.readString().intern(),
                         in.readDifferences(0),
                         in.readUnsigned())));
-    }
-
-    private static int computeChecksum(byte[] body) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(body);
-        return (int) checksum.getValue();
     }
 }

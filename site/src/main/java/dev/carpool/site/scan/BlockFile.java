@@ -1,6 +1,7 @@
 package dev.carpool.site.scan;
 
 import dev.carpool.core.CarpoolException;
+import dev.carpool.core.Checksums;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.storage.columnar.BlockLayout;
@@ -14,7 +15,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.zip.CRC32C;
 
 /**
  * Packed blocks in a file without a name, which the operating system caches. They refer to the dictionaries of their
@@ -52,7 +52,7 @@ final class BlockFile implements AutoCloseable {
 
     Extent appendBlock(ColumnBlock block) {
         ByteBuffer bytes = block.toBytes();
-        Extent extent = new Extent(byteCount, bytes.remaining(), computeChecksum(bytes), block.getDates());
+        Extent extent = new Extent(byteCount, bytes.remaining(), Checksums.computeCrc32c(bytes), block.getDates());
         try {
             for (int done = 0; done < extent.length(); ) {
                 done += channel.write(sliceTransfer(bytes, done), extent.offset() + done);
@@ -90,7 +90,7 @@ final class BlockFile implements AutoCloseable {
                 }
                 done += count;
             }
-            if (computeChecksum(bytes) != extent.checksum()) {
+            if (Checksums.computeCrc32c(bytes) != extent.checksum()) {
                 throw new IOException("Checksum mismatch at offset=" + extent.offset());
             }
         } catch (IOException e) {
@@ -110,12 +110,6 @@ final class BlockFile implements AutoCloseable {
 
     private static ByteBuffer sliceTransfer(ByteBuffer bytes, int offset) {
         return bytes.slice(bytes.position() + offset, Math.min(MAX_TRANSFER_BYTES, bytes.remaining() - offset));
-    }
-
-    private static int computeChecksum(ByteBuffer bytes) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(bytes.duplicate());
-        return (int) checksum.getValue();
     }
 
     private CarpoolException createIoError(IOException cause) {

@@ -6,6 +6,7 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
+import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.protocol.TransferKey;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,11 +22,7 @@ final class CellCache {
     private final Cache<SliceKey, CachedCells> cache = Caffeine.newBuilder()
             .maximumWeight(MAX_BYTES)
             .weigher((SliceKey _, CachedCells cells) -> ENTRY_OVERHEAD_BYTES
-                    + Math.toIntExact(Math.min(
-                            MAX_BYTES,
-                            cells.chunks().stream()
-                                    .mapToLong(chunk -> chunk.length)
-                                    .sum())))
+                    + Math.toIntExact(Math.min(MAX_BYTES, ChunkCodec.getByteCount(cells.chunks()))))
             .expireAfterAccess(Duration.ofHours(1))
             .executor(Runnable::run)
             .build();

@@ -13,7 +13,6 @@ import dev.carpool.site.scan.SharedPasses.Relation;
 import dev.carpool.site.scan.SharedPasses.Target;
 import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.codec.ColumnBatch;
-import dev.carpool.transport.codec.Compression;
 import dev.carpool.transport.protocol.TransferKey;
 import java.sql.Connection;
 import java.util.ArrayList;
@@ -139,8 +138,7 @@ final class DiffBatch {
             return;
         }
         diff.oldCells = cache.findOldCells(task.getIncarnation(), key)
-                .flatMap(chunks -> CellMap.create(
-                        definition, chunks.stream().map(ChunkCodec::decode).toList()))
+                .flatMap(chunks -> CellMap.create(definition, ChunkCodec.decodeAll(chunks)))
                 .orElse(null);
         if (diff.oldCells == null) {
             selectSnapshot(diff, key.fromVersion(), key.dates(), cells -> diff.oldCells = cells);
@@ -210,12 +208,7 @@ final class DiffBatch {
                 return Optional.empty();
             }
             if (CellCache.isUseful(key.definition(), diff.inputs.catalog())) {
-                cache.putNewCells(
-                        diff.task.getIncarnation(),
-                        key,
-                        newCells.toBatches().stream()
-                                .map(cells -> ChunkCodec.encode(cells, Compression.FAST))
-                                .toList());
+                cache.putNewCells(diff.task.getIncarnation(), key, ChunkCodec.encodeFast(newCells.toBatches()));
             }
             return Optional.of(newCells.getDiff(oldCells).toBatches());
         } catch (ArithmeticException e) {

@@ -232,7 +232,7 @@ public final class SiteScanner implements TaskScanner, AutoCloseable {
                             task::isAbandoned,
                             cells -> {
                                 if (CellCache.isUseful(key.definition(), catalog)) {
-                                    cache.putNewCells(task.getIncarnation(), key, toFastChunks(cells));
+                                    cache.putNewCells(task.getIncarnation(), key, ChunkCodec.encodeFast(cells));
                                 }
                                 completeTask(task, cells, source);
                             });
@@ -253,11 +253,7 @@ public final class SiteScanner implements TaskScanner, AutoCloseable {
         if (cells.size() == 1) {
             output.accept(ChunkIo.encodeCells(cells.getFirst(), definition, options.compression()));
         } else if (!cells.isEmpty()) {
-            try (ChunkScan scan = ChunkScan.openBatches(
-                    Cells.getColumns(definition),
-                    cells.stream()
-                            .map(batch -> new ChunkScan.LazyBatch(List.of(), batch.rowCount(), () -> batch))
-                            .toList())) {
+            try (ChunkScan scan = ChunkScan.openDecoded(Cells.getColumns(definition), cells)) {
                 database.run(connection -> ChunkIo.exportCells(
                         connection, "FROM " + scan.getRelationSql(), definition, options.compression(), output));
             }
@@ -287,12 +283,6 @@ public final class SiteScanner implements TaskScanner, AutoCloseable {
                 reader,
                 task.getReferences(),
                 summedRows);
-    }
-
-    private static List<byte[]> toFastChunks(List<ColumnBatch> cells) {
-        return cells.stream()
-                .map(batch -> ChunkCodec.encode(batch, Compression.FAST))
-                .toList();
     }
 
     private static void countScan(String source) {

@@ -18,7 +18,6 @@ import dev.carpool.site.preaggregate.Preaggregates.OpenCells;
 import dev.carpool.site.scan.ScanRoute.Scope;
 import dev.carpool.site.scan.SharedPasses.Target;
 import dev.carpool.storage.ChunkScan;
-import dev.carpool.storage.ChunkScan.LazyBatch;
 import dev.carpool.transport.codec.ColumnBatch;
 import java.sql.Connection;
 import java.util.ArrayList;
@@ -107,11 +106,7 @@ final class SummedRows implements AutoCloseable {
     }
 
     private String openRelation(AggregateDefinition definition, List<ColumnBatch> cells) {
-        ChunkScan scan = ChunkScan.openBatches(
-                Cells.getColumns(definition),
-                cells.stream()
-                        .map(batch -> new LazyBatch(List.of(), batch.rowCount(), () -> batch))
-                        .toList());
+        ChunkScan scan = ChunkScan.openDecoded(Cells.getColumns(definition), cells);
         scans.add(scan);
         TableSchema table = context.catalog().getTable(((Source.Table) definition.source()).name());
         String siteColumn = Objects.requireNonNull(table.siteColumn());

@@ -3,6 +3,7 @@ package dev.carpool.site.transfer;
 import static dev.carpool.transport.protocol.SiteReply.SEGMENT_BYTES;
 
 import dev.carpool.core.CarpoolException;
+import dev.carpool.core.Checksums;
 import dev.carpool.core.ErrorCode;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -21,7 +22,6 @@ import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -125,7 +125,7 @@ final class Spool {
         try (RandomAccessFile file = new RandomAccessFile(getPath(attemptId).toFile(), "r")) {
             file.seek(offset);
             file.readFully(segment);
-            if (computeChecksum(segment) != payload.checksums().get(segmentIndex)) {
+            if (Checksums.computeCrc32c(segment) != payload.checksums().get(segmentIndex)) {
                 throw new IOException("checksum mismatch");
             }
             return segment;
@@ -183,7 +183,7 @@ final class Spool {
     private int appendSegment(long attemptId, byte[] segment) {
         try {
             Files.write(getPath(attemptId), segment, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
-            return computeChecksum(segment);
+            return Checksums.computeCrc32c(segment);
         } catch (IOException e) {
             deleteFile(getPath(attemptId));
             throw createIoError(e);
@@ -204,12 +204,6 @@ final class Spool {
         } catch (IOException e) {
             LOG.warn("Cannot delete spool file {}: {}", path, e.toString());
         }
-    }
-
-    private static int computeChecksum(byte[] segment) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(segment);
-        return (int) checksum.getValue();
     }
 
     private final class Writer {

@@ -15,6 +15,7 @@ import dev.carpool.core.catalog.SqlType.Kind;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Call;
 import dev.carpool.core.expression.Expression.Literal;
+import dev.carpool.core.expression.Expressions;
 import dev.carpool.sql.plan.Relation.SortKey;
 import dev.carpool.sql.value.DateTimes;
 import dev.carpool.sql.value.Interval;
@@ -236,7 +237,7 @@ public final class Comparisons {
             List<Expression> arguments = new ArrayList<>(literals);
             arguments.sort(Comparator.comparing(literal -> requireNonNull(((Literal) literal).text())));
             arguments.addFirst(operand);
-            String template = "({0} IN (" + ExpressionFactory.joinPlaceholders(1, arguments.size(), ", ") + "))";
+            String template = "({0} IN (" + Expressions.joinPlaceholders(1, arguments.size(), ", ") + "))";
             terms.addFirst(
                     literals.size() == 1
                             ? createCall("=", operand, arguments.getLast())

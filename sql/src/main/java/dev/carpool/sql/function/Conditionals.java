@@ -11,6 +11,7 @@ import dev.carpool.core.catalog.SqlType.Kind;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Call;
 import dev.carpool.core.expression.Expression.Literal;
+import dev.carpool.core.expression.Expressions;
 import dev.carpool.sql.value.Types;
 import java.util.ArrayList;
 import java.util.List;
@@ -211,7 +212,7 @@ public final class Conditionals {
     }
 
     private static Expression createVariadic(String name, List<Expression> values) {
-        String template = name + "(" + ExpressionFactory.joinPlaceholders(0, values.size(), ", ") + ")";
+        String template = name + "(" + Expressions.joinPlaceholders(0, values.size(), ", ") + ")";
         return new Call(name, template, values, values.getFirst().type(), false);
     }
 

@@ -9,8 +9,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Builds expressions with PostgreSQL's typing, in canonical form and with constants folded. */
@@ -69,7 +67,8 @@ public final class ExpressionFactory {
             operandSql.add(
                     needsGuard
                             ? "(CASE WHEN (%s) IS %2$s THEN %2$s ELSE {%3$d} END)"
-                                    .formatted(joinPlaceholders(0, index, separator), absorbing.text(), index)
+                                    .formatted(
+                                            Expressions.joinPlaceholders(0, index, separator), absorbing.text(), index)
                             : "{" + index + "}");
         }
         return new Call(name, "(" + String.join(separator, operandSql) + ")", terms, SqlType.BOOLEAN, false);
@@ -148,11 +147,5 @@ public final class ExpressionFactory {
 
     static boolean isCall(Expression expression, String name) {
         return expression instanceof Call call && call.name().equals(name);
-    }
-
-    static String joinPlaceholders(int startIndex, int endIndex, String separator) {
-        return IntStream.range(startIndex, endIndex)
-                .mapToObj(index -> "{" + index + "}")
-                .collect(Collectors.joining(separator));
     }
 }

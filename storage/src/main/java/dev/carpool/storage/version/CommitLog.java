@@ -1,6 +1,7 @@
 package dev.carpool.storage.version;
 
 import dev.carpool.core.CarpoolException;
+import dev.carpool.core.Checksums;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Json;
 import java.io.IOException;
@@ -16,7 +17,6 @@ import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -213,8 +213,7 @@ final class CommitLog implements AutoCloseable {
     }
 
     private static int computeChecksum(ByteBuffer bytes, int recordOffset, int payloadLength) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(bytes.slice(recordOffset + CHECKED_OFFSET, HEADER_BYTES - CHECKED_OFFSET + payloadLength));
-        return (int) checksum.getValue();
+        return Checksums.computeCrc32c(
+                bytes.slice(recordOffset + CHECKED_OFFSET, HEADER_BYTES - CHECKED_OFFSET + payloadLength));
     }
 }

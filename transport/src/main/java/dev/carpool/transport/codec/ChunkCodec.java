@@ -48,6 +48,15 @@ public final class ChunkCodec {
         return chunk;
     }
 
+    /** Encodes each batch with {@link Compression#FAST}. */
+    public static List<byte[]> encodeFast(List<ColumnBatch> batches) {
+        return batches.stream().map(batch -> encode(batch, Compression.FAST)).toList();
+    }
+
+    public static List<ColumnBatch> decodeAll(List<byte[]> chunks) {
+        return chunks.stream().map(ChunkCodec::decode).toList();
+    }
+
     /** Throws DATA_CORRUPTED if the checksum does not match or the format is unknown. */
     public static ColumnBatch decode(byte[] chunk) {
         return decode(chunk, List.of());
@@ -72,6 +81,7 @@ public final class ChunkCodec {
 
     /** Returns a chunk with the same rows in the format of {@link Compression#FAST}. */
     public static byte[] toFastChunk(byte[] chunk) {
+        verifyChecksum(chunk);
         return chunk[0] == PLANE_FORMAT ? chunk : encode(decode(chunk), Compression.FAST);
     }
 
@@ -82,6 +92,10 @@ public final class ChunkCodec {
 
     public static long getRowCount(List<byte[]> chunks) {
         return chunks.stream().mapToLong(ChunkCodec::getRowCount).sum();
+    }
+
+    public static long getByteCount(List<byte[]> chunks) {
+        return chunks.stream().mapToLong(chunk -> chunk.length).sum();
     }
 
     /** Throws DATA_CORRUPTED if the checksum does not match. */

@@ -2,11 +2,9 @@ package dev.carpool.transport.codec;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Divides the rows of chunks by a hash of some columns. Every process gives equal values the same partition. */
 public final class ChunkPartitioner {
@@ -26,12 +24,7 @@ public final class ChunkPartitioner {
             for (int partition = 0; partition < partitionCount; partition++) {
                 int[] rows = rowsByPartition[partition];
                 if (rows.length > 0) {
-                    List<ColumnVector> columns = batch.columns().stream()
-                            .map(column -> selectRows(column, rows))
-                            .toList();
-                    partitions
-                            .get(partition)
-                            .add(ChunkCodec.encode(new ColumnBatch(rows.length, columns), Compression.FAST));
+                    partitions.get(partition).add(ChunkCodec.encode(batch.selectRows(rows), Compression.FAST));
                 }
             }
         }
@@ -70,25 +63,5 @@ public final class ChunkPartitioner {
 
     private static int toPartition(long hash, int partitionCount) {
         return (int) (((hash >>> 32) * partitionCount) >>> 32);
-    }
-
-    private static ColumnVector selectRows(ColumnVector column, int[] rows) {
-        return switch (column) {
-            case ColumnVector.Longs longs -> {
-                long[] values = new long[rows.length];
-                BitSet nulls = new BitSet();
-                for (int index = 0; index < rows.length; index++) {
-                    values[index] = longs.get(rows[index]);
-                    if (longs.isNull(rows[index])) {
-                        nulls.set(index);
-                    }
-                }
-                yield new ColumnVector.Longs(values, nulls);
-            }
-            case ColumnVector.Texts texts ->
-                new ColumnVector.Texts(Arrays.stream(rows)
-                        .<@Nullable String>mapToObj(texts::get)
-                        .toList());
-        };
     }
 }

@@ -13,4 +13,11 @@ public record ColumnBatch(int rowCount, List<ColumnVector> columns) {
             }
         }
     }
+
+    /** Returns some rows, in their order. */
+    public ColumnBatch selectRows(int[] rows) {
+        return new ColumnBatch(
+                rows.length,
+                columns.stream().map(column -> column.selectRows(rows)).toList());
+    }
 }

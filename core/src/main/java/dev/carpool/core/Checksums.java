@@ -1,0 +1,20 @@
+package dev.carpool.core;
+
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+
+/** The checksum of records in files and of segments on links. */
+public final class Checksums {
+    private Checksums() {}
+
+    public static int computeCrc32c(byte[] bytes) {
+        return computeCrc32c(ByteBuffer.wrap(bytes));
+    }
+
+    /** Covers the remaining bytes, and leaves the position unchanged. */
+    public static int computeCrc32c(ByteBuffer bytes) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes.duplicate());
+        return (int) checksum.getValue();
+    }
+}
