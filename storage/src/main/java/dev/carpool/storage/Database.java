@@ -19,7 +19,6 @@ import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
 import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
 
@@ -31,9 +30,8 @@ public final class Database implements AutoCloseable {
     private static final int MAX_IDLE_CONNECTIONS = 16;
 
     private final DuckDBConnection rootConnection;
-    private final BlockingQueue<PooledConnection> idleConnections = new ArrayBlockingQueue<>(MAX_IDLE_CONNECTIONS);
+    private final BlockingQueue<DuckDBConnection> idleConnections = new ArrayBlockingQueue<>(MAX_IDLE_CONNECTIONS);
     private final Set<DuckDBConnection> pooledConnections = ConcurrentHashMap.newKeySet();
-    private final List<ConnectionTask> initializers = new CopyOnWriteArrayList<>();
     private volatile @Nullable CarpoolException storageFailure;
 
     /**
@@ -102,22 +100,10 @@ public final class Database implements AutoCloseable {
         return open(new Options(null, 2, 1024, null));
     }
 
-    /** Registers work that runs once on each connection before its next use: session settings, temporary macros. */
-    public void addConnectionInitializer(ConnectionTask initializer) {
-        initializers.add(initializer);
-    }
-
-    /** Opens an initialized connection outside the pool, for session state. The caller closes it. */
+    /** Opens a connection outside the pool, for session state. The caller closes it. */
     public DuckDBConnection openConnection() {
         try {
-            PooledConnection pooled = new PooledConnection(rootConnection.duplicate());
-            try {
-                initialize(pooled);
-            } catch (SQLException | RuntimeException e) {
-                pooled.connection.close();
-                throw e;
-            }
-            return pooled.connection;
+            return rootConnection.duplicate();
         } catch (SQLException e) {
             throw DuckDbErrors.translate(e);
         }
@@ -129,21 +115,20 @@ public final class Database implements AutoCloseable {
      */
     public <T extends @Nullable Object> T call(ConnectionFunction<T> function) {
         try {
-            PooledConnection pooled = idleConnections.poll();
+            DuckDBConnection pooled = idleConnections.poll();
             if (pooled == null) {
-                pooled = new PooledConnection(rootConnection.duplicate());
-                pooledConnections.add(pooled.connection);
+                pooled = rootConnection.duplicate();
+                pooledConnections.add(pooled);
             }
             boolean isReusable = false;
             try {
-                initialize(pooled);
-                T result = function.apply(pooled.connection);
+                T result = function.apply(pooled);
                 isReusable = true;
                 return result;
             } finally {
                 if (!isReusable || !idleConnections.offer(pooled)) {
-                    pooledConnections.remove(pooled.connection);
-                    pooled.connection.close();
+                    pooledConnections.remove(pooled);
+                    pooled.close();
                 }
             }
         } catch (SQLException e) {
@@ -297,20 +282,5 @@ public final class Database implements AutoCloseable {
             storageFailure = error;
         }
         return error;
-    }
-
-    private void initialize(PooledConnection pooled) throws SQLException {
-        while (pooled.initializerCount < initializers.size()) {
-            initializers.get(pooled.initializerCount++).run(pooled.connection);
-        }
-    }
-
-    private static final class PooledConnection {
-        private final DuckDBConnection connection;
-        private int initializerCount;
-
-        PooledConnection(DuckDBConnection connection) {
-            this.connection = connection;
-        }
     }
 }

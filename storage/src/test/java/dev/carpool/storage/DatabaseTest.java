@@ -122,13 +122,4 @@ class DatabaseTest {
             assertThat(database.queryLong("SELECT sum(a) FROM t")).isEqualTo(1);
         }
     }
-
-    @Test
-    void initializesConnectionsThatAreAlreadyPooled() {
-        try (Database database = Database.openInMemory()) {
-            database.execute("SELECT 1");
-            database.addConnectionInitializer(connection -> Database.execute(connection, "CREATE TEMP MACRO f() AS 7"));
-            assertThat(database.queryLong("SELECT f()")).isEqualTo(7);
-        }
-    }
 }

@@ -39,11 +39,6 @@ public final class LookupJoins {
         return " FROM " + inputSql + " AS i" + joins;
     }
 
-    /** Returns the part of the FROM clause that follows the input. */
-    public String getJoinsSql() {
-        return joins.toString();
-    }
-
     private String addLookup(Lookup lookup) {
         JoinKey joinKey = new JoinKey(lookup.table(), lookup.key());
         String alias = aliases.get(joinKey);

@@ -51,16 +51,6 @@ public record Rollup(
         return new CoverMatcher(cover, target, catalog).match();
     }
 
-    /** Returns this roll-up with more grouping keys, which come first in its output. */
-    public Rollup prependKeys(List<Expression> extraKeys) {
-        return new Rollup(
-                target,
-                predicate,
-                Stream.concat(extraKeys.stream(), keys.stream()).toList(),
-                weight,
-                terms);
-    }
-
     /** Returns the predicate, the keys, and the arguments and filters of the terms. */
     public Stream<Expression> streamExpressions() {
         return Stream.concat(

@@ -72,9 +72,8 @@ public final class KeyDependencies {
         String changeSql = columns.stream()
                 .map(column -> "%1$s IS DISTINCT FROM lag(%1$s) OVER ()".formatted(SqlText.quoteIdentifier(column)))
                 .collect(Collectors.joining(" OR "));
-        // This streams, unlike a hash table of all keys, but only over a single table: DuckDB materializes a window
-        // over
-        // a union. Only the first row may lack a predecessor.
+        // This streams, unlike a hash table of all keys, but only over a single table: DuckDB materializes a
+        // window over a union. Only the first row may lack a predecessor.
         String sql = """
                 SELECT 1 FROM %1$s AS r
                 QUALIFY lag(true) OVER () IS NULL OR %2$s < lag(%2$s) OVER () OR (%2$s = lag(%2$s) OVER () AND (%3$s))

@@ -92,16 +92,6 @@ public final class Aggregation {
         }
     }
 
-    /** Returns the number of rows that had one of the dates. */
-    public long getScannedRowCount() {
-        return rowCount;
-    }
-
-    /** Returns the number of groups so far, including those whose signed rows cancel. */
-    public int getGroupCount() {
-        return groups.size();
-    }
-
     /** Estimates the heap that the groups occupy. */
     public long getByteCount() {
         return groups.getByteCount() + accumulators.getByteCount();

@@ -5,13 +5,10 @@ import static dev.carpool.core.SqlText.quoteIdentifier;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
-import dev.carpool.core.SqlText;
-import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.storage.Database;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -111,36 +108,6 @@ public final class StoreReader implements AutoCloseable {
             }
         }
         return changedDates;
-    }
-
-    /** Returns the columns whose values differ between two versions; all of them if the set of keys differs. */
-    public Set<String> findChangedColumns(String tableName, long fromVersion, long toVersion) {
-        String differenceSql = getDifferenceSql(tableName, fromVersion, toVersion);
-        if (fromVersion == toVersion || getLastChangeVersion(tableName) <= Math.min(fromVersion, toVersion)) {
-            return Set.of();
-        }
-        VersionedTable table = tables.getTable(tableName);
-        List<ColumnSchema> columns = table.getSchema().columns();
-        // A key has at most one row of each sign. Values compare as text, which tells -0 from 0 and 1 day from 24
-        // hours.
-        String comparisons = VersionedTable.joinSql(
-                columns,
-                column -> table.getKeyColumns().isEmpty()
-                        ? "count(*) > 0"
-                        : "count(*) = 1 OR count(DISTINCT [CAST(t.%s AS VARCHAR)]) > 1"
-                                .formatted(quoteIdentifier(column.name())));
-        String groupBy = table.getKeyColumns().isEmpty()
-                ? ""
-                : " GROUP BY "
-                        + VersionedTable.joinSql(table.getKeyColumns(), key -> VersionedTable.getKeySql("t", key));
-        return Set.copyOf(database.query(
-                "SELECT DISTINCT unnest(list_where([%s], flags)) FROM (SELECT [%s] AS flags FROM %s t%s)"
-                        .formatted(
-                                VersionedTable.joinSql(columns, column -> SqlText.quoteLiteral(column.name())),
-                                comparisons,
-                                differenceSql,
-                                groupBy),
-                row -> row.getString(1)));
     }
 
     @Override

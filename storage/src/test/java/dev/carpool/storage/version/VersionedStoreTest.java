@@ -184,7 +184,7 @@ class VersionedStoreTest {
     }
 
     @Test
-    void reportsChangedDatesAndColumns() {
+    void reportsChangedDates() {
         long first = site.commit(
                 upsertSale(1, 1, "1970-01-03", "1.00"),
                 new Change("notes", Change.Operation.UPSERT, Arrays.asList("7", "1.50", null, "x")));
@@ -195,9 +195,6 @@ class VersionedStoreTest {
         try (StoreReader reader = site.store.openReader(1)) {
             assertThat(reader.findChangedDates(first, second)).isEqualTo(Map.of("sales", IntRanges.of(2, 5)));
             assertThat(reader.findChangedDates(third, second)).isEqualTo(Map.of("notes", IntRanges.ALL));
-            assertThat(reader.findChangedColumns("sales", first, third)).containsExactly("day");
-            assertThat(reader.findChangedColumns("notes", first, third)).containsExactlyInAnyOrder("code", "note");
-            assertThat(reader.findChangedColumns("notes", 1, first)).hasSize(4);
             assertFails(
                     ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
                     "not closed",

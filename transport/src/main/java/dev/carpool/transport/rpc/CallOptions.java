@@ -9,26 +9,20 @@ import org.jspecify.annotations.Nullable;
  *
  * @param priority overrides the method's priority, for the request and its response
  * @param meter is told the socket bytes of the request as they are written, on the event loop; it must not block
- * @param longPoll whether the call may stay pending for long, and so must not raise the ping rate
  */
 public record CallOptions(
         Duration timeout,
         @Nullable Priority priority,
-        @Nullable LongConsumer meter,
-        boolean longPoll) {
+        @Nullable LongConsumer meter) {
     public static CallOptions of(Duration timeout) {
-        return new CallOptions(timeout, null, null, false);
+        return new CallOptions(timeout, null, null);
     }
 
     public CallOptions withPriority(Priority newPriority) {
-        return new CallOptions(timeout, newPriority, meter, longPoll);
+        return new CallOptions(timeout, newPriority, meter);
     }
 
     public CallOptions withMeter(LongConsumer newMeter) {
-        return new CallOptions(timeout, priority, newMeter, longPoll);
-    }
-
-    public CallOptions asLongPoll() {
-        return new CallOptions(timeout, priority, meter, true);
+        return new CallOptions(timeout, priority, newMeter);
     }
 }

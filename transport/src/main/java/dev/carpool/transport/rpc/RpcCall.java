@@ -1,7 +1,6 @@
 package dev.carpool.transport.rpc;
 
 import dev.carpool.transport.EventLoops;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +10,6 @@ public final class RpcCall {
     private final RpcConnection connection;
     private final long receivedAtNanos = System.nanoTime();
     private final CompletableFuture<Boolean> cancellation = new CompletableFuture<>();
-    private volatile @Nullable Priority responsePriority;
     private volatile @Nullable LongConsumer responseMeter;
 
     RpcCall(RpcConnection connection) {
@@ -41,17 +39,9 @@ public final class RpcCall {
         var _ = cancellation.thenRunAsync(action, EventLoops.VIRTUAL_THREADS);
     }
 
-    public void setResponsePriority(Priority priority) {
-        responsePriority = priority;
-    }
-
     /** Tells meter the socket bytes of the response as they are written, on the event loop; it must not block. */
     public void setResponseMeter(LongConsumer meter) {
         responseMeter = meter;
-    }
-
-    Priority getResponsePriority(Priority requestPriority) {
-        return Objects.requireNonNullElse(responsePriority, requestPriority);
     }
 
     @Nullable

@@ -21,8 +21,7 @@ public final class RpcConnection implements RpcCaller, AutoCloseable {
 
     record RemoteError(ErrorCode code, String message) {}
 
-    private record PendingCall<R>(
-            Class<R> responseType, CompletableFuture<R> future, boolean longPoll, ScheduledFuture<?> timer) {
+    private record PendingCall<R>(Class<R> responseType, CompletableFuture<R> future, ScheduledFuture<?> timer) {
         void completeCall(int kind, InboundMessage message) {
             try {
                 if (kind == Wire.RESPONSE) {
@@ -168,8 +167,7 @@ public final class RpcConnection implements RpcCaller, AutoCloseable {
                             () -> failLater(future, new RpcTimeoutException(methodName, peerName, options.timeout())),
                             TimeUnit.NANOSECONDS.convert(options.timeout()),
                             TimeUnit.NANOSECONDS);
-            pendingCalls.put(
-                    Wire.getCallId(message.key), new PendingCall<>(responseType, future, options.longPoll(), timer));
+            pendingCalls.put(Wire.getCallId(message.key), new PendingCall<>(responseType, future, timer));
             if (Wire.getKind(message.key) == Wire.ONE_WAY) {
                 message.dequeueListener = () -> {
                     if (removeCall(Wire.getCallId(message.key)) != null) {
@@ -248,7 +246,7 @@ public final class RpcConnection implements RpcCaller, AutoCloseable {
                     : MessageCodec.encode(
                             Wire.createKey(callId, Wire.RESPONSE),
                             0,
-                            call.getResponsePriority(header.priority()),
+                            header.priority(),
                             call.getResponseMeter(),
                             response);
         } catch (Throwable e) {
@@ -268,7 +266,7 @@ public final class RpcConnection implements RpcCaller, AutoCloseable {
     }
 
     private void checkLiveness() {
-        boolean hasPendingCall = pendingCalls.values().stream().anyMatch(call -> !call.longPoll());
+        boolean hasPendingCall = !pendingCalls.isEmpty();
         switch (failureDetector.advanceTick(socketMeter.pollReceived(), hasPendingCall, reader.hasPartialMessage())) {
             case NONE -> {}
             case PING -> writer.sendPing();

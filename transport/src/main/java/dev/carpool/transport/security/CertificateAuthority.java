@@ -88,10 +88,6 @@ public final class CertificateAuthority {
         }
     }
 
-    public Path getCaFile() {
-        return caFile;
-    }
-
     /**
      * Writes {@code <nodeName>.pem} and {@code <nodeName>.key} to outputDirectory, for use as a client or a server.
      *
