@@ -11,6 +11,8 @@ import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
+import dev.carpool.hub.link.ReferenceProtocol.PeerRequest;
+import dev.carpool.hub.link.ReferenceProtocol.PeerResponse;
 import dev.carpool.hub.link.SiteConnections.Confirmation;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.replica.HistorySchema;
@@ -19,9 +21,7 @@ import dev.carpool.transport.protocol.ReferenceProjection;
 import dev.carpool.transport.protocol.SiteRequest;
 import dev.carpool.transport.protocol.TransferKey.ReferenceStamp;
 import dev.carpool.transport.rpc.Empty;
-import dev.carpool.transport.rpc.Priority;
 import dev.carpool.transport.rpc.RpcCaller;
-import dev.carpool.transport.rpc.RpcMethod;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -52,11 +52,6 @@ import org.slf4j.LoggerFactory;
  * that is slow to answer a ping is tried last.
  */
 final class ReplicatedReferenceStore implements ReferenceStore {
-    static final RpcMethod<PeerRequest, PeerResponse> READ_CHANGES =
-            new RpcMethod<>(7, "link.read_reference_changes", PeerRequest.class, PeerResponse.class, Priority.DELTA);
-    static final RpcMethod<Empty, Empty> PING =
-            new RpcMethod<>(13, "link.ping_hub", Empty.class, Empty.class, Priority.CONTROL);
-
     private static final Logger LOG = LoggerFactory.getLogger(ReplicatedReferenceStore.class);
     private static final Duration PING_TIMEOUT = Duration.ofMillis(150);
     private static final Duration PEER_TIMEOUT = Duration.ofMinutes(10);
@@ -90,21 +85,6 @@ final class ReplicatedReferenceStore implements ReferenceStore {
     private final ReentrantLock siteLock = new ReentrantLock();
     private volatile @Nullable ReferenceCopy copy;
     private volatile boolean isSiteUnreachable;
-
-    /**
-     * Asks another hub for the changes that it holds after fromVersion.
-     *
-     * @param requiredVersion a version that the peer reads from site 0 first if it must and can; 0 for none
-     */
-    record PeerRequest(long incarnation, long fromVersion, long requiredVersion) {}
-
-    /**
-     * A peer's changes up to toVersion, which is 0 if it has no copy.
-     *
-     * @param report a {@link ChangeReport}; its age is that of the lower of requiredVersion and toVersion
-     */
-    @SuppressWarnings("ArrayRecordComponent") // Never modified, and never compared by content.
-    record PeerResponse(long incarnation, long toVersion, byte[] report) {}
 
     ReplicatedReferenceStore(
             NodeConfig config,
@@ -298,7 +278,7 @@ final class ReplicatedReferenceStore implements ReferenceStore {
     private boolean isSlow(String hub) {
         return hubByName
                 .apply(hub)
-                .call(PING, Empty.INSTANCE, PING_TIMEOUT)
+                .call(ReferenceProtocol.PING, Empty.INSTANCE, PING_TIMEOUT)
                 .handle((_, error) -> error != null)
                 .join();
     }
@@ -353,7 +333,7 @@ final class ReplicatedReferenceStore implements ReferenceStore {
         try {
             response = hubByName
                     .apply(hub)
-                    .call(READ_CHANGES, request, PEER_TIMEOUT)
+                    .call(ReferenceProtocol.READ_CHANGES, request, PEER_TIMEOUT)
                     .join();
         } catch (CompletionException e) {
             rethrowUnless(ErrorCode.CONNECTION_FAILURE, e);

@@ -53,9 +53,9 @@ public final class SiteLinks implements AutoCloseable {
                         LinkProtocol.READ_PROJECTION,
                         (request, _) -> projections.readProjection(references.findCopy(), request));
         handlers.restrictTo(topology::isHub)
-                .register(ReplicatedReferenceStore.PING, (request, _) -> request)
+                .register(ReferenceProtocol.PING, (request, _) -> request)
                 .register(HighWaterMarkExchange.GET_MARKS, (request, _) -> markExchange.getMarks(request))
-                .register(ReplicatedReferenceStore.READ_CHANGES, (request, _) -> references.serveChanges(request));
+                .register(ReferenceProtocol.READ_CHANGES, (request, _) -> references.serveChanges(request));
         handlers.addListener(sites);
         var _ = timer.scheduleWithFixedDelay(sites::checkTimeouts, 0, TIMEOUT_CHECK_INTERVAL_MS, TimeUnit.MILLISECONDS);
         var _ = timer.scheduleWithFixedDelay(this::flushHighWaterMarks, 1, 1, TimeUnit.SECONDS);

@@ -18,8 +18,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a hub holds of one definition: the partitions of each site, their revisions, and the segments in use. With the
- * date as a key, a site's partitions are disjoint and serve any of their dates; otherwise each serves exactly its own.
+ * What a hub holds of one definition: the partitions of each site, their revisions, and the segments in use.
  */
 final class StoredAggregate {
     private static final long OFFER_INTERVAL_NANOS = Duration.ofSeconds(30).toNanos();
@@ -29,13 +28,10 @@ final class StoredAggregate {
     final CellTable table;
 
     private final StoreContext store;
-    private final Map<Integer, List<Partition>> partitionsBySite = new HashMap<>();
+    private final PartitionIndex index;
     private final Map<Long, Segment> storedSegments = new HashMap<>();
     private final Set<Pin> pins = new HashSet<>();
     private long offerSequence;
-
-    /** The result of {@link #getSlices}; null after a partition was added or removed. */
-    private @Nullable List<Slice> slices;
 
     /** Keeps segments in the table until it is closed. */
     final class Pin implements AutoCloseable {
@@ -67,13 +63,14 @@ final class StoredAggregate {
         this.definition = definition;
         this.inputs = DefinitionInputs.of(definition, store.catalog);
         this.table = new CellTable(store, definition, inputs.dateKey());
+        this.index = new PartitionIndex(store, definition, inputs.dateKey() != null);
     }
 
     /** Starts to fetch the sites and dates that are neither held nor in flight, and attaches to those in flight. */
     synchronized ReadPlan planFetches(IntRanges sites, IntRanges dates, ReadContext context) {
         ReadPlan plan = new ReadPlan(null, new ArrayList<>(), new ArrayList<>());
         sites.stream().forEach(siteId -> {
-            for (Partition partition : openPartitions(siteId, dates)) {
+            for (Partition partition : index.openPartitions(siteId, dates)) {
                 if (partition.revisions.isEmpty()) {
                     awaitUpdate(partition, new Route.Fetch(), context, plan);
                 }
@@ -87,7 +84,7 @@ final class StoredAggregate {
         ReadPlan plan = new ReadPlan(null, new ArrayList<>(), new ArrayList<>());
         List<Segment> segments = new ArrayList<>();
         sites.stream().forEach(siteId -> {
-            for (Partition partition : openPartitions(siteId, dates)) {
+            for (Partition partition : index.openPartitions(siteId, dates)) {
                 Route route = findRoute(partition, dates, context.version, context.referenceVersion);
                 if (route instanceof Route.Held(Revision source)) {
                     addSegments(source, dates, segments);
@@ -105,7 +102,7 @@ final class StoredAggregate {
         TreeSet<Long> candidates = new TreeSet<>();
         sites.stream().forEach(siteId -> {
             candidates.add(store.getTimeline(siteId).getHeadVersion());
-            findPartitions(siteId, dates).forEach(partition -> candidates.addAll(partition.revisions.keySet()));
+            index.findPartitions(siteId, dates).forEach(partition -> candidates.addAll(partition.revisions.keySet()));
         });
         return candidates.headSet(context.version, false).reversed().stream()
                 .filter(version -> sites.stream().allMatch(siteId -> isHeld(siteId, dates, version, context)))
@@ -139,13 +136,13 @@ final class StoredAggregate {
     /** Ends an update without a revision. */
     synchronized void abort(Update update) {
         update.partition.updates.remove(update.context.version, update);
-        slices = null;
+        index.invalidateSlices();
     }
 
     /** Adds a revision that another hub computed, unless other partitions have some of its dates. */
     synchronized void adopt(int siteId, IntRanges dates, long incarnation, long transferBytes, Revision revision) {
         if (canAdopt(siteId, dates, incarnation)) {
-            Partition partition = openPartitions(siteId, dates).getFirst();
+            Partition partition = index.openPartitions(siteId, dates).getFirst();
             partition.transferBytes = transferBytes;
             addRevision(partition, incarnation, revision);
             store.getTimeline(siteId).observeCopiedVersion(revision.version());
@@ -154,7 +151,7 @@ final class StoredAggregate {
 
     synchronized boolean canAdopt(int siteId, IntRanges dates, long incarnation) {
         return store.getTimeline(siteId).observeIncarnation(incarnation)
-                && findPartitions(siteId, dates).stream().allMatch(partition -> partition.dates.equals(dates));
+                && index.findPartitions(siteId, dates).stream().allMatch(partition -> partition.dates.equals(dates));
     }
 
     /** Records segments that are in the table, so that they are removed once nothing refers to them. */
@@ -213,8 +210,8 @@ final class StoredAggregate {
     /** Returns whether some of the sites and dates are neither held nor in flight. */
     synchronized boolean isMissing(IntRanges sites, IntRanges dates) {
         return sites.stream()
-                .anyMatch(siteId ->
-                        !findMissingDates(findPartitions(siteId, dates), dates).isEmpty());
+                .anyMatch(siteId -> !PartitionIndex.findMissingDates(index.findPartitions(siteId, dates), dates)
+                        .isEmpty());
     }
 
     /** Pins the stored segments with some global ids. */
@@ -226,8 +223,8 @@ final class StoredAggregate {
 
     /** Visits each partition that has a revision, and its newest one, under the lock. */
     synchronized void visitPartitions(BiConsumer<Partition, Revision> visitor) {
-        for (int siteId : partitionsBySite.keySet()) {
-            for (Partition partition : getPartitions(siteId)) {
+        for (int siteId : index.getSiteIds()) {
+            for (Partition partition : index.getPartitions(siteId)) {
                 if (!partition.revisions.isEmpty()) {
                     visitor.accept(partition, partition.revisions.lastEntry().getValue());
                 }
@@ -238,9 +235,7 @@ final class StoredAggregate {
     /** Returns the versions for which a read waits. It needs that version's revisions of the other partitions too. */
     synchronized Set<Long> getAwaitedVersions() {
         Set<Long> versions = new HashSet<>();
-        partitionsBySite.values().stream()
-                .flatMap(List::stream)
-                .forEach(partition -> versions.addAll(partition.updates.keySet()));
+        index.streamPartitions().forEach(partition -> versions.addAll(partition.updates.keySet()));
         return versions;
     }
 
@@ -258,8 +253,7 @@ final class StoredAggregate {
     /** Removes and returns the segments that nothing refers to. */
     synchronized List<Segment> takeGarbage() {
         Map<Long, Segment> garbage = new HashMap<>(storedSegments);
-        Stream<List<Segment>> revisions = partitionsBySite.values().stream()
-                .flatMap(List::stream)
+        Stream<List<Segment>> revisions = index.streamPartitions()
                 .flatMap(partition -> Stream.concat(
                         partition.revisions.values().stream(),
                         partition.updates.values().stream().flatMap(StoredAggregate::streamSource)))
@@ -273,31 +267,13 @@ final class StoredAggregate {
 
     synchronized boolean isEmpty() {
         return pins.isEmpty()
-                && partitionsBySite.keySet().stream()
-                        .allMatch(siteId -> getPartitions(siteId).isEmpty());
+                && index.getSiteIds().stream()
+                        .allMatch(siteId -> index.getPartitions(siteId).isEmpty());
     }
 
     /** Returns what is held or in flight. The loss of a partition shows after the next read or maintenance pass. */
     synchronized List<Slice> getSlices() {
-        if (slices == null) {
-            slices = findSlices();
-        }
-        return slices;
-    }
-
-    private List<Slice> findSlices() {
-        Map<IntRanges, List<Integer>> sitesByDates = new HashMap<>();
-        partitionsBySite.keySet().forEach(siteId -> {
-            Stream<IntRanges> dates = getPartitions(siteId).stream().map(partition -> partition.dates);
-            (inputs.dateKey() == null ? dates : dates.reduce(IntRanges::union).stream())
-                    .forEach(heldDates -> sitesByDates
-                            .computeIfAbsent(heldDates, _ -> new ArrayList<>())
-                            .add(siteId));
-        });
-        return sitesByDates.entrySet().stream()
-                .map(entry -> new Slice(
-                        definition, IntRanges.from(entry.getValue().stream().mapToInt(id -> id)), entry.getKey()))
-                .toList();
+        return index.getSlices();
     }
 
     private void awaitUpdate(Partition partition, Route route, ReadContext context, ReadPlan plan) {
@@ -358,9 +334,9 @@ final class StoredAggregate {
     }
 
     private boolean isHeld(int siteId, IntRanges dates, long version, ReadContext context) {
-        List<Partition> partitions = findPartitions(siteId, dates);
+        List<Partition> partitions = index.findPartitions(siteId, dates);
         return store.getTimeline(siteId).isConfirmable(version)
-                && findMissingDates(partitions, dates).isEmpty()
+                && PartitionIndex.findMissingDates(partitions, dates).isEmpty()
                 && partitions.stream()
                         .noneMatch(partition -> findRoute(partition, dates, version, context.referenceVersion)
                                 .isRemote());
@@ -368,48 +344,6 @@ final class StoredAggregate {
 
     private Route findRoute(Partition partition, IntRanges dates, long version, long referenceVersion) {
         return Route.find(partition, dates, version, referenceVersion, inputs, store.getTimeline(partition.siteId));
-    }
-
-    /** Returns the partitions that serve some dates, with a new one for the dates that none has. */
-    private List<Partition> openPartitions(int siteId, IntRanges dates) {
-        List<Partition> partitions = new ArrayList<>(findPartitions(siteId, dates));
-        IntRanges missingDates = findMissingDates(partitions, dates);
-        if (!missingDates.isEmpty()) {
-            partitions.add(new Partition(siteId, missingDates));
-            partitionsBySite.computeIfAbsent(siteId, _ -> new ArrayList<>()).add(partitions.getLast());
-            slices = null;
-        }
-        return partitions;
-    }
-
-    private List<Partition> findPartitions(int siteId, IntRanges dates) {
-        return getPartitions(siteId).stream()
-                .filter(partition -> inputs.dateKey() == null
-                        ? partition.dates.equals(dates)
-                        : !partition.dates.intersect(dates).isEmpty())
-                .toList();
-    }
-
-    /** Returns a site's partitions, after dropping the revisions of an old incarnation and the partitions left idle. */
-    private List<Partition> getPartitions(int siteId) {
-        List<Partition> partitions = partitionsBySite.get(siteId);
-        if (partitions == null) {
-            return List.of();
-        }
-        long incarnation = store.getTimeline(siteId).getIncarnation();
-        for (Partition partition : partitions) {
-            if (partition.incarnation != incarnation) {
-                partition.revisions.clear();
-            }
-        }
-        if (partitions.removeIf(partition -> partition.revisions.isEmpty() && partition.updates.isEmpty())) {
-            slices = null;
-        }
-        return partitions;
-    }
-
-    private static IntRanges findMissingDates(List<Partition> partitions, IntRanges dates) {
-        return partitions.stream().map(partition -> partition.dates).reduce(dates, IntRanges::subtract);
     }
 
     private static Stream<Revision> streamSource(Update update) {

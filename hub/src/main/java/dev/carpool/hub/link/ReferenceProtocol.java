@@ -1,0 +1,31 @@
+package dev.carpool.hub.link;
+
+import dev.carpool.transport.protocol.ChangeReport;
+import dev.carpool.transport.rpc.Empty;
+import dev.carpool.transport.rpc.Priority;
+import dev.carpool.transport.rpc.RpcMethod;
+
+/** The calls with which a hub reads the reference tables from another hub. */
+final class ReferenceProtocol {
+    static final RpcMethod<PeerRequest, PeerResponse> READ_CHANGES =
+            new RpcMethod<>(7, "link.read_reference_changes", PeerRequest.class, PeerResponse.class, Priority.DELTA);
+    static final RpcMethod<Empty, Empty> PING =
+            new RpcMethod<>(13, "link.ping_hub", Empty.class, Empty.class, Priority.CONTROL);
+
+    private ReferenceProtocol() {}
+
+    /**
+     * Asks another hub for the changes that it holds after fromVersion.
+     *
+     * @param requiredVersion a version that the peer reads from site 0 first if it must and can; 0 for none
+     */
+    record PeerRequest(long incarnation, long fromVersion, long requiredVersion) {}
+
+    /**
+     * A peer's changes up to toVersion, which is 0 if it has no copy.
+     *
+     * @param report a {@link ChangeReport}; its age is that of the lower of requiredVersion and toVersion
+     */
+    @SuppressWarnings("ArrayRecordComponent") // Never modified, and never compared by content.
+    record PeerResponse(long incarnation, long toVersion, byte[] report) {}
+}
