@@ -1,5 +1,6 @@
 package dev.carpool.storage;
 
+import dev.carpool.core.ErrorCode;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Cells;
 import dev.carpool.core.catalog.SqlType;
@@ -146,9 +147,26 @@ public final class ChunkIo {
             int batchRowCount,
             Consumer<ColumnBatch> consumer)
             throws SQLException {
-        return Database.callInTransaction(
-                connection.unwrap(DuckDBConnection.class),
-                _ -> readBatches(connection, selectSql, types, batchRowCount, consumer));
+        boolean hasOwnTransaction = connection.getAutoCommit();
+        try {
+            return Database.callInTransaction(
+                    connection.unwrap(DuckDBConnection.class),
+                    _ -> readBatches(connection, selectSql, types, batchRowCount, consumer));
+        } catch (SQLException e) {
+            if (hasOwnTransaction && DuckDbErrors.translate(e).getCode() == ErrorCode.QUERY_CANCELED) {
+                throwMaskedError(connection, selectSql);
+            }
+            throw e;
+        }
+    }
+
+    /**
+     * DuckDB stops a query's other threads with an interrupt when one fails, and a streaming result can report that
+     * interrupt in place of the error. This repeats the query without streaming its rows. After a real cancellation,
+     * {@link ConnectionInterrupter} interrupts the repetition too.
+     */
+    private static void throwMaskedError(Connection connection, String selectSql) throws SQLException {
+        Database.query(connection, "SELECT max(hash(COLUMNS(*))) FROM (" + selectSql + ")", _ -> true);
     }
 
     private static long readBatches(

@@ -18,9 +18,11 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.duckdb.DuckDBConnection;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -163,5 +165,28 @@ class ChunkIoTest {
         assertThatThrownBy(() -> ChunkIo.export(connection, sql, List.of(SqlType.BIGINT)))
                 .isInstanceOf(SQLException.class)
                 .hasMessageContaining("late failure");
+    }
+
+    /** With a slow consumer, another of DuckDB's threads meets the error in about one of a hundred runs. */
+    @Test
+    void failureInAnotherThreadIsNotReportedAsAnInterrupt() {
+        String sql = "SELECT CASE WHEN i = 200000 THEN error('late failure') ELSE i END FROM range(4000000) r(i)";
+        for (int run = 0; run < 100; run++) {
+            assertThatThrownBy(() -> ChunkIo.exportBatches(
+                            connection, sql, List.of(SqlType.BIGINT), 2048, _ -> LockSupport.parkNanos(100_000)))
+                    .hasMessageContaining("late failure");
+        }
+    }
+
+    @Test
+    void interruptEndsAStreamingExport() throws SQLException {
+        try (ConnectionInterrupter interrupter = new ConnectionInterrupter(connection.unwrap(DuckDBConnection.class))) {
+            assertThatThrownBy(() -> ChunkIo.exportBatches(
+                            connection,
+                            "FROM range(1000000000000000)",
+                            List.of(SqlType.BIGINT),
+                            _ -> interrupter.interruptUntilClosed()))
+                    .hasMessageContaining("Interrupted");
+        }
     }
 }
