@@ -67,3 +67,14 @@ A file that is not in date order still takes a sort that spills, and a PostgreSQ
 The six pre-aggregates (617 million cells, 9 GiB) took 1,451 s, of which five passes over the rows took 216 to 396 s each.
 The proof that a receipt determines its date then filled the disk with 29 GB of spill: `lag() OVER ()` streams over a table, but is materialized over a `UNION ALL`, and a snapshot is one.
 It now streams the unchanged imported rows, and checks the others by key. A statement may spill to half of the free disk.
+
+`large_site.py` then replayed the roll-ups of three cold bursts, each with an empty hub, at a load average of about 20:
+
+| Seed | Answers | p50 | p99 | Site CPU | Commits | Mean time to apply a batch | Peak resident |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 3 | 1,785 | 13.1 s | 34.4 s | 63 s | 227 | 169 ms | 3.7 GiB, with the build of the pre-aggregates |
+| 4 | 1,777 | 17.9 s | 36.2 s | 65 s | 267 | 160 ms | 3.1 GiB |
+| 5 | 1,774 | 15.1 s | 39.6 s | 67 s | 272 | 141 ms | 3.1 GiB |
+
+Both cores are 85% to 91% busy, so only less work shortens the burst. One join and aggregation over all rows would take 17 s on two cores.
+53 answers of the first burst, over recent dates, were compared with the oracle, and all agree. Each burst started after the site had loaded its pre-aggregates.
