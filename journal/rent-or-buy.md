@@ -141,3 +141,31 @@ same hour then had 1,587.
 The drifting hour, with the final bounds, cost 13.6 MB against 31.5 ± 1.8 for `none`: 2.3x, where the target is 3x. That run had a
 backlog, 13 stale answers, and a moment at which the machine's disk was full. The simulation predicts 6.3x for this seed on 8
 stores, but it runs no key queries, which make `none` cheaper too. Whether they explain the difference was not measured.
+
+## Drift, low overlap and the cold burst, by transfer
+
+The same chain and seed, with `window.max_ms=200` and a log of every transfer. Each figure is one run, without the oracle check.
+
+| Trace | `full` | `none` |
+| --- | --- | --- |
+| Low overlap, 200 s, 1,389 queries, `--speed 4` | 1,391,983 bytes (1.1% more) | 1,377,219 |
+| Drift, 1 hour, `--speed 14`, no stale answer | 12,543,033 (2.5x) | 31.5 MB, from the run above |
+
+So the backlog explains little of the drift's miss. Of its 11.1 MB of transfers, 5.2 MB are 10 purchases of the aggregate by
+product, promotion and date, and 2.6 MB are unfiltered cells by customer. The last two large purchases, 2.2 MB, came in the final
+40% of the trace. Requests, framing, reference columns, the change log and diffs add 1.5 MB. The limit for 3x is 10.5 MB.
+
+A cold burst of 2,000 took 6.71 MB, of which 3.2 MB were cells by customer. They are too narrow, not too wide: two transfers by
+customer and week, each of a year and 1.05 MB, overlapped on 361 days, and a third had 157 of those days by date. A year by
+customer and date would serve all three for about 1.8 MB, extrapolated from the third. With no calibration yet, the model gives
+cells by customer 0.27 to 0.3 of their size without the date, 0.65 by week and 0.77 by date, which favours the covers that
+cannot be reused.
+
+| Tried, and not kept | Cold burst |
+| --- | --- |
+| Neither change | 6.71 MB |
+| A key that the transaction determines is drawn once a transaction, not once a row. The ratio without the date only rose to 0.35. | 8.24 MB |
+| After the deadline, the 24 largest unshared fragments are searched again | 8.21 MB |
+
+Single runs do not rank these. The short `window.max_ms` can cut a burst into different windows in each run, and a weekly
+cover cannot serve other dates in a later window. That cause is not verified.
