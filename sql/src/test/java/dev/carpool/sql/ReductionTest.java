@@ -215,6 +215,7 @@ class ReductionTest {
                 "SELECT count(*) FROM sales WHERE bonus = 2 OR code IN (SELECT code FROM orders WHERE quantity < 9)",
                 "SELECT count(*) >= 0 FROM sales WHERE item_id IN (SELECT item_id FROM orders ORDER BY destination LIMIT 3)",
                 "SELECT count(*) >= 0 FROM sales WHERE item_id IN (SELECT item_id FROM orders WHERE quantity < 100 * random())",
+                "SELECT item_id, amount FROM sales WHERE day > (SELECT DATE '2026-01-01' + max(site_id) FROM sites)",
                 "SELECT count(*) FROM sales s JOIN orders o ON s.amount = o.quantity WHERE o.destination = 1"
             })
     void keepsFragmentsThatTheAnswerNeedsWhole(String sql) {

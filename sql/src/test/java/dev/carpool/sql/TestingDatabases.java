@@ -47,6 +47,7 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.duckdb.DuckDBConnection;
 import org.postgresql.PGConnection;
 
@@ -154,15 +155,21 @@ public final class TestingDatabases implements AutoCloseable {
                     .as("%s%n%s", sql, query.partitioning())
                     .isEqualTo(sortUnlessOrdered(sql, expected));
         }
-        CompiledQuery reduced = query;
+        CompiledQuery combined = query;
         for (Reduction reduction : query.reductions()) {
+            KeySet keys = findKeys(reduction);
             // Some key sets are applied as lists, and some as ranges.
-            reduced = reduction.restrictQuery(reduced, findKeys(reduction), sql.length() % 2 * KeySet.MAX_SIZE);
-            assertThat(sortUnlessOrdered(sql, execute(reduced)))
-                    .as(
-                            "%s%n%s%n%s",
-                            sql, describe(reduced), reduction.keyQuery().residualSql())
-                    .isEqualTo(sortUnlessOrdered(sql, expected));
+            int maxListSize = sql.length() % 2 * KeySet.MAX_SIZE;
+            combined = reduction.restrictQuery(combined, keys, maxListSize);
+            for (CompiledQuery reduced : Stream.of(reduction.restrictQuery(query, keys, maxListSize), combined)
+                    .distinct()
+                    .toList()) {
+                assertThat(sortUnlessOrdered(sql, execute(reduced)))
+                        .as(
+                                "%s%n%s%n%s",
+                                sql, describe(reduced), reduction.keyQuery().residualSql())
+                        .isEqualTo(sortUnlessOrdered(sql, expected));
+            }
         }
         return query;
     }

@@ -1,5 +1,6 @@
 package dev.carpool.sql.decompose;
 
+import dev.carpool.core.aggregate.DateBound;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.SqlType;
@@ -147,6 +148,7 @@ final class SemiJoinFinder {
         if (key == null
                 || fragmentIndexes.isEmpty()
                 || !(comparison.operator().equals("=") || key.isDateColumn(catalog))
+                || isBoundedByHub(key, source, fragmentIndexes)
                 || !Relations.getCorrelatedColumns(source).isEmpty()
                 || !Relations.streamNodes(source).allMatch(this::isRepeatable)
                 || !Relations.streamNodes(source).anyMatch(SemiJoinFinder::dropsRows)) {
@@ -181,6 +183,14 @@ final class SemiJoinFinder {
                             true,
                             query)));
         }
+    }
+
+    /** Matches a comparison that has become a {@link DateBound}, which selects the same dates without a round. */
+    private boolean isBoundedByHub(ScanKey key, Relation source, List<Integer> fragmentIndexes) {
+        return key.isDateColumn(catalog)
+                && !decomposer.readsSiteTable(source)
+                && decomposer.getFragments().get(fragmentIndexes.getFirst()).dateFilter().stream()
+                        .anyMatch(conjunct -> DateBound.fromConjunct(conjunct).isPresent());
     }
 
     /** Returns the scan with its date, and only with its conditions on sites and dates, so that many queries share it. */
