@@ -2,10 +2,12 @@ package dev.carpool.coordinator.schedule;
 
 import dev.carpool.coordinator.schedule.QueryScheduler.ExplainMode;
 import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.core.query.KeySet;
 import dev.carpool.core.query.Reduction;
 import dev.carpool.planner.ReductionAdvisor;
+import dev.carpool.planner.protocol.Failure;
 import dev.carpool.planner.protocol.HubMethods;
 import dev.carpool.planner.protocol.ResultPage;
 import io.micrometer.core.instrument.Metrics;
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class KeyRounds {
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(20);
+    private static final String DATA_EXCEPTION_CLASS = "22";
 
     private final HubCalls calls;
     private final PlannerQueue planner;
@@ -32,6 +35,7 @@ final class KeyRounds {
      * @param original the query before its first reduction
      * @param reduced the query with the keys of the finished rounds
      * @param running null once the key query has ended
+     * @param keyAttempts those whose keys the reduced query uses
      * @param notes one line for each round, for EXPLAIN
      */
     record State(
@@ -40,14 +44,17 @@ final class KeyRounds {
             long version,
             CompiledQuery reduced,
             ReductionAdvisor.@Nullable Choice running,
+            List<Attempt> keyAttempts,
             List<String> notes) {
-        private State finishRound(CompiledQuery query, String note) {
+        private State finishRound(CompiledQuery query, @Nullable Attempt keyAttempt, String note) {
             return new State(
                     original,
                     explainMode,
                     version,
                     query,
                     null,
+                    Stream.concat(keyAttempts.stream(), Stream.ofNullable(keyAttempt))
+                            .toList(),
                     Stream.concat(notes.stream(), Stream.of(note)).toList());
         }
     }
@@ -61,10 +68,17 @@ final class KeyRounds {
     void startRound(PendingQuery query, ReductionAdvisor.Choice choice, long version) {
         State previous = query.rounds;
         State state = previous == null
-                ? new State(query.compiled, query.explainMode, version, query.compiled, choice, List.of())
-                : new State(previous.original, previous.explainMode, version, query.compiled, choice, previous.notes);
+                ? new State(query.compiled, query.explainMode, version, query.compiled, choice, List.of(), List.of())
+                : new State(
+                        previous.original,
+                        previous.explainMode,
+                        version,
+                        query.compiled,
+                        choice,
+                        previous.keyAttempts,
+                        previous.notes);
         if (query.explainMode == ExplainMode.PLAN) {
-            setState(query, state.finishRound(removeReductions(query.compiled), describeChoice(choice)));
+            setState(query, state.finishRound(removeReductions(query.compiled), null, describeChoice(choice)));
             return;
         }
         query.rounds = state;
@@ -76,8 +90,26 @@ final class KeyRounds {
         return query.rounds != null && query.rounds.running != null;
     }
 
+    /**
+     * Returns whether the query might not have this failure without its reductions. A key query evaluates rows that the
+     * query itself may not, and a restriction to dates can leave incomplete groups that match nothing.
+     */
+    static boolean canCauseFailure(PendingQuery query, Failure failure) {
+        boolean isDataError = failure.code() == ErrorCode.CARDINALITY_VIOLATION
+                || failure.code().getSqlState().startsWith(DATA_EXCEPTION_CLASS);
+        return isRunningKeyQuery(query) || (query.rounds != null && isDataError);
+    }
+
+    /** Returns the attempts on which the query's answer depends. A key query can read sites that the last does not. */
+    static List<Attempt> listAttempts(PendingQuery query, Attempt last) {
+        return query.rounds == null
+                ? List.of(last)
+                : Stream.concat(query.rounds.keyAttempts.stream(), Stream.of(last))
+                        .toList();
+    }
+
     /** Reads the result of the query's key query, and runs onReady once its next attempt can start. */
-    void applyKeys(PendingQuery query, ResultHandle result, Runnable onReady) {
+    void applyKeys(PendingQuery query, Attempt attempt, ResultHandle result, Runnable onReady) {
         State state = Objects.requireNonNull(query.rounds);
         ReductionAdvisor.Choice choice = Objects.requireNonNull(state.running);
         Reduction reduction = choice.reduction();
@@ -88,7 +120,7 @@ final class KeyRounds {
             Metrics.counter("carpool.scheduler.key_queries", "outcome", isRestricted ? "restricted" : "unrestricted")
                     .increment();
             String outcome = isRestricted ? "; found key_count=" + keys.getValueCount() : "; restricted nothing";
-            setState(query, state.finishRound(reduced, describeChoice(choice) + outcome));
+            setState(query, state.finishRound(reduced, attempt, describeChoice(choice) + outcome));
             onReady.run();
         };
         if (result.rowCount() == 0 || result.pageCount() > 1) {
@@ -125,6 +157,7 @@ final class KeyRounds {
             query.compiled = dropsReductions ? removeReductions(state.original) : state.original;
             query.explainMode = state.explainMode;
             query.rounds = null;
+            query.deferred = null;
         }
     }
 

@@ -191,8 +191,12 @@ final class QueryTracker {
                 }
             }
             case TransferLimit.CountFirst(CompiledQuery countQuery, CompiledQuery original) -> {
-                attempt.members.forEach(query -> query.deferred = original);
-                replaceQuery(attempt, countQuery);
+                for (PendingQuery query : finishAttempt(attempt, Duration.ZERO)) {
+                    query.deferred = original;
+                    query.compiled = countQuery;
+                    query.explainMode = ExplainMode.NONE;
+                    enqueue(query);
+                }
             }
         }
     }
@@ -218,8 +222,7 @@ final class QueryTracker {
         IntRanges connectedSites = monitor.getConnectedSites();
         for (PendingQuery query : finishAttempt(attempt, getFailedReleaseDelay())) {
             RetryPolicy.Decision decision = RetryPolicy.decide(query, attempt.key.version(), failure, connectedSites);
-            // A key query can fail on rows that the query itself never evaluates.
-            boolean dropsReductions = decision instanceof RetryPolicy.Fail && KeyRounds.isRunningKeyQuery(query);
+            boolean dropsReductions = decision instanceof RetryPolicy.Fail && KeyRounds.canCauseFailure(query, failure);
             KeyRounds.restartQuery(query, dropsReductions);
             switch (dropsReductions ? new RetryPolicy.Retry(Duration.ZERO) : decision) {
                 case RetryPolicy.Retry retry -> loop.schedule(retry.delay(), () -> enqueue(query));
@@ -266,7 +269,7 @@ final class QueryTracker {
     private void completeQuery(PendingQuery query, Attempt attempt, ResultHandle result) {
         if (KeyRounds.isRunningKeyQuery(query)) {
             unsharedBytes.addAndGet(attempt.unsharedBytes);
-            rounds.applyKeys(query, result, () -> enqueue(query));
+            rounds.applyKeys(query, attempt, result, () -> enqueue(query));
             return;
         }
         if (query.deferred != null) {
@@ -281,11 +284,13 @@ final class QueryTracker {
         unsharedBytes.addAndGet(attempt.unsharedBytes);
         Metrics.counter("carpool.links.estimated_unshared.bytes").increment((double) attempt.unsharedBytes);
         IntRanges laggingSites = query.fallbackVersion == 0 ? IntRanges.EMPTY : query.laggingSites;
+        long ageNanos = 0;
+        for (Attempt round : KeyRounds.listAttempts(query, attempt)) {
+            ageNanos = Math.max(ageNanos, loop.getNanos() - round.completeAtNanos);
+            laggingSites = laggingSites.union(round.unreachableSites);
+        }
         query.outcome.complete(new QueryOutcome(
-                attempt.key.version(),
-                Math.ceilDiv(loop.getNanos() - attempt.completeAtNanos, TimeUnit.MILLISECONDS.toNanos(1)),
-                laggingSites.union(attempt.unreachableSites),
-                result));
+                attempt.key.version(), Math.ceilDiv(ageNanos, TimeUnit.MILLISECONDS.toNanos(1)), laggingSites, result));
     }
 
     private void enqueue(PendingQuery query) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.carpool.coordinator.schedule.QueryScheduler.ExplainMode;
 import dev.carpool.coordinator.schedule.TestingSimulation.Sites;
 import dev.carpool.coordinator.schedule.TestingSimulation.Submission;
+import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.query.CompiledQuery;
@@ -61,6 +62,60 @@ class KeyRoundsTest {
 
         assertThat(submission.outcome).isCompleted();
         assertThat(findKey(simulation, submission)).isNull();
+    }
+
+    @Test
+    void keepsTheVersionOfTheKeysWhileItCountsALargeResult() {
+        TestingSimulation simulation =
+                new TestingSimulation(1, 3, Map.of("planner.min_reduction_bytes", "-1", "result.max_mib", "0"));
+        simulation.hubs.transferTime = Duration.ofSeconds(7);
+        CompiledQuery query = createQuery("SELECT 1", "SELECT keys");
+
+        Submission submission = simulation.submit(
+                new CompiledQuery(
+                        query.fragments(),
+                        query.residualSql(),
+                        Map.of(),
+                        query.columns(),
+                        true,
+                        query.reductions(),
+                        null),
+                ExplainMode.NONE,
+                0);
+        simulation.runFor(Duration.ofMinutes(1));
+
+        assertThat(findKey(simulation, submission))
+                .isEqualTo(Long.toString(submission.outcome.resultNow().snapshotVersion()));
+    }
+
+    @Test
+    void runsTheWholeQueryAfterADataErrorOnItsRestrictedRows() {
+        TestingSimulation simulation = createSimulation("full");
+
+        Submission submission = simulation.submit(
+                createQuery(TestingHubs.FAILING_IF_RESTRICTED_SQL, "SELECT keys"), ExplainMode.NONE, 0);
+        Submission failing =
+                simulation.submit(createQuery(TestingHubs.FAILING_SQL, "SELECT keys"), ExplainMode.NONE, 0);
+        simulation.runFor(Duration.ofSeconds(2));
+
+        assertThat(submission.outcome).isCompleted();
+        assertThat(findKey(simulation, submission)).isNull();
+        assertThat(failing.getError()).hasMessageContaining("division by zero");
+    }
+
+    @Test
+    void includesTheSitesOfTheKeyQueryInTheStaleness() {
+        TestingSimulation simulation = createSimulation("full");
+        int keyOnlySiteId = IntRanges.range(1, TestingHubs.SITE_COUNT + 1)
+                .subtract(TestingHubs.selectSites(simulation.loop.getEpochMicros()))
+                .getStart(0);
+        simulation.hubs.siteClockOffsets.put(keyOnlySiteId, Duration.ofSeconds(5));
+
+        Submission submission = simulation.submit(createQuery("SELECT 1", "SELECT keys"), ExplainMode.NONE, 0);
+        simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(simulation.getAnswer(submission).sitesByInput().getFirst()).doesNotContain(keyOnlySiteId);
+        assertThat(submission.outcome.resultNow().stalenessMs()).isGreaterThanOrEqualTo(5000);
     }
 
     @Test

@@ -47,6 +47,8 @@ final class TestingHubs implements HubCaller {
     static final int SITE_COUNT = 6;
     /** The residual that fails with a user's error. */
     static final String FAILING_SQL = "SELECT 1 / 0";
+    /** The residual that fails likewise if a key query has restricted its fragment. */
+    static final String FAILING_IF_RESTRICTED_SQL = "SELECT 1 / (count(*) - 1)";
 
     private static final TableStatistics.ColumnStatistics FOUR_VALUES = new TableStatistics.ColumnStatistics(4, 2, 0);
     /** They claim that column b determines a and c, which the sites' rows contradict. */
@@ -329,7 +331,9 @@ final class TestingHubs implements HubCaller {
                         > limit.maxAgeNanos()) {
             return new RunQuery.Outdated(confirmation.latestCommitVersion());
         }
-        if (run.residualSql().equals(FAILING_SQL)) {
+        if (run.residualSql().equals(FAILING_SQL)
+                || (run.residualSql().equals(FAILING_IF_RESTRICTED_SQL)
+                        && literalsByResultId.containsKey(run.resultId()))) {
             throw new CarpoolException(ErrorCode.DIVISION_BY_ZERO, "division by zero");
         }
         answers.put(run.resultId(), new Answer(run.residualSql(), version, sitesByInput, holders));
