@@ -88,7 +88,7 @@ The independent check had narrowed its rule to the sites that a query reads, and
 `HistoryChecker` never changed, and still checks commits at any site, as benchmarks.md says.
 
 The narrow rule is right for `staleness_ms`: queries that do not need an offline store must stay fresh, and that store's
-commits are unknown. But the brief also limits the snapshot itself to 60 s behind the sources, and a store whose clock
+commits are unknown. But the requirements also limit the snapshot itself to 60 s behind the sources, and a store whose clock
 was 180 s ahead stayed outside the snapshots of other queries until one read it. The commits that hubs now poll also
 raise the next version, which bounds that to about 30 s for a connected site. The checker keeps the stricter rule.
 

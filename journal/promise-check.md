@@ -1,7 +1,7 @@
 # Independent check of the promises
 
 The fault scenarios in `bench/faults` share their author's assumptions and the product's test bed. This check takes the
-promises from the brief and the docs, and tests them from outside with its own client and oracle.
+promises from the requirements and the docs, and tests them from outside with its own client and oracle.
 [docs/promise-check.md](../docs/promise-check.md) describes it.
 
 ## The committed check, after the fast paths

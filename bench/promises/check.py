@@ -135,7 +135,7 @@ def check_outcomes(history: History) -> Iterator[Violation]:
         if outcome is None or key not in reread_keys:
             yield Violation("acknowledged query lost", submit, "no outcome, or none at the end")
         elif outcome.reply["state"] == "failed" or outcome.reply["state"] == "cancelled" and key not in cancelled_keys:
-            # The brief allows an explicit error, but docs/guarantees.md says that these faults cause none.
+            # docs/guarantees.md says that these faults cause no error, so even an explicit one is a violation.
             yield Violation("query failed", outcome, f"{outcome.reply['error']} {submit.body['sql']}")
 
 
