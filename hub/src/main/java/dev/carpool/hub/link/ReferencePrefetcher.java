@@ -53,7 +53,7 @@ final class ReferencePrefetcher {
                 // This also lets site 0 reach its other hub, so that both agree on which of them reads it.
                 Thread.sleep(POLL_INTERVAL);
                 if (wasConnected) {
-                    startedAtNanos = OptionalLong.of(System.nanoTime());
+                    startedAtNanos = OptionalLong.of(startedAtNanos.orElse(System.nanoTime()));
                     // Both are in the past on site 0's clock, whatever this hub's clock says.
                     LinkProtocol.SiteState state = highWaterMarks.getState(REFERENCE_SITE_ID);
                     references.updateFromHubs(Math.max(state.incarnation(), state.latestCommitVersion()));

@@ -28,6 +28,9 @@ public final class SharingSearch {
     /** The dearest requests of a window decide most of its bytes, so they may buy even after the deadline. */
     private static final int MIN_PURCHASE_TRIAL_COUNT = 8;
 
+    private static final int MIN_BURST_REQUEST_COUNT = 20;
+    private static final double MAX_REPEATED_MISS_SHARE = 0.1;
+
     private final Catalog catalog;
     private final SharingMode mode;
     private final Set<Mechanism> mechanisms;
@@ -162,6 +165,10 @@ public final class SharingSearch {
                     rent(match);
                 }
             }
+            // A burst that is almost all held repeats an earlier one, so the rent of that one will not recur.
+            boolean isRepeatedBurst = requests.size() >= MIN_BURST_REQUEST_COUNT
+                    && misses.stream().filter(miss -> miss.getBytes() > 0).count()
+                            < MAX_REPEATED_MISS_SHARE * requests.size();
             misses.sort(Comparator.comparingDouble(match -> -match.getCost()));
             int plannedCount = retained.getPlannedCount();
             for (int index = 0; index < misses.size(); index++) {
@@ -169,7 +176,7 @@ public final class SharingSearch {
                 Match match = retained.getPlannedCount() == plannedCount
                         ? miss
                         : match(miss.request, terms.connectedSites(), true);
-                if ((index >= MIN_PURCHASE_TRIAL_COUNT && isExpired.getAsBoolean()) || !buy(match)) {
+                if (isRepeatedBurst || (index >= MIN_PURCHASE_TRIAL_COUNT && isExpired.getAsBoolean()) || !buy(match)) {
                     rent(match);
                 }
             }
