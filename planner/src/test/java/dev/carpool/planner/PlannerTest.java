@@ -29,6 +29,7 @@ import dev.carpool.planner.WindowPlan.FragmentPlan;
 import dev.carpool.planner.WindowPlan.QueryPlan;
 import dev.carpool.planner.share.HindsightSearch;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -128,6 +129,22 @@ class PlannerTest {
         assertThat(getBytes(new Planner(CATALOG, SharingMode.FULL).plan(burst, VIEW, UNLIMITED)))
                 .isLessThanOrEqualTo(
                         getBytes(new Planner(CATALOG, SharingMode.WINDOW).plan(burst, VIEW, UNLIMITED)) + 300);
+    }
+
+    @Test
+    void repeatedBurstWithOneNewFragmentMakesNoPurchase() {
+        List<Slice> fragments = new ArrayList<>(createFragments(new Random(4), 300));
+        Planner planner = new Planner(CATALOG, SharingMode.FULL);
+        planner.plan(toQueries(fragments), VIEW, UNLIMITED);
+
+        Random random = new Random(5);
+        for (int repetition = 0; repetition < 30; repetition++) {
+            Slice added = createRandomFragment(random, 16);
+            fragments.add(added);
+            WindowPlan plan = planner.plan(toQueries(fragments), VIEW, UNLIMITED);
+            assertThat(getBytes(plan))
+                    .isLessThanOrEqualTo(plan.queries().getLast().unsharedBytes() * 2);
+        }
     }
 
     @Test
