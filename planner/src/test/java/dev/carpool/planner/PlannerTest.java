@@ -260,7 +260,14 @@ class PlannerTest {
         long firstBytes = getBytes(plan(planner, VIEW, sumBy(SITES, 28, List.of(), ITEM, DAY)));
         assertThat(getBytes(plan(planner, VIEW, sumBy(SITES, 7, List.of(isEqual(CATEGORY, 1)), BRAND))))
                 .isZero();
-        assertThat(getBytes(plan(planner, VIEW, sumBy(SITES, 29, List.of(), ITEM, DAY))))
+
+        // A transfer of one date costs more than 1/28 of one of 28 dates, since no earlier date predicts its measures.
+        // So the expected cost is that of the missing date alone, not a fixed fraction of firstBytes.
+        Slice widerSlice = sumBy(SITES, 29, List.of(), ITEM, DAY);
+        Slice missingSlice = new Slice(widerSlice.definition(), SITES, IntRanges.range(371, 372));
+        WindowPlan widerPlan = plan(planner, VIEW, widerSlice);
+        assertThat(getBytes(widerPlan))
+                .isEqualTo(getBytes(plan(new Planner(CATALOG, SharingMode.NONE), VIEW, missingSlice)))
                 .isBetween(1L, firstBytes / 10);
     }
 
