@@ -33,7 +33,7 @@ import java.util.concurrent.atomic.AtomicLong;
 final class TestingScheduler implements ResultReader, AutoCloseable {
     static final int ITEM_COUNT = 250;
     static final int PAGE_SIZE = 100;
-    static final Catalog CATALOG = new Catalog(List.of(new TableSchema(
+    static final Catalog CATALOG = Catalog.of(List.of(new TableSchema(
             "items",
             List.of(
                     new ColumnSchema("id", SqlType.INTEGER, false),

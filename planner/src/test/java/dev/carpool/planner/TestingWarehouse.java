@@ -44,7 +44,7 @@ final class TestingWarehouse {
     static final Lookup BRAND = new Lookup("items", "brand", List.of(ITEM), SqlType.INTEGER);
     static final Lookup REGION = new Lookup("shops", "region", List.of(Cells.SITE), SqlType.INTEGER);
     static final Source FACTS = new Source.Table("facts");
-    static final Catalog CATALOG = new Catalog(List.of(
+    static final Catalog CATALOG = Catalog.of(List.of(
             new TableSchema(
                     "facts",
                     Stream.of(new Column("shop", SqlType.INTEGER), TICKET, DAY, ITEM, CHANNEL, OFFER, AMOUNT, COST)

@@ -99,7 +99,7 @@ class DecompositionTest {
 
     @Test
     void cachesAQueryOnlyForTheSameContext() {
-        SqlCompiler compiler = new SqlCompiler(new Catalog(List.of()));
+        SqlCompiler compiler = new SqlCompiler(Catalog.of(List.of()));
         QueryContext first = new QueryContext(0, "UTC", List.of());
         QueryContext later = new QueryContext(86_400_000_000L, "UTC", List.of());
         assertThat(compiler.compile("SELECT 1", later)).isSameAs(compiler.compile("SELECT 1", first));

@@ -158,7 +158,7 @@ class RaftTransportTest {
                 CertificateAuthority.loadOrCreate(directory.resolve("authority"))
                         .issue(name, List.of("127.0.0.1"), home.resolve("tls")),
                 List.of(),
-                new Catalog(List.of()),
+                Catalog.of(List.of()),
                 topology,
                 new Settings(Map.of("raft.election_timeout_ms", "600000")));
     }

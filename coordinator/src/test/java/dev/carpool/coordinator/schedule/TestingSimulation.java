@@ -44,7 +44,7 @@ import java.util.stream.Stream;
 final class TestingSimulation {
     static final Duration TIMEOUT = Duration.ofMinutes(5);
 
-    private static final Catalog CATALOG = new Catalog(List.of(
+    private static final Catalog CATALOG = Catalog.of(List.of(
             new TableSchema("stores", List.of(createColumn("id"), createColumn("region")), List.of("id"), null),
             new TableSchema(
                     "facts",

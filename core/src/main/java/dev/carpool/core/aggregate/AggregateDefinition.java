@@ -1,9 +1,14 @@
 package dev.carpool.core.aggregate;
 
+import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expressions;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -46,6 +51,36 @@ public record AggregateDefinition(
     public Stream<Expression> streamExpressions() {
         return Stream.of(predicate.stream(), keys.stream(), measures.stream().flatMap(Measure::streamExpressions))
                 .flatMap(Function.identity());
+    }
+
+    /** Returns the names of the columns that the definition reads, by table name. The site column may be absent. */
+    public Map<String, Set<String>> getReadColumns() {
+        Map<String, Set<String>> columnsByTable = new TreeMap<>();
+        Function<String, Set<String>> getColumns = table -> columnsByTable.computeIfAbsent(table, _ -> new TreeSet<>());
+        switch (source) {
+            case Source.Table table ->
+                getColumns
+                        .apply(table.name())
+                        .addAll(streamExpressions()
+                                .flatMap(Expressions::streamColumns)
+                                .filter(column -> !column.equals(Cells.SITE))
+                                .map(Expression.Column::name)
+                                .toList());
+            case Source.Derived derived ->
+                derived.inputs()
+                        .forEach((table, columns) -> getColumns.apply(table).addAll(columns));
+        }
+        streamExpressions()
+                .flatMap(Expressions::streamLookups)
+                .forEach(lookup -> getColumns.apply(lookup.table()).add(lookup.column()));
+        return columnsByTable;
+    }
+
+    /** Returns false once a schema change has dropped or widened a table or column that the definition reads. */
+    public boolean isCurrent(Catalog catalog) {
+        return getReadColumns().entrySet().stream()
+                .allMatch(entry -> catalog.isCurrent(entry.getKey())
+                        && entry.getValue().stream().allMatch(column -> catalog.isCurrent(entry.getKey(), column)));
     }
 
     public boolean isAdditive() {

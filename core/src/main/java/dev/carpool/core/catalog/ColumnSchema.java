@@ -1,4 +1,36 @@
 package dev.carpool.core.catalog;
 
-/** A column of a table. */
-public record ColumnSchema(String name, SqlType type, boolean isNullable) {}
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A column of a table.
+ *
+ * @param name never reused within the table; see {@link Catalog}
+ * @param declaredName the name in the schema file, in users' SQL and at the sources
+ * @param defaultValue the value at a site whose source lacks the column; null if the schema declares none
+ * @param addedVersion the catalog version that added the column to an existing table; otherwise 0
+ */
+public record ColumnSchema(
+        String name,
+        SqlType type,
+        boolean isNullable,
+        String declaredName,
+        @Nullable DefaultValue defaultValue,
+        long addedVersion) {
+    /** A constant in PostgreSQL's text format; {@code text} is null for {@code DEFAULT NULL}. */
+    public record DefaultValue(@Nullable String text) {}
+
+    public ColumnSchema {
+        // Version 1 of node.json has no declared_name.
+        declaredName = Objects.requireNonNullElse(declaredName, name);
+    }
+
+    public ColumnSchema(String name, SqlType type, boolean isNullable) {
+        this(name, type, isNullable, name, null, 0);
+    }
+
+    public ColumnSchema withDefault(@Nullable DefaultValue newDefault) {
+        return new ColumnSchema(name, type, isNullable, declaredName, newDefault, addedVersion);
+    }
+}

@@ -1,34 +1,63 @@
 package dev.carpool.core.catalog;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A table of the user's schema.
  *
+ * @param name never reused; see {@link Catalog}. Its primary key, site column and date column never change.
+ * @param columns the current columns
  * @param primaryKey column names; empty if none is declared
  * @param siteColumn the column that holds the site id; null for a reference table
+ * @param declaredName the name in the schema file, in users' SQL and at the sources
+ * @param droppedColumns every column that the table had in an earlier catalog version, and lacks now
  */
 public record TableSchema(
         String name,
         List<ColumnSchema> columns,
         List<String> primaryKey,
-        @Nullable String siteColumn) {
+        @Nullable String siteColumn,
+        String declaredName,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) List<ColumnSchema> droppedColumns) {
     public TableSchema {
         columns = List.copyOf(columns);
         primaryKey = List.copyOf(primaryKey);
+        // Version 1 of node.json has no declared_name.
+        declaredName = Objects.requireNonNullElse(declaredName, name);
+        droppedColumns = List.copyOf(droppedColumns);
+    }
+
+    public TableSchema(String name, List<ColumnSchema> columns, List<String> primaryKey, @Nullable String siteColumn) {
+        this(name, columns, primaryKey, siteColumn, name, List.of());
     }
 
     public boolean isReference() {
         return siteColumn == null;
     }
 
+    /** Also finds a dropped column, so that work which began before a change can finish. */
     public Optional<ColumnSchema> findColumn(String columnName) {
-        return columns.stream()
+        for (ColumnSchema column : columns) {
+            if (column.name().equals(columnName)) {
+                return Optional.of(column);
+            }
+        }
+        return droppedColumns.stream()
                 .filter(column -> column.name().equals(columnName))
+                .findFirst();
+    }
+
+    /** Returns the current column that users call {@code declaredColumnName}. */
+    public Optional<ColumnSchema> findDeclaredColumn(String declaredColumnName) {
+        return columns.stream()
+                .filter(column -> column.declaredName().equals(declaredColumnName))
                 .findFirst();
     }
 

@@ -23,7 +23,7 @@ class CoverMatcherTest {
     private static final Measure BASKETS = Measure.of(Kind.COUNT_DISTINCT, RECEIPT);
     private static final Expression IS_ONLINE = call("=", CHANNEL, new Literal("1", SqlType.INTEGER));
     private static final Expression IS_MILK = call("=", PRODUCT, new Literal("7", SqlType.INTEGER));
-    private static final Catalog CATALOG = new Catalog(List.of(
+    private static final Catalog CATALOG = Catalog.of(List.of(
             new TableSchema("products", List.of(), List.of("product"), null),
             new TableSchema("stock", List.of(), List.of("product"), "site_id")));
 

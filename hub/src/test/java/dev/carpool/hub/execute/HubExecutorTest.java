@@ -69,7 +69,7 @@ class HubExecutorTest {
     private static final String SUM_SQL = "SELECT sum(row_count)::VARCHAR FROM \"$fragment0\"";
     private static final AggregateDefinition COUNT =
             new AggregateDefinition(new Source.Table("facts"), List.of(), List.of(), List.of());
-    private static final Catalog CATALOG = new Catalog(List.of(
+    private static final Catalog CATALOG = Catalog.of(List.of(
             new TableSchema(
                     "stores",
                     List.of(

@@ -26,7 +26,7 @@ final class TestingDefinitions {
     static final List<Column> SALES_COLUMNS = List.of(DAY, PRODUCT, CHANNEL, RECEIPT, AMOUNT);
     static final Lookup CATEGORY = new Lookup("products", "category", List.of(PRODUCT), SqlType.INTEGER);
     static final Lookup NESTED_CATEGORY = new Lookup("products", "category", List.of(CATEGORY), SqlType.INTEGER);
-    static final Catalog CATALOG = new Catalog(List.of(
+    static final Catalog CATALOG = Catalog.of(List.of(
             new TableSchema(
                     "sales",
                     SALES_COLUMNS.stream()

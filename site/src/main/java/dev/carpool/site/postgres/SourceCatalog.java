@@ -72,7 +72,7 @@ record SourceCatalog(List<SourceTable> tables) {
 
     static SourceCatalog read(Connection connection, List<TableSchema> schemas, String publication)
             throws SQLException {
-        Catalog catalog = new Catalog(schemas);
+        Catalog catalog = Catalog.of(schemas);
         String[] tableNames = schemas.stream()
                 .flatMap(schema -> schema.columns().stream().map(_ -> schema.name()))
                 .toArray(String[]::new);

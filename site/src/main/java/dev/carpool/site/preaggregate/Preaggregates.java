@@ -152,7 +152,7 @@ public final class Preaggregates {
         this.catalog = catalog;
         this.tables = tables;
         // Unlike a hub, a site can look up its own tables from the keys of a cell.
-        lookupCatalog = new Catalog(catalog.tables().stream()
+        lookupCatalog = Catalog.of(catalog.tables().stream()
                 .map(table -> new TableSchema(table.name(), table.columns(), table.primaryKey(), null))
                 .toList());
     }

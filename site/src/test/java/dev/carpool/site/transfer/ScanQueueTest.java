@@ -153,6 +153,6 @@ class ScanQueueTest implements TaskScanner {
                 1,
                 TransferKey.ReferenceStamp.NONE);
         return queue.submit(
-                new ScanQueue.SpoolKey(1, key), new ReferenceView(new Catalog(List.of()), List.of()), 1, () -> false);
+                new ScanQueue.SpoolKey(1, key), new ReferenceView(Catalog.of(List.of()), List.of()), 1, () -> false);
     }
 }

@@ -103,7 +103,7 @@ final class FromBinder {
             return expose(commonTable.get().project(context), alias, List.of());
         }
         TableSchema schema = Scope.findTableName(parts)
-                .flatMap(context.getCatalog()::findTable)
+                .flatMap(context.getCatalog()::findDeclaredTable)
                 .orElseThrow(() -> fail(UNDEFINED_TABLE, "relation \"%s\" does not exist", String.join(".", parts)));
         Relation scan = new Relation.Scan(
                 schema.name(),
@@ -111,7 +111,9 @@ final class FromBinder {
                         .map(column -> new ScanColumn(context.createColumn(column.type()), column.name()))
                         .toList());
         Plan plan = new Plan(
-                scan, schema.columns().stream().map(ColumnSchema::name).toList(), List.copyOf(scan.getOutput()));
+                scan,
+                schema.columns().stream().map(ColumnSchema::declaredName).toList(),
+                List.copyOf(scan.getOutput()));
         return expose(
                 plan,
                 alias,

@@ -77,7 +77,7 @@ public final class SchemaParser {
                 }
             }
         }
-        return new Catalog(parser.tables.values().stream()
+        return Catalog.of(parser.tables.values().stream()
                 .map(table ->
                         buildTable(table, referenceTables.contains(table.name) ? null : getSiteColumn(table, settings)))
                 .toList());

@@ -54,7 +54,7 @@ class ColumnAggregatorTest {
     private static final Lookup CATEGORY = new Lookup("products", "category", List.of(PRODUCT), SqlType.INTEGER);
     private static final Lookup NAME = new Lookup("products", "name", List.of(PRODUCT), SqlType.TEXT);
     private static final Lookup PARENT = new Lookup("products", "name", List.of(CATEGORY), SqlType.TEXT);
-    private static final Catalog CATALOG = new Catalog(List.of(new TableSchema(
+    private static final Catalog CATALOG = Catalog.of(List.of(new TableSchema(
             "products",
             List.of(
                     new ColumnSchema("product", SqlType.INTEGER, false),
