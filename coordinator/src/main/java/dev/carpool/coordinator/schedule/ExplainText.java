@@ -2,6 +2,7 @@ package dev.carpool.coordinator.schedule;
 
 import dev.carpool.core.SqlText;
 import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expressions;
@@ -22,7 +23,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The answer of EXPLAIN. */
+/**
+ * The answer of EXPLAIN. Every expression, site and date in it comes from the query's own slices, never from the
+ * window's plan: covers, and the parts into which they split a slice, contain the constants of other users' queries.
+ */
 final class ExplainText {
     private static final int MAX_LISTED_QUERIES = 20;
 
@@ -68,11 +72,7 @@ final class ExplainText {
             if (Attempt.readsData(attempt.slices.get(index))) {
                 RunQuery.InputProfile profile =
                         completed == null ? null : completed.profile().inputs().get(index);
-                // The profile is that of all parts together, and is shown with the first.
-                for (int fragmentIndex : inputs.next()) {
-                    lines.addAll(formatFragment(window, attempt, index, fragmentIndex, profile));
-                    profile = null;
-                }
+                lines.addAll(formatFragment(window, attempt, index, inputs.next(), profile));
             } else {
                 lines.add(String.format(
                         Locale.ROOT, "  -> Fragment %d selects no site or no date, and reads nothing", index));
@@ -111,33 +111,57 @@ final class ExplainText {
             PlacedWindow window,
             Attempt attempt,
             int index,
-            int fragmentIndex,
+            List<Integer> partIndexes,
             RunQuery.@Nullable InputProfile profile) {
-        WindowDetail.RollUp fragment = WindowDetail.describeFragment(window, fragmentIndex);
-        WindowDetail.Transfer transfer = WindowDetail.describeTransfer(window, fragment.transferIndex());
-        Set<String> siteJoins = findJoinedTables(
-                window.plan.covers().get(transfer.index()).slice().definition());
-        Set<String> hubJoins = findJoinedTables(attempt.slices.get(index).definition());
-        hubJoins.removeAll(siteJoins);
+        Slice slice = attempt.slices.get(index);
+        Set<String> hubs = new TreeSet<>();
+        Set<String> hubJoins = new TreeSet<>();
+        List<String> transferLines = new ArrayList<>();
+        for (int partIndex : partIndexes) {
+            WindowDetail.RollUp part = WindowDetail.describeFragment(window, partIndex);
+            Set<String> coverJoins = findJoinedTables(
+                    window.plan.covers().get(part.transferIndex()).slice().definition());
+            Set<String> siteJoins = new TreeSet<>();
+            findJoinedTables(slice.definition())
+                    .forEach(table -> (coverJoins.contains(table) ? siteJoins : hubJoins).add(table));
+            hubs.addAll(part.hubs());
+            // The profile is that of all parts together, and is shown with the first.
+            transferLines.addAll(formatTransfer(
+                    WindowDetail.describeTransfer(window, part.transferIndex()),
+                    attempt,
+                    siteJoins,
+                    transferLines.isEmpty() ? profile : null));
+        }
+        List<String> lines = new ArrayList<>();
+        lines.add(String.format(
+                        Locale.ROOT,
+                        "  -> Fragment %d: roll up%s on %s",
+                        index,
+                        formatJoins(hubJoins),
+                        String.join(", ", hubs))
+                + (profile == null
+                        ? ""
+                        : String.format(
+                                Locale.ROOT,
+                                " (cells=%d, backbone_bytes=%d)",
+                                profile.cellCount(),
+                                profile.backboneBytes())));
+        lines.add("       " + SliceText.formatDefinition(slice.definition()));
+        lines.add("       Sites: %s; dates: %s"
+                .formatted(SliceText.formatSites(slice.sites()), SliceText.formatDates(slice.dates())));
+        lines.addAll(transferLines);
+        return lines;
+    }
+
+    private static List<String> formatTransfer(
+            WindowDetail.Transfer transfer,
+            Attempt attempt,
+            Set<String> siteJoins,
+            RunQuery.@Nullable InputProfile profile) {
         List<String> otherIds = transfer.queryIds().stream()
                 .filter(queryId -> !queryId.equals(Long.toString(attempt.queryId)))
                 .toList();
         return List.of(
-                String.format(
-                                Locale.ROOT,
-                                "  -> Fragment %d: roll up%s on %s",
-                                index,
-                                formatJoins(hubJoins),
-                                String.join(", ", fragment.hubs()))
-                        + (profile == null
-                                ? ""
-                                : String.format(
-                                        Locale.ROOT,
-                                        " (cells=%d, backbone_bytes=%d)",
-                                        profile.cellCount(),
-                                        profile.backboneBytes())),
-                "       " + fragment.definition(),
-                String.format(Locale.ROOT, "       Sites: %s; dates: %s", fragment.sites(), fragment.dates()),
                 String.format(
                         Locale.ROOT,
                         "       -> Transfer %d: scan, filter, aggregate%s at the sites (estimated_bytes=%d%s)",
@@ -145,8 +169,6 @@ final class ExplainText {
                         formatJoins(siteJoins),
                         transfer.estimatedBytes(),
                         profile == null ? "" : ", actual_bytes=" + profile.siteLinkBytes()),
-                "            " + transfer.definition(),
-                String.format(Locale.ROOT, "            Sites: %s; dates: %s", transfer.sites(), transfer.dates()),
                 "            Shared with " + otherIds.size() + " other queries of the window"
                         + (otherIds.isEmpty() ? "" : ": ")
                         + otherIds.stream().limit(MAX_LISTED_QUERIES).collect(Collectors.joining(", "))

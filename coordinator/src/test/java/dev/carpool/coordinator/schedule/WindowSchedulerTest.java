@@ -14,7 +14,9 @@ import dev.carpool.core.aggregate.Fragment;
 import dev.carpool.core.aggregate.Measure;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.expression.Expression.Call;
 import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.core.expression.Expression.Literal;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.core.query.ResultColumn;
 import java.time.Duration;
@@ -405,6 +407,33 @@ class WindowSchedulerTest {
                 .doesNotContain("actual_bytes");
         assertThat(simulation.getAnswer(analyzed).residualSql())
                 .contains("actual_bytes=3", "other queries of the window: " + other.query.queryId());
+    }
+
+    @Test
+    void explainShowsNothingOfAnotherUsersDefinition() {
+        Column key = new Column("a", SqlType.INTEGER);
+        Call isCard = new Call(
+                "=",
+                "({0} = {1})",
+                List.of(new Column("b", SqlType.INTEGER), new Literal("41112222", SqlType.INTEGER)),
+                SqlType.BOOLEAN,
+                false);
+        AggregateDefinition definition = new AggregateDefinition(
+                new Source.Table("facts"),
+                List.of(),
+                List.of(key),
+                List.of(new Measure(Measure.Kind.COUNT, List.of(), List.of(isCard))));
+        Fragment fragment = new Fragment(definition, List.of(), IntRanges.ALL, List.of());
+        Submission other = simulation.submit(
+                new CompiledQuery(List.of(fragment), "SELECT 1", Map.of(), List.of()), ExplainMode.NONE, 0);
+        simulation.userName = "other";
+        Submission explained =
+                simulation.submit(TestingSimulation.createQuery("SELECT 2", Sites.ALL, "a"), ExplainMode.ANALYZE, 0);
+        simulation.runFor(SECOND);
+
+        assertThat(simulation.getAnswer(explained).residualSql())
+                .contains("count(*) FROM facts GROUP BY a", "other queries of the window: " + other.query.queryId())
+                .doesNotContain("41112222", "FILTER");
     }
 
     @Test

@@ -5,6 +5,7 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.hub.store.AggregateStore;
 import dev.carpool.hub.store.AggregateStore.CoverLease;
 import dev.carpool.planner.WindowPlan;
+import dev.carpool.planner.protocol.Failure;
 import dev.carpool.planner.protocol.FetchFragment;
 import dev.carpool.planner.protocol.OpenWindow;
 import dev.carpool.planner.protocol.RunQuery;
@@ -21,9 +22,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** An open window at one hub: its leases, and each fragment's cells, which are read or pulled once. Thread-safe. */
 final class HubWindow {
+    private static final Logger LOG = LoggerFactory.getLogger(HubWindow.class);
+
     private final OpenWindow request;
     private final Services services;
     private final Map<Integer, CoverLease> leases = new HashMap<>();
@@ -63,8 +68,12 @@ final class HubWindow {
 
         void completeWithError(Throwable error) {
             memory.close();
-            cells.completeExceptionally(
-                    new Replies.FailureException(Replies.toFailure(error).withFragmentIndex(fragmentIndex)));
+            Failure cause = Replies.toFailure(error);
+            Failure reported = cause.withFragmentIndex(fragmentIndex);
+            if (!reported.message().equals(cause.message())) {
+                LOG.info("A shared transfer failed: fragment_index={}, cause={}", fragmentIndex, cause.message());
+            }
+            cells.completeExceptionally(new Replies.FailureException(reported));
         }
 
         void releaseCells() {

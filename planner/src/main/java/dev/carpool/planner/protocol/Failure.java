@@ -3,6 +3,7 @@ package dev.carpool.planner.protocol;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
+import java.util.regex.Pattern;
 
 /**
  * An error, with what the scheduler needs to recover from it.
@@ -14,6 +15,9 @@ import dev.carpool.core.IntRanges;
 public record Failure(
         ErrorCode code, String message, IntRanges unavailableSites, long readableVersion, int fragmentIndex) {
     public static final int NO_FRAGMENT = -1;
+
+    /** Data exceptions, constraint violations, errors in generated SQL, and internal errors. */
+    private static final Pattern EVALUATION_SQL_STATES = Pattern.compile("2[123]...|42601|42846|42883|0A000|XX000");
 
     public static Failure from(Throwable error) {
         CarpoolException exception = CarpoolException.from(error);
@@ -30,8 +34,19 @@ public record Failure(
         return new Failure(ErrorCode.CONNECTION_FAILURE, message, sites, readableVersion, NO_FRAGMENT);
     }
 
+    /**
+     * Returns this failure as every query that reads the fragment's cover receives it. An error from evaluating a cover
+     * can quote its expressions and rows, which may be another user's, so such a message is replaced.
+     */
     public Failure withFragmentIndex(int index) {
-        return new Failure(code, message, unavailableSites, readableVersion, index);
+        boolean canQuoteCover =
+                EVALUATION_SQL_STATES.matcher(code.getSqlState()).matches();
+        return new Failure(
+                code,
+                canQuoteCover ? "A shared transfer failed; the hub's log has the cause" : message,
+                unavailableSites,
+                readableVersion,
+                index);
     }
 
     public CarpoolException toException() {
