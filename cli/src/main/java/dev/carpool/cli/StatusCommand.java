@@ -21,7 +21,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "status",
         description = "Prints the leader, the hubs and each site's lag, link use and bytes."
-                + " Exits with 3 if there is no leader, a hub is unreachable or a site is disconnected.")
+                + " Exits with 3 if there is no leader, a hub is unreachable, or a site is disconnected or stalled.")
 final class StatusCommand implements Callable<Integer> {
     private static final int DEGRADED_EXIT_CODE = 3;
     private static final double BYTES_PER_MEGABIT = 125_000;
@@ -34,13 +34,8 @@ final class StatusCommand implements Callable<Integer> {
     private static final List<Field> SITE_FIELDS = List.of(
             createNumberField("site_id"),
             createTextField("region", site -> site.path("region").asText()),
-            createTextField("state", site -> site.path("connected").asBoolean() ? "connected" : "DISCONNECTED"),
-            createTextField(
-                    "hubs",
-                    site -> site.path("hubs")
-                            .valueStream()
-                            .map(JsonNode::asText)
-                            .collect(Collectors.joining(","))),
+            createTextField("state", StatusCommand::formatSiteState),
+            createTextField("hubs", site -> joinTexts(site.path("hubs"))),
             createNumberField("lag_ms"),
             new Field(new TextTable.Column("link_use", true), StatusCommand::formatUtilization),
             createNumberField("bytes_sent"),
@@ -78,7 +73,7 @@ final class StatusCommand implements Callable<Integer> {
                         .allMatch(hub -> hub.path("live").asBoolean())
                 && status.path("sites")
                         .valueStream()
-                        .allMatch(site -> site.path("connected").asBoolean());
+                        .allMatch(site -> site.path("connected").asBoolean() && !site.hasNonNull("stall_cause"));
         return isHealthy ? 0 : DEGRADED_EXIT_CODE;
     }
 
@@ -88,6 +83,29 @@ final class StatusCommand implements Callable<Integer> {
                         output.printf("%-20s%s%n", name, status.path(name).asText()));
         printTable(HUB_FIELDS, status.path("hubs"));
         printTable(SITE_FIELDS, status.path("sites"));
+        status.path("sites").forEach(this::printSourceHealth);
+    }
+
+    private void printSourceHealth(JsonNode site) {
+        int siteId = site.path("site_id").asInt();
+        if (site.hasNonNull("stall_cause")) {
+            output.printf(
+                    "site %d is stalled: %s%n", siteId, site.path("stall_cause").asText());
+        }
+        if (!site.path("absent_tables").isEmpty()) {
+            output.printf("site %d has absent tables: %s%n", siteId, joinTexts(site.path("absent_tables")));
+        }
+    }
+
+    private static String formatSiteState(JsonNode site) {
+        if (site.hasNonNull("stall_cause")) {
+            return "STALLED";
+        }
+        return site.path("connected").asBoolean() ? "connected" : "DISCONNECTED";
+    }
+
+    private static String joinTexts(JsonNode array) {
+        return array.valueStream().map(JsonNode::asText).collect(Collectors.joining(","));
     }
 
     private void printTable(List<Field> fields, JsonNode entries) {

@@ -3,6 +3,7 @@ package dev.carpool.site;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Node;
+import dev.carpool.core.SourceHealth;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.Settings;
 import dev.carpool.site.postgres.PostgresSource;
@@ -94,6 +95,8 @@ public final class SiteNode implements Node {
         source.addRoutes(routes);
         HubLinks links = register(HubLinks.start(config, database, store));
         links.addRoutes(routes);
+        links.reportSourceHealth(
+                () -> new SourceHealth(source.findUnavailableReason().orElse(null), source.getAbsentTables()));
         failureCheck = () -> database.findStorageFailure()
                 .filter(error -> !isCorruption(error))
                 .map(CarpoolException::getMessage)

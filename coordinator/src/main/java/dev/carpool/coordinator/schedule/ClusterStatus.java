@@ -1,22 +1,27 @@
 package dev.carpool.coordinator.schedule;
 
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.SourceHealth;
 import dev.carpool.core.config.SiteLink;
 import dev.carpool.core.config.Topology;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the leader knows about the hubs and sites at one moment. */
 record ClusterStatus(Topology topology, List<HubSnapshot> hubs) {
+    private static final int MAX_DESCRIBED_STALL_COUNT = 5;
+
     record HubSnapshot(
             String name,
             boolean isLive,
             IntRanges connectedSites,
             int retainedSliceCount,
-            Map<Integer, Long> confirmationAgesMs) {}
+            Map<Integer, Long> confirmationAgesMs,
+            Map<Integer, SourceHealth> sourceHealth) {}
 
     record HubStatus(String name, boolean live, long connectedSiteCount, int retainedSliceCount) {}
 
@@ -26,6 +31,8 @@ record ClusterStatus(Topology topology, List<HubSnapshot> hubs) {
             String region,
             double bandwidthMbit,
             boolean connected,
+            @Nullable String stallCause,
+            List<String> absentTables,
             List<String> hubs,
             @Nullable Long lagMs,
             long bytesSent,
@@ -56,6 +63,31 @@ record ClusterStatus(Topology topology, List<HubSnapshot> hubs) {
                 .count();
     }
 
+    IntRanges getStalledSites() {
+        return IntRanges.from(topology.getSiteIds().stream()
+                .filter(siteId -> getSourceHealth(siteId).stallCause() != null));
+    }
+
+    /** Names the stalled sources among siteIds with their causes; empty if there is none. */
+    Optional<String> describeStalls(IntRanges siteIds) {
+        List<Integer> stalledIds =
+                getStalledSites().intersect(siteIds).stream().boxed().toList();
+        return stalledIds.stream()
+                .limit(MAX_DESCRIBED_STALL_COUNT)
+                .map(siteId ->
+                        "site %d: %s".formatted(siteId, getSourceHealth(siteId).stallCause()))
+                .reduce((left, right) -> left + "; " + right)
+                .map(causes -> "Sources are stalled: site_ids=%s (%s)".formatted(stalledIds, causes));
+    }
+
+    private SourceHealth getSourceHealth(int siteId) {
+        return hubs.stream()
+                .filter(HubSnapshot::isLive)
+                .flatMap(hub -> Stream.ofNullable(hub.sourceHealth.get(siteId)))
+                .findFirst()
+                .orElse(SourceHealth.NORMAL);
+    }
+
     private SiteStatus describeSite(SiteLink site, TrafficMonitor.SiteTraffic traffic) {
         List<String> connectedHubs = hubs.stream()
                 .filter(hub -> hub.connectedSites.contains(site.siteId()))
@@ -66,11 +98,14 @@ record ClusterStatus(Topology topology, List<HubSnapshot> hubs) {
                 .flatMap(hub -> Stream.ofNullable(hub.confirmationAgesMs.get(site.siteId())))
                 .min(Comparator.naturalOrder())
                 .orElse(null);
+        SourceHealth health = getSourceHealth(site.siteId());
         return new SiteStatus(
                 site.siteId(),
                 site.region(),
                 site.bandwidthMbit(),
                 !connectedHubs.isEmpty(),
+                health.stallCause(),
+                health.absentTables(),
                 connectedHubs,
                 lagMs,
                 traffic.total().fromSite(),

@@ -2,6 +2,7 @@ package dev.carpool.coordinator.schedule;
 
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.SourceHealth;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.config.Topology;
 import dev.carpool.core.statistics.TableStatistics;
@@ -288,6 +289,7 @@ final class HubMonitor {
         hub.statisticsTag = reply.statisticsTag();
         hub.retainedTag = reply.retainedTag();
         hub.confirmationAgesMs = reply.confirmationAgesMs();
+        hub.sourceHealth = reply.sourceHealth();
         traffic.addReport(hub.name, reply.traffic(), loop.getNanos());
         if (reply.retained() != null) {
             retained.applyReport(hub.name, reply.retained());
@@ -311,7 +313,8 @@ final class HubMonitor {
                                 hub.isLive,
                                 hub.connectedSites,
                                 retained.getSliceCount(hub.name),
-                                hub.confirmationAgesMs))
+                                hub.confirmationAgesMs,
+                                hub.sourceHealth))
                         .toList());
     }
 
@@ -331,6 +334,7 @@ final class HubMonitor {
         long retainedTag;
 
         Map<Integer, Long> confirmationAgesMs = Map.of();
+        Map<Integer, SourceHealth> sourceHealth = Map.of();
 
         HubState(String name) {
             this.name = name;

@@ -330,11 +330,16 @@ final class QueryTracker {
         if (monitor.getLiveHubs().isEmpty()) {
             return new CarpoolException(ErrorCode.CONNECTION_FAILURE, prefix + ". No hub is reachable");
         }
-        IntRanges missingSites = query.requiredSites.union(query.laggingSites).subtract(monitor.getConnectedSites());
+        ClusterStatus status = monitor.getStatus();
+        IntRanges sites = query.requiredSites.union(query.laggingSites);
+        IntRanges missingSites = sites.subtract(monitor.getConnectedSites()).subtract(status.getStalledSites());
+        List<String> causes = new ArrayList<>();
         if (!missingSites.isEmpty()) {
-            return new CarpoolException(
-                    ErrorCode.CONNECTION_FAILURE,
-                    prefix + ". " + Failure.ofUnavailableSites(missingSites, 0).message());
+            causes.add(Failure.ofUnavailableSites(missingSites, 0).message());
+        }
+        status.describeStalls(sites).ifPresent(causes::add);
+        if (!causes.isEmpty()) {
+            return new CarpoolException(ErrorCode.CONNECTION_FAILURE, prefix + ". " + String.join(". ", causes));
         }
         Failure failure = query.lastFailure;
         return new CarpoolException(

@@ -183,7 +183,10 @@ final class WindowScheduler implements QueryScheduler {
                                 "carpool.hubs.live", () -> monitor.getStatus().countLiveHubs()),
                         Gauge.builder(
                                 "carpool.sites.disconnected",
-                                () -> monitor.getStatus().countDisconnectedSites()))
+                                () -> monitor.getStatus().countDisconnectedSites()),
+                        Gauge.builder(
+                                "carpool.sites.stalled",
+                                () -> monitor.getStatus().getStalledSites().getSize()))
                 .map(builder -> builder.register(Metrics.globalRegistry))
                 .toList();
     }

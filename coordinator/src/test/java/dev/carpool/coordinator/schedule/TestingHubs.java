@@ -3,6 +3,7 @@ package dev.carpool.coordinator.schedule;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.SourceHealth;
 import dev.carpool.core.config.Topology;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.statistics.TableStatistics;
@@ -66,6 +67,7 @@ final class TestingHubs implements HubCaller {
                                     List.of("a", "c")))));
 
     final Map<String, Hub> hubs = new TreeMap<>();
+    private Map<Integer, SourceHealth> sourceHealth = Map.of();
     /** What each stored result was computed from, by result id. */
     final Map<String, Answer> answers = new HashMap<>();
 
@@ -120,6 +122,10 @@ final class TestingHubs implements HubCaller {
     long getFirstOmittedCommitNanos(int siteId, long version) {
         return (version - TestingEventLoop.START_EPOCH_MICROS) * 1000
                 - siteClockOffsets.getOrDefault(siteId, Duration.ZERO).toNanos();
+    }
+
+    void setSourceHealth(int siteId, SourceHealth health) {
+        sourceHealth = Map.of(siteId, health);
     }
 
     void setSiteOffline(int siteId, boolean isOffline) {
@@ -206,7 +212,8 @@ final class TestingHubs implements HubCaller {
                     reply.accept(Empty.INSTANCE);
                 });
             case GetInventory _ ->
-                reply.accept(new GetInventory.Reply(1, STATISTICS, 1, null, Map.of(), new LinkTraffic(1, Map.of())));
+                reply.accept(new GetInventory.Reply(
+                        1, STATISTICS, 1, null, Map.of(), sourceHealth, new LinkTraffic(1, Map.of())));
             case ResultPage.Key key -> {
                 // The only key that a key query finds is the version that it read.
                 String version = Long.toString(answers.get(key.resultId()).version());

@@ -9,6 +9,7 @@ import dev.carpool.coordinator.schedule.TestingSimulation.Sites;
 import dev.carpool.coordinator.schedule.TestingSimulation.Submission;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.SourceHealth;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Fragment;
 import dev.carpool.core.aggregate.Measure;
@@ -360,6 +361,23 @@ class WindowSchedulerTest {
         assertThat(failed.getError().getCode()).isEqualTo(ErrorCode.CONNECTION_FAILURE);
         assertThat(failed.getError()).hasMessageContaining("site_ids=[4]");
         assertThat(resumed.outcome.resultNow().laggingSites()).isEqualTo(IntRanges.EMPTY);
+    }
+
+    @Test
+    void namesTheCauseOfAStalledSourceInTheErrorAndTheStatus() {
+        simulation.hubs.setSiteOffline(4, true);
+        simulation.hubs.setSourceHealth(4, new SourceHealth("sales has no column", List.of("stock")));
+        Submission failed = simulation.submit("SELECT 1", Sites.ALL);
+        simulation.runFor(TestingSimulation.TIMEOUT.plus(SECOND));
+
+        assertThat(failed.getError())
+                .hasMessageEndingWith("Sources are stalled: site_ids=[4] (site 4: sales has no column)")
+                .hasMessageNotContaining("unreachable");
+        assertThat(simulation.scheduler.getStatus().get("sites"))
+                .asInstanceOf(list(ClusterStatus.SiteStatus.class))
+                .filteredOn(site -> site.stallCause() != null)
+                .extracting(ClusterStatus.SiteStatus::absentTables)
+                .containsExactly(List.of("stock"));
     }
 
     @Test

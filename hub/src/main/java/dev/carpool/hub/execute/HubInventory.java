@@ -44,6 +44,7 @@ final class HubInventory {
                 retainedTag,
                 retainedReport,
                 gateway.getConfirmationAgesMs(),
+                gateway.getSourceHealth(),
                 traffic.getTraffic());
     }
 

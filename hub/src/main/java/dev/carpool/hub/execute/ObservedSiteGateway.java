@@ -1,6 +1,7 @@
 package dev.carpool.hub.execute;
 
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.SourceHealth;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.config.SiteLink;
 import dev.carpool.core.statistics.TableStatistics;
@@ -20,6 +21,11 @@ public final class ObservedSiteGateway implements SiteGateway {
 
     public ObservedSiteGateway(SiteGateway delegate) {
         this.delegate = delegate;
+    }
+
+    @Override
+    public Map<Integer, SourceHealth> getSourceHealth() {
+        return delegate.getSourceHealth();
     }
 
     @Override

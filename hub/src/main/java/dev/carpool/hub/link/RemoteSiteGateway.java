@@ -1,6 +1,7 @@
 package dev.carpool.hub.link;
 
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.SourceHealth;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.statistics.TableStatistics;
@@ -26,6 +27,11 @@ final class RemoteSiteGateway implements SiteGateway {
         this.catalog = catalog;
         this.sites = sites;
         this.references = references;
+    }
+
+    @Override
+    public Map<Integer, SourceHealth> getSourceHealth() {
+        return sites.getSourceHealth().getReports();
     }
 
     @Override

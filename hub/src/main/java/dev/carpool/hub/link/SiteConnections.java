@@ -58,6 +58,7 @@ final class SiteConnections implements ConnectionListener {
     private final Map<Integer, SiteChannel> channels = new ConcurrentHashMap<>();
     private final Set<RpcConnection> connections = ConcurrentHashMap.newKeySet();
     private final LiveTopology topology;
+    private final SourceHealthReports sourceHealth = new SourceHealthReports();
     private final DownloadBudget budget = new DownloadBudget(HeapShare.DOWNLOADS.getMib() << 20);
     private final Map<Integer, StatisticsRequest> statisticsRequests = new ConcurrentHashMap<>();
     private volatile Map<Integer, Map<String, TableStatistics>> statistics = Map.of();
@@ -94,6 +95,10 @@ final class SiteConnections implements ConnectionListener {
             }
         }
         connections.forEach(this::admitConnection);
+    }
+
+    SourceHealthReports getSourceHealth() {
+        return sourceHealth;
     }
 
     boolean isSiteName(String peerName) {

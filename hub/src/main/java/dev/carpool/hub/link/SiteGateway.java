@@ -1,6 +1,7 @@
 package dev.carpool.hub.link;
 
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.SourceHealth;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.statistics.TableStatistics;
 import java.util.List;
@@ -14,6 +15,11 @@ import java.util.concurrent.CompletableFuture;
  */
 public interface SiteGateway {
     IntRanges getConnectedSites();
+
+    /** Returns, by site id, the health of the sources that are stalled or lack a table. */
+    default Map<Integer, SourceHealth> getSourceHealth() {
+        return Map.of();
+    }
 
     /** Returns the highest commit version that any site has reported, also one that no query reads; 0 if unknown. */
     default long getLatestCommitVersion() {

@@ -49,6 +49,7 @@ public final class SiteLinks implements AutoCloseable {
 
         handlers.restrictTo(sites::isSiteName)
                 .register(LinkProtocol.REPLIES, sites::handleReplies)
+                .register(LinkProtocol.REPORT_SOURCE_HEALTH, sites.getSourceHealth()::addReport)
                 .register(
                         LinkProtocol.READ_PROJECTION,
                         (request, _) -> projections.readProjection(references.findCopy(), request));

@@ -1,5 +1,6 @@
 package dev.carpool.planner.protocol;
 
+import dev.carpool.core.SourceHealth;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.statistics.TableStatistics;
 import java.time.Duration;
@@ -23,6 +24,7 @@ public record GetInventory(long statisticsTag, long retainedTag) {
      * The inputs. One whose tag equals the request's is null.
      *
      * @param confirmationAgesMs by site id, the time since the site last confirmed a version
+     * @param sourceHealth by site id, the sources that are stalled or lack a table
      */
     public record Reply(
             long statisticsTag,
@@ -30,5 +32,6 @@ public record GetInventory(long statisticsTag, long retainedTag) {
             long retainedTag,
             @Nullable Retained retained,
             Map<Integer, Long> confirmationAgesMs,
+            Map<Integer, SourceHealth> sourceHealth,
             LinkTraffic traffic) {}
 }

@@ -15,9 +15,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Converts the row messages of one stream to changes. Tables and columns outside Carpool's schema are ignored. */
 final class ChangeDecoder {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ChangeDecoder.class);
+
     private final SourceCatalog catalog;
     private final int siteId;
     private final Map<Long, Layout> layouts = new HashMap<>();
@@ -30,13 +34,18 @@ final class ChangeDecoder {
         this.siteId = siteId;
     }
 
-    /** Names the row that a validation error is about. */
-    static CarpoolException addRowKey(CarpoolException error, TableSchema table, List<@Nullable String> texts) {
+    /** Logs the row's key and the value for the operator, and returns an error without them, which anyone may see. */
+    static CarpoolException redactError(CarpoolException error, TableSchema table, List<@Nullable String> texts) {
+        LOGGER.error(
+                "Table \"{}\", row {}={}: {}",
+                table.name(),
+                table.primaryKey(),
+                Change.getKey(table, texts),
+                error.getMessage());
         return new CarpoolException(
                 error.getCode(),
-                "table \"%s\", row %s=%s: %s"
-                        .formatted(table.name(), table.primaryKey(), Change.getKey(table, texts), error.getMessage()),
-                error);
+                "table \"%s\" has a value that does not fit its column; the site's log names the row"
+                        .formatted(table.name()));
     }
 
     void addRelation(PgOutput.Relation relation) {
@@ -105,7 +114,7 @@ final class ChangeDecoder {
         } catch (CarpoolException e) {
             // The row may have been corrected since, and only a copy gets past it.
             throw new CopyRequiredException(
-                    addRowKey(e, table, newTexts != null ? newTexts : Objects.requireNonNull(oldTexts))
+                    redactError(e, table, newTexts != null ? newTexts : Objects.requireNonNull(oldTexts))
                                     .getMessage() + ".");
         }
     }

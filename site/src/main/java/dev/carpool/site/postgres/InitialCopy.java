@@ -126,7 +126,7 @@ final class InitialCopy implements TableLoader {
                     try {
                         staging.append(parser.parseRow(texts));
                     } catch (CarpoolException e) {
-                        throw ChangeDecoder.addRowKey(e, table.schema(), texts);
+                        throw ChangeDecoder.redactError(e, table.schema(), texts);
                     }
                     if (++rowCount % FETCH_ROW_COUNT == 0) {
                         String total = table.rowEstimate() >= rowCount ? " of about " + table.rowEstimate() : "";

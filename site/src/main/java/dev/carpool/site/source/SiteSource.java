@@ -2,14 +2,20 @@ package dev.carpool.site.source;
 
 import dev.carpool.storage.version.VersionedStore;
 import dev.carpool.transport.http.Routes;
+import java.util.List;
 import java.util.Optional;
 
 /** Where a site's transactions come from. A source owns the store that it writes to. */
 public interface SiteSource extends AutoCloseable {
     VersionedStore getStore();
 
-    /** Returns why the site cannot serve current data, and what an operator can do about it. */
+    /** Returns why the site cannot serve current data, and the remedy. It is public, so it has no row's values. */
     Optional<String> findUnavailableReason();
+
+    /** Returns the declared tables that the source does not have. */
+    default List<String> getAbsentTables() {
+        return List.of();
+    }
 
     void addRoutes(Routes routes);
 

@@ -2,6 +2,7 @@ package dev.carpool.site.transfer;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.SourceHealth;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
@@ -38,6 +39,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,6 +57,7 @@ public final class HubLinks implements AutoCloseable {
     private final PreaggregateMaintenance maintenance;
     private final PayloadProducer producer;
     private final HubDialer dialer;
+    private final SourceHealthReporter healthReporter = new SourceHealthReporter();
     private final LiveTopology topology;
     private final CompletableFuture<Boolean> firstHandshake = new CompletableFuture<>();
     private final Map<RpcConnection, HubSession> sessions = new ConcurrentHashMap<>();
@@ -121,6 +124,11 @@ public final class HubLinks implements AutoCloseable {
                 .join();
     }
 
+    /** Polls healthSupplier from now on, and sends its changes to the hubs. */
+    public void reportSourceHealth(Supplier<SourceHealth> healthSupplier) {
+        healthReporter.setHealthSupplier(healthSupplier);
+    }
+
     public ByteLedger getLedger() {
         return ledger;
     }
@@ -184,6 +192,7 @@ public final class HubLinks implements AutoCloseable {
                 sessions.remove(connection);
             }
         });
+        handlers.addListener(healthReporter);
         return handlers;
     }
 
@@ -239,6 +248,7 @@ public final class HubLinks implements AutoCloseable {
     private void runMaintenance() {
         try {
             dialer.updateConnections();
+            healthReporter.reportChanges();
             producer.interruptAbandonedScans();
             spool.removeExpiredPayloads();
             ledger.flush();

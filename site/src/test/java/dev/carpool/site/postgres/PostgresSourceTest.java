@@ -235,8 +235,7 @@ class PostgresSourceTest {
         site.execute("ALTER TABLE accounts RENAME remark TO note; ALTER TABLE events RENAME TO old_events");
         site.awaitUnavailableReason("table \"events\" was dropped or renamed");
         site.execute("ALTER TABLE old_events RENAME TO events; UPDATE events SET day = 'infinity' WHERE id = 91");
-        site.awaitUnavailableReason(
-                "The last copy failed: table \"events\", row [site_id, id]=[7, 91]: column \"day\"");
+        site.awaitUnavailableReason("The last copy failed: table \"events\" has a value");
         site.execute("DELETE FROM events WHERE id = 91");
         site.assertEqualToSource(EVENTS, "events");
         assertThat(site.source.findUnavailableReason()).isEmpty();

@@ -1,5 +1,6 @@
 package dev.carpool.transport.protocol;
 
+import dev.carpool.core.SourceHealth;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.transport.rpc.Empty;
 import dev.carpool.transport.rpc.Priority;
@@ -42,6 +43,10 @@ public final class LinkProtocol {
     /** Hub to site, on each connection and after a change: the site's view of the topology. */
     public static final RpcMethod<LiveTopology.Versioned, Empty> SET_HUBS =
             new RpcMethod<>(15, "link.set_hubs", LiveTopology.Versioned.class, Empty.class, Priority.CONTROL);
+
+    /** Site to hub, after each change, also without a handshake. A connection starts at {@link SourceHealth#NORMAL}. */
+    public static final RpcMethod<SourceHealth, Empty> REPORT_SOURCE_HEALTH =
+            new RpcMethod<>(29, "link.report_source_health", SourceHealth.class, Empty.class, Priority.CONTROL);
 
     private LinkProtocol() {}
 

@@ -1,0 +1,18 @@
+package dev.carpool.core;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a site reports about its source. Every user may see it, so it never contains a value of a row.
+ *
+ * @param stallCause why the site cannot serve current data, or null if it can
+ * @param absentTables the declared tables that the source does not have
+ */
+public record SourceHealth(@Nullable String stallCause, List<String> absentTables) {
+    public static final SourceHealth NORMAL = new SourceHealth(null, List.of());
+
+    public SourceHealth {
+        absentTables = List.copyOf(absentTables);
+    }
+}
