@@ -1,0 +1,113 @@
+package dev.carpool.hub.compute;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.PriorityBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * Runs a hub's CPU-bound work on a bounded pool, cheap work first. A task is ordered by its submission time plus
+ * a delay that grows with its cost, so expensive work cannot starve. Each queued task has a blocked caller, so
+ * admission bounds the queue.
+ */
+public final class WorkerPool implements AutoCloseable {
+    private static final long DELAY_NANOS_PER_ROW = 500;
+    private static final long MAX_DELAY_NANOS = Duration.ofSeconds(60).toNanos();
+
+    private final long startNanos = System.nanoTime();
+    private final ThreadPoolExecutor executor;
+
+    public WorkerPool(int workerCount) {
+        executor = new ThreadPoolExecutor(
+                workerCount,
+                workerCount,
+                0,
+                TimeUnit.SECONDS,
+                new PriorityBlockingQueue<>(workerCount, Comparator.comparingLong(task -> ((Task<?>) task).rank)),
+                Thread.ofPlatform().name("hub-worker-", 0).daemon().factory());
+    }
+
+    public <T> CompletableFuture<T> submit(long inputRowCount, Supplier<T> work) {
+        long delayNanos = Math.min(inputRowCount * DELAY_NANOS_PER_ROW, MAX_DELAY_NANOS);
+        Task<T> task = new Task<>(System.nanoTime() - startNanos + delayNanos, work);
+        executor.execute(task);
+        return task.result;
+    }
+
+    /** Blocks the calling thread until the work has run. */
+    public <T> T call(long inputRowCount, Supplier<T> work) {
+        return await(submit(inputRowCount, work));
+    }
+
+    /** Runs work that many reads wait for ahead of everything that is queued, and blocks until it has run. */
+    public <T> T callFirst(Supplier<T> work) {
+        Task<T> task = new Task<>(0, work);
+        executor.execute(task);
+        return await(task.result);
+    }
+
+    /** Runs work for each input like {@link #callFirst}, on at most maxWorkerCount workers. All calls end, even if one fails. */
+    public <T, R> List<R> callEach(List<T> inputs, int maxWorkerCount, Function<T, R> work) {
+        Semaphore permits = new Semaphore(Math.max(1, maxWorkerCount));
+        List<CompletableFuture<R>> results = new ArrayList<>();
+        for (T input : inputs) {
+            permits.acquireUninterruptibly();
+            Task<R> task = new Task<>(0, () -> work.apply(input));
+            executor.execute(task);
+            results.add(task.result.whenComplete((_, _) -> permits.release()));
+        }
+        await(CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new)));
+        return results.stream().map(CompletableFuture::join).toList();
+    }
+
+    /** Returns how many more tasks would start at once. */
+    public int getIdleCount() {
+        return Math.max(
+                0,
+                executor.getCorePoolSize()
+                        - executor.getActiveCount()
+                        - executor.getQueue().size());
+    }
+
+    /** Waits for a future, and rethrows its failure without the wrapper. */
+    public static <T> T await(CompletableFuture<T> future) {
+        try {
+            return future.join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        }
+    }
+
+    @Override
+    public void close() {
+        executor.shutdownNow().forEach(task -> ((Task<?>) task).result.cancel(false));
+    }
+
+    private static final class Task<T> implements Runnable {
+        private final long rank;
+        private final Supplier<T> work;
+        private final CompletableFuture<T> result = new CompletableFuture<>();
+
+        Task(long rank, Supplier<T> work) {
+            this.rank = rank;
+            this.work = work;
+        }
+
+        @Override
+        public void run() {
+            try {
+                result.complete(work.get());
+            } catch (RuntimeException | Error e) {
+                result.completeExceptionally(e);
+            }
+        }
+    }
+}

@@ -1,0 +1,140 @@
+package dev.carpool.storage.segment;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.Checksums;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.transport.codec.ChunkCodec;
+import dev.carpool.transport.codec.ColumnBatch;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Immutable, self-contained, checksummed columns in blocks. It is thread-safe. Segments are equal if their ids are. */
+public final class Segment {
+    /** The signed number of rows that a row of changes stands for. */
+    public static final Column WEIGHT = new Column("$weight", SqlType.BIGINT);
+
+    private final SegmentHeader header;
+    private volatile MemorySegment bytes;
+    private volatile boolean isCorrupt;
+
+    Segment(SegmentHeader header, MemorySegment bytes) {
+        this.header = header;
+        this.bytes = bytes;
+    }
+
+    /** Reads only the header. Throws DATA_CORRUPTED if it is damaged, or if bytes has another size than it states. */
+    public static Segment open(MemorySegment bytes) {
+        return new Segment(SegmentHeader.read(bytes), bytes);
+    }
+
+    public static Segment of(List<Column> columns, @Nullable String dateName, List<ColumnBatch> batches) {
+        SegmentWriter writer = new SegmentWriter(columns, dateName);
+        batches.forEach(writer::add);
+        return writer.finish();
+    }
+
+    /** Returns a random number that the writer chose, and that every copy of the bytes shares. */
+    public long getId() {
+        return header.id();
+    }
+
+    public MemorySegment getBytes() {
+        return bytes;
+    }
+
+    /** Reads from another copy of the bytes from now on, such as a slice of a mapped file with any alignment. */
+    public void relocate(MemorySegment equalBytes) {
+        bytes = equalBytes;
+    }
+
+    /** Checks every checksum, and throws DATA_CORRUPTED if one differs. */
+    public void verify() {
+        try {
+            SegmentHeader.read(bytes);
+        } catch (CarpoolException e) {
+            isCorrupt = true;
+            throw e;
+        }
+        header.blocks().forEach(block -> block.pages().forEach(this::readPage));
+    }
+
+    /** Returns whether any read has failed a checksum or faulted. */
+    public boolean isCorrupt() {
+        return isCorrupt;
+    }
+
+    public List<Column> getColumns() {
+        return header.columns();
+    }
+
+    public @Nullable String getDateName() {
+        return header.dateIndex() < 0
+                ? null
+                : getColumns().get(header.dateIndex()).name();
+    }
+
+    public long getRowCount() {
+        return header.blocks().stream().mapToLong(SegmentHeader.Block::rowCount).sum();
+    }
+
+    public int getBlockCount() {
+        return header.blocks().size();
+    }
+
+    public ColumnBatch readBlock(int blockIndex, List<String> columnNames) {
+        SegmentHeader.Block block = header.blocks().get(blockIndex);
+        return new ColumnBatch(
+                block.rowCount(),
+                columnNames.stream()
+                        .map(name -> ChunkCodec.decode(readPage(block.pages().get(getColumnIndex(name))))
+                                .columns()
+                                .getFirst())
+                        .toList());
+    }
+
+    private int getColumnIndex(String name) {
+        for (int index = 0; index < getColumns().size(); index++) {
+            if (getColumns().get(index).name().equals(name)) {
+                return index;
+            }
+        }
+        throw new IllegalArgumentException("Segment lacks a column: name=%s, columns=%s".formatted(name, getColumns()));
+    }
+
+    private byte[] readPage(SegmentHeader.Page page) {
+        MemorySegment source = bytes;
+        try {
+            byte[] copy = source.asSlice(source.byteSize() - header.bodyLength() + page.offset(), page.length())
+                    .toArray(ValueLayout.JAVA_BYTE);
+            if (Checksums.computeCrc32c(copy) == page.checksum()) {
+                return copy;
+            }
+        } catch (InternalError e) {
+            // The JVM reports SIGBUS on a mapped file in this way.
+            throw markCorrupt(page, e);
+        }
+        throw markCorrupt(page, null);
+    }
+
+    private CarpoolException markCorrupt(SegmentHeader.Page page, @Nullable Throwable cause) {
+        isCorrupt = true;
+        return new CarpoolException(
+                ErrorCode.DATA_CORRUPTED,
+                "Segment page is damaged: segmentId=%x, offset=%d".formatted(getId(), page.offset()),
+                cause);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Segment segment && getId() == segment.getId();
+    }
+
+    @Override
+    public int hashCode() {
+        return Long.hashCode(getId());
+    }
+}

@@ -1,0 +1,125 @@
+package dev.carpool.storage.segment;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.Checksums;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.expression.Expression.Column;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The start of a segment's bytes: the format version, the length and CRC-32C of the directory, and the directory. The
+ * body follows, with one page for each block and column.
+ *
+ * @param dateIndex the index of the date column, or -1
+ */
+record SegmentHeader(long id, List<Column> columns, int dateIndex, List<Block> blocks, long bodyLength) {
+    private static final int FORMAT_VERSION = 1;
+    private static final int PREFIX_LENGTH = 3 * Integer.BYTES;
+
+    /** Both dates are inclusive, and 0 without a date column. */
+    record Block(int rowCount, int minDate, int maxDate, List<Page> pages) {}
+
+    /** One column of one block. The offset is relative to the body. */
+    record Page(long offset, int length, int checksum) {}
+
+    byte[] toBytes() {
+        ByteArrayOutputStream directory = new ByteArrayOutputStream();
+        try (DataOutputStream output = new DataOutputStream(directory)) {
+            output.writeLong(id);
+            output.writeShort(dateIndex);
+            output.writeShort(columns.size());
+            for (Column column : columns) {
+                SqlType type = column.type();
+                output.writeUTF(column.name());
+                output.writeUTF(type.kind().name());
+                output.writeInt(type.precision());
+                output.writeByte(type.scale());
+                output.writeUTF(
+                        type.elementKind() == null ? "" : type.elementKind().name());
+            }
+            output.writeInt(blocks.size());
+            for (Block block : blocks) {
+                output.writeInt(block.rowCount());
+                output.writeInt(block.minDate());
+                output.writeInt(block.maxDate());
+                for (Page page : block.pages()) {
+                    output.writeInt(page.length());
+                    output.writeInt(page.checksum());
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        byte[] bytes = directory.toByteArray();
+        return ByteBuffer.allocate(PREFIX_LENGTH + bytes.length)
+                .putInt(FORMAT_VERSION)
+                .putInt(bytes.length)
+                .putInt(Checksums.computeCrc32c(bytes))
+                .put(bytes)
+                .array();
+    }
+
+    static SegmentHeader read(MemorySegment bytes) {
+        try {
+            ByteBuffer prefix = ByteBuffer.wrap(bytes.asSlice(0, PREFIX_LENGTH).toArray(ValueLayout.JAVA_BYTE));
+            int formatVersion = prefix.getInt();
+            if (formatVersion != FORMAT_VERSION) {
+                throw new IOException("unknown formatVersion=" + formatVersion);
+            }
+            byte[] directory = bytes.asSlice(PREFIX_LENGTH, prefix.getInt()).toArray(ValueLayout.JAVA_BYTE);
+            if (Checksums.computeCrc32c(directory) != prefix.getInt()) {
+                throw new IOException("checksum mismatch");
+            }
+            SegmentHeader header = readDirectory(new DataInputStream(new ByteArrayInputStream(directory)));
+            long expectedLength = PREFIX_LENGTH + directory.length + header.bodyLength();
+            if (bytes.byteSize() != expectedLength) {
+                throw new IOException("length=%d, expectedLength=%d".formatted(bytes.byteSize(), expectedLength));
+            }
+            return header;
+        } catch (IOException | IndexOutOfBoundsException | InternalError e) {
+            throw new CarpoolException(ErrorCode.DATA_CORRUPTED, "Cannot read a segment header: " + e.getMessage(), e);
+        }
+    }
+
+    private static SegmentHeader readDirectory(DataInputStream input) throws IOException {
+        long id = input.readLong();
+        int dateIndex = input.readShort();
+        List<Column> columns = new ArrayList<>();
+        for (int remaining = input.readShort(); remaining > 0; remaining--) {
+            String name = input.readUTF();
+            SqlType.Kind kind = SqlType.Kind.valueOf(input.readUTF());
+            int precision = input.readInt();
+            int scale = input.readByte();
+            String elementKind = input.readUTF();
+            columns.add(new Column(
+                    name,
+                    new SqlType(
+                            kind, precision, scale, elementKind.isEmpty() ? null : SqlType.Kind.valueOf(elementKind))));
+        }
+        List<Block> blocks = new ArrayList<>();
+        long offset = 0;
+        for (int remaining = input.readInt(); remaining > 0; remaining--) {
+            int rowCount = input.readInt();
+            int minDate = input.readInt();
+            int maxDate = input.readInt();
+            List<Page> pages = new ArrayList<>();
+            for (int index = 0; index < columns.size(); index++) {
+                pages.add(new Page(offset, input.readInt(), input.readInt()));
+                offset += pages.getLast().length();
+            }
+            blocks.add(new Block(rowCount, minDate, maxDate, List.copyOf(pages)));
+        }
+        return new SegmentHeader(id, List.copyOf(columns), dateIndex, List.copyOf(blocks), offset);
+    }
+}
