@@ -10,6 +10,7 @@
     <module>core</module>
     <module>transport</module>
     <module>storage</module>
+    <module>protocol</module>
     <module>sql</module>
     <module>planner</module>
     <module>site</module>
@@ -141,6 +142,11 @@
         <version>1.0.1</version>
       </dependency>
       <dependency>
+        <groupId>com.google.errorprone</groupId>
+        <artifactId>error_prone_annotations</artifactId>
+        <version>2.53.0</version>
+      </dependency>
+      <dependency>
         <groupId>org.assertj</groupId>
         <artifactId>assertj-core</artifactId>
         <version>3.27.7</version>
@@ -157,6 +163,10 @@
     <dependency>
       <groupId>org.jspecify</groupId>
       <artifactId>jspecify</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.google.errorprone</groupId>
+      <artifactId>error_prone_annotations</artifactId>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>

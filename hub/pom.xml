@@ -11,7 +11,12 @@
   <dependencies>
     <dependency>
       <groupId>dev.carpool</groupId>
-      <artifactId>carpool-planner</artifactId>
+      <artifactId>carpool-sql</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.carpool</groupId>
+      <artifactId>carpool-protocol</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -1,10 +1,11 @@
 package dev.carpool.cli;
 
 import dev.carpool.cli.cluster.NodeFile;
+import dev.carpool.coordinator.CoordinatorNode;
 import dev.carpool.core.Node;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.Role;
-import dev.carpool.gateway.CoordinatorNode;
+import dev.carpool.gateway.Gateway;
 import dev.carpool.hub.HubNode;
 import dev.carpool.site.SiteNode;
 import dev.carpool.transport.http.HttpServer;
@@ -63,7 +64,7 @@ final class NodeCommand implements Callable<Integer> {
                 .filter(meter -> meter instanceof Gauge || meter instanceof FunctionCounter)
                 .forEach(Metrics.globalRegistry::remove);
         Node node = switch (config.role()) {
-            case COORDINATOR -> CoordinatorNode.start(config);
+            case COORDINATOR -> CoordinatorNode.start(config, Gateway::start);
             case HUB -> HubNode.start(config);
             case SITE -> SiteNode.start(config);
         };

@@ -10,7 +10,18 @@ import org.junit.jupiter.api.Test;
 
 class ModuleDependencyTest {
     private static final List<String> MODULES = List.of(
-            "cli", "bench", "gateway", "coordinator", "hub", "site", "planner", "sql", "storage", "transport", "core");
+            "cli",
+            "bench",
+            "gateway",
+            "coordinator",
+            "hub",
+            "site",
+            "planner",
+            "sql",
+            "protocol",
+            "storage",
+            "transport",
+            "core");
     private static final JavaClasses CLASSES = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
             .importPackages("dev.carpool");
@@ -25,7 +36,12 @@ class ModuleDependencyTest {
     @Test
     void rolesShareOnlyLowerModules() {
         forbidDependencies("coordinator", List.of("hub", "site"));
-        forbidDependencies("hub", List.of("site"));
+        forbidDependencies("hub", List.of("site", "planner"));
+    }
+
+    @Test
+    void plannerHasNoInputOrOutput() {
+        forbidDependencies("planner", List.of("protocol", "storage", "transport"));
     }
 
     @Test

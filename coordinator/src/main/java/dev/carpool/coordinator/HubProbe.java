@@ -1,8 +1,8 @@
 package dev.carpool.coordinator;
 
 import dev.carpool.core.config.LiveTopology;
-import dev.carpool.planner.protocol.CommitMark;
-import dev.carpool.planner.protocol.HubCaller;
+import dev.carpool.protocol.CommitMark;
+import dev.carpool.protocol.HubCaller;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -3,8 +3,9 @@ package dev.carpool.coordinator;
 import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
-import dev.carpool.planner.protocol.CommitMark;
+import dev.carpool.protocol.CommitMark;
 import dev.carpool.transport.rpc.Empty;
+import dev.carpool.transport.rpc.MethodId;
 import dev.carpool.transport.rpc.Priority;
 import dev.carpool.transport.rpc.RpcMethod;
 import java.time.Duration;
@@ -27,7 +28,7 @@ import org.slf4j.LoggerFactory;
 public final class HubReachabilityCheck implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(HubReachabilityCheck.class);
     private static final RpcMethod<Empty, Reachability> GET_REACHABILITY =
-            new RpcMethod<>(79, "get_hub_reachability", Empty.class, Reachability.class, Priority.CONTROL);
+            new RpcMethod<>(MethodId.GET_HUB_REACHABILITY, Empty.class, Reachability.class, Priority.CONTROL);
     private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
     private static final int HUBS_PER_PROBE = 3;
     /** After this many ticks without a reply, the leader probes every hub, and asks its peers to do so. */

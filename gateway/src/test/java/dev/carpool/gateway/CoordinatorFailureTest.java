@@ -3,7 +3,7 @@ package dev.carpool.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.carpool.planner.protocol.CommitMark;
+import dev.carpool.protocol.CommitMark;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

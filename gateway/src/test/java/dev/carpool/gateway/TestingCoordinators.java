@@ -1,6 +1,7 @@
 package dev.carpool.gateway;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.carpool.coordinator.CoordinatorNode;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Json;
@@ -11,7 +12,7 @@ import dev.carpool.core.config.Settings;
 import dev.carpool.core.config.Topology;
 import dev.carpool.core.config.User;
 import dev.carpool.core.config.User.UserRole;
-import dev.carpool.planner.protocol.CommitMark;
+import dev.carpool.protocol.CommitMark;
 import dev.carpool.transport.security.CertificateAuthority;
 import dev.carpool.transport.security.Credentials;
 import java.io.IOException;
@@ -124,6 +125,7 @@ final class TestingCoordinators implements AutoCloseable {
                 index,
                 CoordinatorNode.start(
                         configs.get(index),
+                        Gateway::start,
                         scheduler::startScheduler,
                         scheduler,
                         (mark, _) -> List.of(exchangeMark(index, mark))));

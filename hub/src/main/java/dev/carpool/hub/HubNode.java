@@ -12,7 +12,7 @@ import dev.carpool.hub.execute.ObservedSiteGateway;
 import dev.carpool.hub.link.ReferenceStore;
 import dev.carpool.hub.link.SiteLinks;
 import dev.carpool.hub.store.HubAggregateStore;
-import dev.carpool.planner.protocol.HubConnections;
+import dev.carpool.protocol.HubConnections;
 import dev.carpool.sql.function.PostgresFunctions;
 import dev.carpool.storage.Database;
 import dev.carpool.transport.http.HttpServer;

@@ -12,6 +12,7 @@ import dev.carpool.core.aggregate.Measure;
 import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.expression.Expression;
+import dev.carpool.core.query.WindowPlan;
 import dev.carpool.planner.cost.CostModel;
 import java.time.Duration;
 import java.util.List;

@@ -10,13 +10,13 @@ import dev.carpool.core.config.SiteLink;
 import dev.carpool.core.config.Topology;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.query.CompiledQuery;
+import dev.carpool.core.query.FragmentFilter;
+import dev.carpool.core.query.FragmentFilter.Domain;
 import dev.carpool.core.statistics.TableStatistics;
 import dev.carpool.planner.ClusterView;
-import dev.carpool.planner.protocol.FilterQuery;
-import dev.carpool.planner.protocol.ResolveFilters.Domain;
-import dev.carpool.planner.protocol.ResolveFilters.Filter;
 import dev.carpool.sql.function.PostgresFunctions;
 import dev.carpool.storage.Database;
+import dev.carpool.storage.FilterQuery;
 import dev.carpool.storage.load.FileImporter;
 import dev.carpool.storage.schema.SchemaParser;
 import dev.carpool.storage.version.StoreOptions;
@@ -36,7 +36,7 @@ public final class SimulatedChain implements AutoCloseable {
     private static final int SITES_PER_HUB = 32;
 
     private final Database references = Database.openInMemory();
-    private final Map<Filter, IntRanges> selections = new HashMap<>();
+    private final Map<FragmentFilter, IntRanges> selections = new HashMap<>();
     private final Catalog catalog;
     private final IntRanges sites;
     private final ClusterView view;
@@ -108,7 +108,7 @@ public final class SimulatedChain implements AutoCloseable {
         return conjuncts.isEmpty()
                 ? values
                 : values.intersect(selections.computeIfAbsent(
-                        new Filter(domain, conjuncts),
+                        new FragmentFilter(domain, conjuncts),
                         filter -> FilterQuery.evaluate(references, catalog, filter, sites, SqlText::quoteIdentifier)));
     }
 

@@ -2,6 +2,7 @@ package dev.carpool.coordinator.log;
 
 import dev.carpool.coordinator.CoordinatorPeers;
 import dev.carpool.transport.rpc.Empty;
+import dev.carpool.transport.rpc.MethodId;
 import dev.carpool.transport.rpc.Priority;
 import dev.carpool.transport.rpc.RpcMethod;
 import java.io.IOException;
@@ -31,7 +32,7 @@ import org.slf4j.LoggerFactory;
 final class ElectionTimer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ElectionTimer.class);
     private static final RpcMethod<Empty, PeerState> GET_STATE =
-            new RpcMethod<>(60, "raft_get_silence", Empty.class, PeerState.class, Priority.CONTROL);
+            new RpcMethod<>(MethodId.RAFT_GET_SILENCE, Empty.class, PeerState.class, Priority.CONTROL);
     private static final Duration TICK_INTERVAL = Duration.ofMillis(50);
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(200);
 

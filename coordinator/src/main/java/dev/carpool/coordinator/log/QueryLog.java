@@ -6,7 +6,7 @@ import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.Topology;
-import dev.carpool.planner.protocol.CommitMark;
+import dev.carpool.protocol.CommitMark;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;

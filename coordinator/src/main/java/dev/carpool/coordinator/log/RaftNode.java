@@ -8,8 +8,9 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
-import dev.carpool.planner.protocol.CommitMark;
+import dev.carpool.protocol.CommitMark;
 import dev.carpool.transport.rpc.Empty;
+import dev.carpool.transport.rpc.MethodId;
 import dev.carpool.transport.rpc.Priority;
 import dev.carpool.transport.rpc.RpcMethod;
 import java.io.IOException;
@@ -57,9 +58,9 @@ final class RaftNode implements AutoCloseable {
     private static final RaftGroupId GROUP_ID =
             RaftGroupId.valueOf(UUID.nameUUIDFromBytes("carpool-query-log".getBytes(StandardCharsets.UTF_8)));
     private static final RpcMethod<Payload, LogIndex> APPEND =
-            new RpcMethod<>(68, "raft_forward", Payload.class, LogIndex.class, Priority.DELTA);
+            new RpcMethod<>(MethodId.RAFT_FORWARD, Payload.class, LogIndex.class, Priority.DELTA);
     private static final RpcMethod<Empty, PeerPosition> GET_POSITION =
-            new RpcMethod<>(69, "raft_get_position", Empty.class, PeerPosition.class, Priority.CONTROL);
+            new RpcMethod<>(MethodId.RAFT_GET_POSITION, Empty.class, PeerPosition.class, Priority.CONTROL);
     private static final Duration CANDIDACY_SUSPENSION = Duration.ofSeconds(5);
     private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);

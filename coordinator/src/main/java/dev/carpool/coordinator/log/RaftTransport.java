@@ -4,6 +4,7 @@ import dev.carpool.coordinator.CoordinatorPeers;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.transport.rpc.Empty;
+import dev.carpool.transport.rpc.MethodId;
 import dev.carpool.transport.rpc.Priority;
 import dev.carpool.transport.rpc.RpcMethod;
 import java.io.IOException;
@@ -50,12 +51,12 @@ import org.apache.ratis.util.function.CheckedFunction;
  * and lets the {@link RecoveryGate} filter votes in both directions.
  */
 final class RaftTransport implements RaftServerRpc, ServerFactory {
-    private static final RpcMethod<Payload, Payload> REQUEST_VOTE = defineMethod(64, "request_vote");
-    private static final RpcMethod<Payload, Payload> APPEND_ENTRIES = defineMethod(65, "append_entries");
-    private static final RpcMethod<Payload, Payload> INSTALL_SNAPSHOT = defineMethod(66, "install_snapshot");
-    private static final RpcMethod<Payload, Payload> START_ELECTION = defineMethod(59, "start_election");
+    private static final RpcMethod<Payload, Payload> REQUEST_VOTE = defineMethod(MethodId.RAFT_REQUEST_VOTE);
+    private static final RpcMethod<Payload, Payload> APPEND_ENTRIES = defineMethod(MethodId.RAFT_APPEND_ENTRIES);
+    private static final RpcMethod<Payload, Payload> INSTALL_SNAPSHOT = defineMethod(MethodId.RAFT_INSTALL_SNAPSHOT);
+    private static final RpcMethod<Payload, Payload> START_ELECTION = defineMethod(MethodId.RAFT_START_ELECTION);
     private static final RpcMethod<Empty, Empty> PING =
-            new RpcMethod<>(67, "raft_ping", Empty.class, Empty.class, Priority.CONTROL);
+            new RpcMethod<>(MethodId.RAFT_PING, Empty.class, Empty.class, Priority.CONTROL);
     private static final Duration VOTE_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration REPLICATION_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration PING_INTERVAL = Duration.ofMillis(200);
@@ -213,8 +214,8 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
         isRefusing = true;
     }
 
-    private static RpcMethod<Payload, Payload> defineMethod(int id, String name) {
-        return new RpcMethod<>(id, "raft_" + name, Payload.class, Payload.class, Priority.DELTA);
+    private static RpcMethod<Payload, Payload> defineMethod(MethodId id) {
+        return new RpcMethod<>(id, Payload.class, Payload.class, Priority.DELTA);
     }
 
     private void register(

@@ -8,6 +8,7 @@ import dev.carpool.coordinator.schedule.QueryScheduler;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Json;
+import dev.carpool.transport.rpc.MethodId;
 import dev.carpool.transport.rpc.Priority;
 import dev.carpool.transport.rpc.RpcMethod;
 import io.micrometer.core.instrument.Metrics;
@@ -19,7 +20,7 @@ import java.util.function.Supplier;
 /** Reads the state of the leader's scheduler from any coordinator. */
 public final class SchedulerReports {
     private static final RpcMethod<Request, Report> GET_REPORT =
-            new RpcMethod<>(72, "get_scheduler_report", Request.class, Report.class, Priority.DELTA);
+            new RpcMethod<>(MethodId.GET_SCHEDULER_REPORT, Request.class, Report.class, Priority.DELTA);
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
     /** The plan of a large window has several megabytes. */
     private static final Duration WINDOW_PLAN_TIMEOUT = Duration.ofSeconds(15);

@@ -5,7 +5,7 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.planner.QueryDemand;
-import dev.carpool.planner.protocol.Confirmation;
+import dev.carpool.protocol.Confirmation;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;

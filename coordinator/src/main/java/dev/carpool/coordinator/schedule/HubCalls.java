@@ -1,7 +1,7 @@
 package dev.carpool.coordinator.schedule;
 
-import dev.carpool.planner.protocol.Failure;
-import dev.carpool.planner.protocol.HubCaller;
+import dev.carpool.protocol.Failure;
+import dev.carpool.protocol.HubCaller;
 import dev.carpool.transport.rpc.RpcMethod;
 import java.time.Duration;
 import java.util.HashMap;

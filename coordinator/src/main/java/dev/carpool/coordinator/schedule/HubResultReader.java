@@ -2,10 +2,10 @@ package dev.carpool.coordinator.schedule;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
-import dev.carpool.planner.protocol.HedgedCalls;
-import dev.carpool.planner.protocol.HubCaller;
-import dev.carpool.planner.protocol.HubMethods;
-import dev.carpool.planner.protocol.ResultPage;
+import dev.carpool.protocol.HedgedCalls;
+import dev.carpool.protocol.HubCaller;
+import dev.carpool.protocol.HubMethods;
+import dev.carpool.protocol.ResultPage;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

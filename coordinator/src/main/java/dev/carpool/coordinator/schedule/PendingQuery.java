@@ -5,7 +5,7 @@ import dev.carpool.coordinator.schedule.QueryScheduler.QueryOutcome;
 import dev.carpool.coordinator.schedule.QueryScheduler.ScheduledQuery;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.query.CompiledQuery;
-import dev.carpool.planner.protocol.Failure;
+import dev.carpool.protocol.Failure;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

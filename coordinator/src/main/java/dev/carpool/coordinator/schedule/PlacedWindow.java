@@ -2,11 +2,11 @@ package dev.carpool.coordinator.schedule;
 
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.Slice;
-import dev.carpool.planner.WindowPlan;
-import dev.carpool.planner.WindowPlan.Cover;
-import dev.carpool.planner.WindowPlan.FragmentPlan;
-import dev.carpool.planner.WindowPlan.QueryPlan;
-import dev.carpool.planner.protocol.OpenWindow;
+import dev.carpool.core.query.WindowPlan;
+import dev.carpool.core.query.WindowPlan.Cover;
+import dev.carpool.core.query.WindowPlan.FragmentPlan;
+import dev.carpool.core.query.WindowPlan.QueryPlan;
+import dev.carpool.protocol.OpenWindow;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -8,7 +8,7 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.SharingMode;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.planner.ReductionAdvisor;
-import dev.carpool.planner.protocol.Failure;
+import dev.carpool.protocol.Failure;
 import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
 import java.util.ArrayList;

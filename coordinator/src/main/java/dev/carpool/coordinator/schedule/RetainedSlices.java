@@ -3,7 +3,7 @@ package dev.carpool.coordinator.schedule;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Slice;
-import dev.carpool.planner.protocol.GetInventory;
+import dev.carpool.protocol.GetInventory;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;

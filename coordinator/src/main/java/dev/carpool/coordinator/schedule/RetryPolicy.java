@@ -1,7 +1,7 @@
 package dev.carpool.coordinator.schedule;
 
 import dev.carpool.core.IntRanges;
-import dev.carpool.planner.protocol.Failure;
+import dev.carpool.protocol.Failure;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 

@@ -5,13 +5,13 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.config.Membership;
 import dev.carpool.core.config.SiteLink;
-import dev.carpool.planner.protocol.Confirmation;
-import dev.carpool.planner.protocol.Failure;
-import dev.carpool.planner.protocol.HubMethods;
-import dev.carpool.planner.protocol.ResolveFilters;
-import dev.carpool.planner.protocol.ResolveFilters.Domain;
-import dev.carpool.planner.protocol.ResolveFilters.Filter;
-import dev.carpool.planner.protocol.ResolveFilters.Selection;
+import dev.carpool.core.query.FragmentFilter;
+import dev.carpool.core.query.FragmentFilter.Domain;
+import dev.carpool.protocol.Confirmation;
+import dev.carpool.protocol.Failure;
+import dev.carpool.protocol.HubMethods;
+import dev.carpool.protocol.ResolveFilters;
+import dev.carpool.protocol.ResolveFilters.Selection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -41,7 +41,7 @@ final class SliceResolver {
     private final Map<CacheKey, Resolution> cache = new LinkedHashMap<>(16, 0.75f, true);
 
     /** {@code version} is 0 for a filter that reads no reference table. */
-    private record CacheKey(Filter filter, long version, IntRanges sites) {}
+    private record CacheKey(FragmentFilter filter, long version, IntRanges sites) {}
 
     private record Resolution(Selection selection, @Nullable Confirmation confirmation, long sentAtNanos) {}
 
@@ -66,18 +66,18 @@ final class SliceResolver {
         }
     }
 
-    private static Stream<Filter> streamFilters(Attempt attempt) {
+    private static Stream<FragmentFilter> streamFilters(Attempt attempt) {
         return attempt.key.compiled().fragments().stream()
                 .flatMap(fragment -> Stream.of(
-                        new Filter(Domain.SITES, fragment.siteFilter()),
-                        new Filter(Domain.DATES, fragment.dateFilter())))
+                        new FragmentFilter(Domain.SITES, fragment.siteFilter()),
+                        new FragmentFilter(Domain.DATES, fragment.dateFilter())))
                 .filter(filter -> !filter.conjuncts().isEmpty());
     }
 
     private final class Task {
         private final Consumer<Window> onResolved;
         private final BiConsumer<Attempt, Failure> onFailure;
-        private final Map<Filter, Resolution> resolutions = new HashMap<>();
+        private final Map<FragmentFilter, Resolution> resolutions = new HashMap<>();
         private final IntRanges snapshotSites;
         private final IntRanges removedSites;
         private Window remaining;
@@ -92,7 +92,7 @@ final class SliceResolver {
         }
 
         void start() {
-            List<Filter> missing = new ArrayList<>();
+            List<FragmentFilter> missing = new ArrayList<>();
             remaining.attempts().stream()
                     .flatMap(SliceResolver::streamFilters)
                     .distinct()
@@ -108,18 +108,18 @@ final class SliceResolver {
                 finish();
                 return;
             }
-            missing.stream().collect(Collectors.partitioningBy(Filter::readsReferenceTables)).values().stream()
+            missing.stream().collect(Collectors.partitioningBy(FragmentFilter::readsReferenceTables)).values().stream()
                     .filter(filters -> !filters.isEmpty())
                     .forEach(this::requestFilters);
             boolean isReferenceSiteConnected = monitor.getConnectedSites().contains(SiteLink.REFERENCE_SITE_ID);
             loop.schedule(isReferenceSiteConnected ? SPLIT_DELAY : SPLIT_DELAY.dividedBy(20), this::splitResolved);
         }
 
-        private CacheKey toCacheKey(Filter filter) {
+        private CacheKey toCacheKey(FragmentFilter filter) {
             return new CacheKey(filter, filter.readsReferenceTables() ? remaining.version() : 0, snapshotSites);
         }
 
-        private void requestFilters(List<Filter> filters) {
+        private void requestFilters(List<FragmentFilter> filters) {
             long sentAtNanos = loop.getNanos();
             outstandingCallCount++;
             Consumer<ResolveFilters.Reply> onReply = reply -> {
@@ -138,7 +138,7 @@ final class SliceResolver {
                             Collections.nCopies(filters.size(), new Selection(IntRanges.EMPTY, failure)), null)));
         }
 
-        private void applyReply(List<Filter> filters, ResolveFilters.Reply reply, long sentAtNanos) {
+        private void applyReply(List<FragmentFilter> filters, ResolveFilters.Reply reply, long sentAtNanos) {
             if (reply.confirmation() != null) {
                 versions.observeCommit(reply.confirmation().latestCommitVersion());
             }
@@ -185,11 +185,13 @@ final class SliceResolver {
                             .map(fragment -> new Slice(
                                     fragment.definition(),
                                     applyFilter(
-                                            attempt, snapshotSites, new Filter(Domain.SITES, fragment.siteFilter())),
+                                            attempt,
+                                            snapshotSites,
+                                            new FragmentFilter(Domain.SITES, fragment.siteFilter())),
                                     applyFilter(
                                             attempt,
                                             fragment.dates(),
-                                            new Filter(Domain.DATES, fragment.dateFilter()))))
+                                            new FragmentFilter(Domain.DATES, fragment.dateFilter()))))
                             .toList();
                     failure = findRemovedSiteFailure(attempt);
                 }
@@ -212,7 +214,7 @@ final class SliceResolver {
                                             sites.stream().boxed().toList())));
         }
 
-        private IntRanges applyFilter(Attempt attempt, IntRanges candidates, Filter filter) {
+        private IntRanges applyFilter(Attempt attempt, IntRanges candidates, FragmentFilter filter) {
             if (filter.conjuncts().isEmpty()) {
                 return candidates;
             }
@@ -223,7 +225,7 @@ final class SliceResolver {
             return candidates.intersect(resolution.selection.values());
         }
 
-        private Resolution getResolution(Filter filter) {
+        private Resolution getResolution(FragmentFilter filter) {
             return Objects.requireNonNull(resolutions.get(filter));
         }
     }

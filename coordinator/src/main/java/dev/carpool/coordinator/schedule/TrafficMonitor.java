@@ -1,7 +1,7 @@
 package dev.carpool.coordinator.schedule;
 
-import dev.carpool.planner.protocol.LinkBytes;
-import dev.carpool.planner.protocol.LinkTraffic;
+import dev.carpool.protocol.LinkBytes;
+import dev.carpool.protocol.LinkTraffic;
 import io.micrometer.core.instrument.Metrics;
 import java.util.HashMap;
 import java.util.Map;

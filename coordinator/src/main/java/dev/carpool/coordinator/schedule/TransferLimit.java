@@ -12,7 +12,7 @@ import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.planner.ClusterView;
 import dev.carpool.planner.Planner;
 import dev.carpool.planner.ReductionAdvisor;
-import dev.carpool.planner.protocol.Failure;
+import dev.carpool.protocol.Failure;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

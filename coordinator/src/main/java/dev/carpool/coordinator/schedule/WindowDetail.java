@@ -1,7 +1,7 @@
 package dev.carpool.coordinator.schedule;
 
 import dev.carpool.core.aggregate.Slice;
-import dev.carpool.planner.WindowPlan;
+import dev.carpool.core.query.WindowPlan;
 import java.util.List;
 import java.util.stream.IntStream;
 

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
-import dev.carpool.planner.protocol.HubCaller;
-import dev.carpool.planner.protocol.ResultPage;
+import dev.carpool.protocol.HubCaller;
+import dev.carpool.protocol.ResultPage;
 import dev.carpool.transport.rpc.RpcMethod;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -6,7 +6,7 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.aggregate.Source;
-import dev.carpool.planner.protocol.GetInventory;
+import dev.carpool.protocol.GetInventory;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

@@ -2,8 +2,8 @@ package dev.carpool.coordinator.schedule;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.carpool.planner.protocol.LinkBytes;
-import dev.carpool.planner.protocol.LinkTraffic;
+import dev.carpool.protocol.LinkBytes;
+import dev.carpool.protocol.LinkTraffic;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;

@@ -3,6 +3,7 @@ package dev.carpool.gateway.postgres;
 import dev.carpool.coordinator.CoordinatorPeers;
 import dev.carpool.gateway.session.Session;
 import dev.carpool.transport.rpc.Empty;
+import dev.carpool.transport.rpc.MethodId;
 import dev.carpool.transport.rpc.Priority;
 import dev.carpool.transport.rpc.RpcMethod;
 import java.security.SecureRandom;
@@ -14,7 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 /** Delivers a CancelRequest to its session, which a load balancer may have placed on another coordinator. */
 final class CancelRouter {
     private static final RpcMethod<Key, Empty> CANCEL =
-            new RpcMethod<>(73, "cancel_statement", Key.class, Empty.class, Priority.CONTROL);
+            new RpcMethod<>(MethodId.CANCEL_STATEMENT, Key.class, Empty.class, Priority.CONTROL);
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
     private final SecureRandom random = new SecureRandom();

@@ -2,13 +2,13 @@ package dev.carpool.hub.execute;
 
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.query.FragmentFilter;
 import dev.carpool.hub.link.ReferenceStore;
 import dev.carpool.hub.link.ReferenceStore.ReferenceSnapshot;
-import dev.carpool.planner.protocol.FilterQuery;
-import dev.carpool.planner.protocol.ResolveFilters;
-import dev.carpool.planner.protocol.ResolveFilters.Filter;
-import dev.carpool.planner.protocol.ResolveFilters.Selection;
+import dev.carpool.protocol.ResolveFilters;
+import dev.carpool.protocol.ResolveFilters.Selection;
 import dev.carpool.storage.Database;
+import dev.carpool.storage.FilterQuery;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +29,7 @@ final class FilterEvaluator {
 
     private final Map<CacheKey, Selection> cache = new ConcurrentHashMap<>();
 
-    private record CacheKey(Filter filter, IntRanges sites, List<Long> changeVersions) {}
+    private record CacheKey(FragmentFilter filter, IntRanges sites, List<Long> changeVersions) {}
 
     FilterEvaluator(Catalog catalog, Database database, ReferenceStore references, Executor executor) {
         this.catalog = catalog;
@@ -40,7 +40,7 @@ final class FilterEvaluator {
 
     CompletableFuture<ResolveFilters.Reply> resolveFilters(ResolveFilters request) {
         long receivedAtNanos = System.nanoTime();
-        if (request.filters().stream().noneMatch(Filter::readsReferenceTables)) {
+        if (request.filters().stream().noneMatch(FragmentFilter::readsReferenceTables)) {
             return evaluateAll(request, null).thenApply(selections -> new ResolveFilters.Reply(selections, null));
         }
         return references
@@ -63,7 +63,7 @@ final class FilterEvaluator {
     }
 
     private CompletableFuture<Selection> evaluateCached(
-            Filter filter, IntRanges sites, @Nullable ReferenceSnapshot snapshot) {
+            FragmentFilter filter, IntRanges sites, @Nullable ReferenceSnapshot snapshot) {
         CacheKey key = new CacheKey(
                 filter,
                 sites,

@@ -1,9 +1,9 @@
 package dev.carpool.hub.execute;
 
-import dev.carpool.planner.protocol.FetchFragment;
-import dev.carpool.planner.protocol.HubCaller;
-import dev.carpool.planner.protocol.HubMethods;
-import dev.carpool.planner.protocol.RunQuery;
+import dev.carpool.protocol.FetchFragment;
+import dev.carpool.protocol.HubCaller;
+import dev.carpool.protocol.HubMethods;
+import dev.carpool.protocol.RunQuery;
 import dev.carpool.transport.codec.ChunkCodec;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package dev.carpool.hub.execute;
 
 import dev.carpool.hub.link.Freshness;
-import dev.carpool.planner.protocol.RunQuery;
+import dev.carpool.protocol.RunQuery;
 import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.codec.ChunkPartitioner;
 import java.util.List;

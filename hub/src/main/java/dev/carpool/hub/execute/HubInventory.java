@@ -4,7 +4,7 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.statistics.TableStatistics;
 import dev.carpool.hub.store.AggregateStore;
-import dev.carpool.planner.protocol.GetInventory;
+import dev.carpool.protocol.GetInventory;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -2,13 +2,13 @@ package dev.carpool.hub.execute;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.query.WindowPlan;
 import dev.carpool.hub.store.AggregateStore;
 import dev.carpool.hub.store.AggregateStore.CoverLease;
-import dev.carpool.planner.WindowPlan;
-import dev.carpool.planner.protocol.Failure;
-import dev.carpool.planner.protocol.FetchFragment;
-import dev.carpool.planner.protocol.OpenWindow;
-import dev.carpool.planner.protocol.RunQuery;
+import dev.carpool.protocol.Failure;
+import dev.carpool.protocol.FetchFragment;
+import dev.carpool.protocol.OpenWindow;
+import dev.carpool.protocol.RunQuery;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;

@@ -7,7 +7,7 @@ import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.hub.link.ReferenceStore.ReferenceSnapshot;
 import dev.carpool.hub.result.EncodedResult;
-import dev.carpool.planner.protocol.RunQuery;
+import dev.carpool.protocol.RunQuery;
 import io.micrometer.core.instrument.Metrics;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;

@@ -1,8 +1,8 @@
 package dev.carpool.hub.execute;
 
 import dev.carpool.core.config.SiteLink;
-import dev.carpool.planner.protocol.LinkBytes;
-import dev.carpool.planner.protocol.LinkTraffic;
+import dev.carpool.protocol.LinkBytes;
+import dev.carpool.protocol.LinkTraffic;
 import dev.carpool.transport.rpc.ConnectionListener;
 import dev.carpool.transport.rpc.RpcConnection;
 import java.util.HashMap;

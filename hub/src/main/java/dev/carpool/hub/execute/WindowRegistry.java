@@ -2,7 +2,7 @@ package dev.carpool.hub.execute;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
-import dev.carpool.planner.protocol.Heartbeat;
+import dev.carpool.protocol.Heartbeat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;

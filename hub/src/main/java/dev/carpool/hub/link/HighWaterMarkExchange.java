@@ -5,6 +5,7 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.SiteLink;
 import dev.carpool.transport.protocol.LinkProtocol.SiteState;
+import dev.carpool.transport.rpc.MethodId;
 import dev.carpool.transport.rpc.Priority;
 import dev.carpool.transport.rpc.RpcCaller;
 import dev.carpool.transport.rpc.RpcMethod;
@@ -27,7 +28,7 @@ import java.util.stream.Stream;
  */
 final class HighWaterMarkExchange {
     static final RpcMethod<MarkRequest, MarkList> GET_MARKS =
-            new RpcMethod<>(14, "link.get_high_water_marks", MarkRequest.class, MarkList.class, Priority.CONTROL);
+            new RpcMethod<>(MethodId.LINK_GET_HIGH_WATER_MARKS, MarkRequest.class, MarkList.class, Priority.CONTROL);
 
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
     /** A site dials its further hubs only after failures, so those rarely have a mark. */

@@ -2,15 +2,16 @@ package dev.carpool.hub.link;
 
 import dev.carpool.transport.protocol.ChangeReport;
 import dev.carpool.transport.rpc.Empty;
+import dev.carpool.transport.rpc.MethodId;
 import dev.carpool.transport.rpc.Priority;
 import dev.carpool.transport.rpc.RpcMethod;
 
 /** The calls with which a hub reads the reference tables from another hub. */
 final class ReferenceProtocol {
-    static final RpcMethod<PeerRequest, PeerResponse> READ_CHANGES =
-            new RpcMethod<>(7, "link.read_reference_changes", PeerRequest.class, PeerResponse.class, Priority.DELTA);
+    static final RpcMethod<PeerRequest, PeerResponse> READ_CHANGES = new RpcMethod<>(
+            MethodId.LINK_READ_REFERENCE_CHANGES, PeerRequest.class, PeerResponse.class, Priority.DELTA);
     static final RpcMethod<Empty, Empty> PING =
-            new RpcMethod<>(13, "link.ping_hub", Empty.class, Empty.class, Priority.CONTROL);
+            new RpcMethod<>(MethodId.LINK_PING_HUB, Empty.class, Empty.class, Priority.CONTROL);
 
     private ReferenceProtocol() {}
 

@@ -2,7 +2,7 @@ package dev.carpool.hub.result;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
-import dev.carpool.planner.protocol.ResultPage;
+import dev.carpool.protocol.ResultPage;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;

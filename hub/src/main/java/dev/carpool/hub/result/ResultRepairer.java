@@ -1,9 +1,10 @@
 package dev.carpool.hub.result;
 
 import dev.carpool.core.CarpoolException;
-import dev.carpool.planner.protocol.HubCaller;
-import dev.carpool.planner.protocol.HubMethods;
-import dev.carpool.planner.protocol.ResultPage;
+import dev.carpool.protocol.HubCaller;
+import dev.carpool.protocol.HubMethods;
+import dev.carpool.protocol.ResultPage;
+import dev.carpool.transport.rpc.MethodId;
 import dev.carpool.transport.rpc.Priority;
 import dev.carpool.transport.rpc.RpcMethod;
 import java.time.Duration;
@@ -32,7 +33,7 @@ import org.slf4j.LoggerFactory;
 public final class ResultRepairer {
     public static final Duration PASS_INTERVAL = Duration.ofSeconds(5);
     public static final RpcMethod<PageKeys, MissingPages> FIND_MISSING_PAGES =
-            new RpcMethod<>(48, "find_missing_pages", PageKeys.class, MissingPages.class, Priority.DELTA);
+            new RpcMethod<>(MethodId.FIND_MISSING_PAGES, PageKeys.class, MissingPages.class, Priority.DELTA);
 
     /** A restart takes fewer passes than this, and usually keeps the disk. */
     static final int MAX_FAILED_PASS_COUNT = 6;

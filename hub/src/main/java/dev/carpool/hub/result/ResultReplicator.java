@@ -1,9 +1,9 @@
 package dev.carpool.hub.result;
 
-import dev.carpool.planner.protocol.HedgedCalls;
-import dev.carpool.planner.protocol.HubCaller;
-import dev.carpool.planner.protocol.HubMethods;
-import dev.carpool.planner.protocol.ResultPage;
+import dev.carpool.protocol.HedgedCalls;
+import dev.carpool.protocol.HubCaller;
+import dev.carpool.protocol.HubMethods;
+import dev.carpool.protocol.ResultPage;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -3,7 +3,7 @@ package dev.carpool.hub.result;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.Checksums;
 import dev.carpool.core.ErrorCode;
-import dev.carpool.planner.protocol.ResultPage;
+import dev.carpool.protocol.ResultPage;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.EOFException;

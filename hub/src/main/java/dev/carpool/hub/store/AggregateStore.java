@@ -1,8 +1,8 @@
 package dev.carpool.hub.store;
 
 import dev.carpool.core.aggregate.Slice;
+import dev.carpool.core.query.WindowPlan.Cover;
 import dev.carpool.hub.link.Freshness;
-import dev.carpool.planner.WindowPlan.Cover;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 

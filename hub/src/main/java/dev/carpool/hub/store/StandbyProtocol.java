@@ -3,6 +3,7 @@ package dev.carpool.hub.store;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.hub.link.SiteGateway.TableChanges;
+import dev.carpool.transport.rpc.MethodId;
 import dev.carpool.transport.rpc.Priority;
 import dev.carpool.transport.rpc.RpcMethod;
 import java.util.List;
@@ -13,9 +14,9 @@ import org.jspecify.annotations.Nullable;
 /** The calls with which a hub copies the partitions of the sites that it shares with another hub. */
 final class StandbyProtocol {
     static final RpcMethod<OfferRequest, OfferList> LIST_OFFERS =
-            new RpcMethod<>(96, "store.list_offers", OfferRequest.class, OfferList.class, Priority.DELTA);
+            new RpcMethod<>(MethodId.STORE_LIST_OFFERS, OfferRequest.class, OfferList.class, Priority.DELTA);
     static final RpcMethod<CellRequest, CellPage> READ_CELLS =
-            new RpcMethod<>(98, "store.read_chunks", CellRequest.class, CellPage.class, Priority.BULK);
+            new RpcMethod<>(MethodId.STORE_READ_CHUNKS, CellRequest.class, CellPage.class, Priority.BULK);
 
     private StandbyProtocol() {}
 

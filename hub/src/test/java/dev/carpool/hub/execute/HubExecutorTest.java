@@ -26,19 +26,19 @@ import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expression.Lookup;
 import dev.carpool.core.query.CompiledQuery;
-import dev.carpool.planner.WindowPlan;
-import dev.carpool.planner.protocol.Failure;
-import dev.carpool.planner.protocol.Heartbeat;
-import dev.carpool.planner.protocol.HubCaller;
-import dev.carpool.planner.protocol.HubConnections;
-import dev.carpool.planner.protocol.HubMethods;
-import dev.carpool.planner.protocol.OpenWindow;
-import dev.carpool.planner.protocol.ReleaseWindow;
-import dev.carpool.planner.protocol.ResolveFilters;
-import dev.carpool.planner.protocol.ResolveFilters.Domain;
-import dev.carpool.planner.protocol.ResolveFilters.Filter;
-import dev.carpool.planner.protocol.ResultPage;
-import dev.carpool.planner.protocol.RunQuery;
+import dev.carpool.core.query.FragmentFilter;
+import dev.carpool.core.query.FragmentFilter.Domain;
+import dev.carpool.core.query.WindowPlan;
+import dev.carpool.protocol.Failure;
+import dev.carpool.protocol.Heartbeat;
+import dev.carpool.protocol.HubCaller;
+import dev.carpool.protocol.HubConnections;
+import dev.carpool.protocol.HubMethods;
+import dev.carpool.protocol.OpenWindow;
+import dev.carpool.protocol.ReleaseWindow;
+import dev.carpool.protocol.ResolveFilters;
+import dev.carpool.protocol.ResultPage;
+import dev.carpool.protocol.RunQuery;
 import dev.carpool.sql.function.ExpressionFactory;
 import dev.carpool.transport.rpc.RpcMethod;
 import dev.carpool.transport.security.CertificateAuthority;
@@ -207,12 +207,12 @@ class HubExecutorTest {
     @Test
     void resolvesFiltersAtEachVersion() {
         Expression region = new Lookup("stores", "region", List.of(Cells.SITE), SqlType.INTEGER);
-        List<Filter> filters = List.of(
-                new Filter(
+        List<FragmentFilter> filters = List.of(
+                new FragmentFilter(
                         Domain.SITES,
                         List.of(ExpressionFactory.compare("=", region, ExpressionFactory.literal(VERSION)))),
-                new Filter(Domain.SITES, List.of(ExpressionFactory.isNull(region))),
-                new Filter(
+                new FragmentFilter(Domain.SITES, List.of(ExpressionFactory.isNull(region))),
+                new FragmentFilter(
                         Domain.DATES,
                         List.of(new Lookup(
                                 "days", "is_open", List.of(new Column("d", SqlType.DATE)), SqlType.BOOLEAN))));

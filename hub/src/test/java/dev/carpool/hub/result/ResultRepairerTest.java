@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
-import dev.carpool.planner.protocol.HubCaller;
-import dev.carpool.planner.protocol.ResultPage;
+import dev.carpool.protocol.HubCaller;
+import dev.carpool.protocol.ResultPage;
 import dev.carpool.transport.rpc.Empty;
 import dev.carpool.transport.rpc.RpcMethod;
 import java.nio.file.Path;

@@ -9,12 +9,12 @@ import dev.carpool.core.aggregate.Fragment;
 import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.config.Settings;
+import dev.carpool.core.query.FragmentFilter;
+import dev.carpool.core.query.FragmentFilter.Domain;
+import dev.carpool.core.query.WindowPlan.Cover;
 import dev.carpool.hub.store.AggregateStore.CoverLease;
 import dev.carpool.hub.store.AggregateStore.FragmentCells;
-import dev.carpool.planner.WindowPlan.Cover;
-import dev.carpool.planner.protocol.FilterQuery;
-import dev.carpool.planner.protocol.ResolveFilters.Domain;
-import dev.carpool.planner.protocol.ResolveFilters.Filter;
+import dev.carpool.storage.FilterQuery;
 import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.ColumnVector;
@@ -142,14 +142,14 @@ public final class TestingRollupBenchmark {
     private List<Read> readTrace(Path trace) throws IOException {
         List<String> lines = Files.readAllLines(trace);
         List<Read> reads = new ArrayList<>();
-        Map<Filter, IntRanges> selections = new HashMap<>();
+        Map<FragmentFilter, IntRanges> selections = new HashMap<>();
         for (String line : lines.subList(1, lines.size())) {
             JsonNode query = Json.MAPPER.readTree(line);
             for (Fragment fragment : chain.compile(query.get("sql").asText())) {
                 IntRanges sites = selections.computeIfAbsent(
-                        new Filter(Domain.SITES, fragment.siteFilter()), this::evaluateFilter);
+                        new FragmentFilter(Domain.SITES, fragment.siteFilter()), this::evaluateFilter);
                 IntRanges dates = selections.computeIfAbsent(
-                        new Filter(Domain.DATES, fragment.dateFilter()), this::evaluateFilter);
+                        new FragmentFilter(Domain.DATES, fragment.dateFilter()), this::evaluateFilter);
                 if (!sites.isEmpty()
                         && Rollup.fromCells(cover, fragment.definition(), chain.catalog)
                                 .isPresent()) {
@@ -162,7 +162,7 @@ public final class TestingRollupBenchmark {
         return reads;
     }
 
-    private IntRanges evaluateFilter(Filter filter) {
+    private IntRanges evaluateFilter(FragmentFilter filter) {
         return FilterQuery.evaluate(chain.database, chain.catalog, filter, chain.getConnectedSites(), table -> table);
     }
 

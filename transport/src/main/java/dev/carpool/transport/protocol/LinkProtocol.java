@@ -3,6 +3,7 @@ package dev.carpool.transport.protocol;
 import dev.carpool.core.SourceHealth;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.transport.rpc.Empty;
+import dev.carpool.transport.rpc.MethodId;
 import dev.carpool.transport.rpc.Priority;
 import dev.carpool.transport.rpc.RpcMethod;
 import java.util.List;
@@ -18,35 +19,35 @@ public final class LinkProtocol {
 
     /** Hub to site, before any request. It fails while the site is fenced or unavailable. */
     public static final RpcMethod<Handshake, SiteState> HANDSHAKE =
-            new RpcMethod<>(1, "link.handshake", Handshake.class, SiteState.class, Priority.CONTROL);
+            new RpcMethod<>(MethodId.LINK_HANDSHAKE, Handshake.class, SiteState.class, Priority.CONTROL);
 
     /** Hub to site: requests encoded by {@link RequestCodec}. */
     public static final RpcMethod<RequestPacket, Empty> REQUESTS =
-            new RpcMethod<>(2, "link.requests", RequestPacket.class, Empty.class, Priority.CONTROL);
+            new RpcMethod<>(MethodId.LINK_REQUESTS, RequestPacket.class, Empty.class, Priority.CONTROL);
 
     /** Site to hub: encoded {@link SiteReply} values. */
     public static final RpcMethod<Bytes, Empty> REPLIES =
-            new RpcMethod<>(3, "link.replies", Bytes.class, Empty.class, Priority.CONTROL);
+            new RpcMethod<>(MethodId.LINK_REPLIES, Bytes.class, Empty.class, Priority.CONTROL);
 
     /** Hub to site. It fails with DATA_CORRUPTED if the attempt is corrupt or no longer spooled. */
     public static final RpcMethod<SegmentRequest, Bytes> READ_SEGMENT =
-            new RpcMethod<>(4, "link.read_segment", SegmentRequest.class, Bytes.class, Priority.BULK);
+            new RpcMethod<>(MethodId.LINK_READ_SEGMENT, SegmentRequest.class, Bytes.class, Priority.BULK);
 
     /** Hub to site, when the site has been silent with requests outstanding. */
     public static final RpcMethod<Empty, Empty> PROBE =
-            new RpcMethod<>(5, "link.probe", Empty.class, Empty.class, Priority.CONTROL);
+            new RpcMethod<>(MethodId.LINK_PROBE, Empty.class, Empty.class, Priority.CONTROL);
 
     /** Site to hub. */
     public static final RpcMethod<ProjectionRequest, ProjectionChanges> READ_PROJECTION = new RpcMethod<>(
-            6, "link.read_projection", ProjectionRequest.class, ProjectionChanges.class, Priority.DELTA);
+            MethodId.LINK_READ_PROJECTION, ProjectionRequest.class, ProjectionChanges.class, Priority.DELTA);
 
     /** Hub to site, on each connection and after a change: the site's view of the topology. */
     public static final RpcMethod<LiveTopology.Versioned, Empty> SET_HUBS =
-            new RpcMethod<>(15, "link.set_hubs", LiveTopology.Versioned.class, Empty.class, Priority.CONTROL);
+            new RpcMethod<>(MethodId.LINK_SET_HUBS, LiveTopology.Versioned.class, Empty.class, Priority.CONTROL);
 
     /** Site to hub, after each change, also without a handshake. A connection starts at {@link SourceHealth#NORMAL}. */
     public static final RpcMethod<SourceHealth, Empty> REPORT_SOURCE_HEALTH =
-            new RpcMethod<>(29, "link.report_source_health", SourceHealth.class, Empty.class, Priority.CONTROL);
+            new RpcMethod<>(MethodId.LINK_REPORT_SOURCE_HEALTH, SourceHealth.class, Empty.class, Priority.CONTROL);
 
     private LinkProtocol() {}
 

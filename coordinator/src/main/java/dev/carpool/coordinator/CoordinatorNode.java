@@ -1,0 +1,146 @@
+package dev.carpool.coordinator;
+
+import dev.carpool.coordinator.log.QueryLog;
+import dev.carpool.coordinator.membership.MembershipService;
+import dev.carpool.coordinator.query.QueryService;
+import dev.carpool.coordinator.schedule.HubCluster;
+import dev.carpool.coordinator.schedule.QueryScheduler;
+import dev.carpool.coordinator.schedule.ResultReader;
+import dev.carpool.core.Node;
+import dev.carpool.core.config.LiveTopology;
+import dev.carpool.core.config.NodeAddress;
+import dev.carpool.core.config.NodeConfig;
+import dev.carpool.protocol.HubCaller;
+import dev.carpool.protocol.HubConnections;
+import dev.carpool.transport.http.HttpServer;
+import dev.carpool.transport.http.Routes;
+import java.time.InstantSource;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A running coordinator: the query log, the scheduler while it leads, and the client protocols. */
+public final class CoordinatorNode implements Node {
+    private static final Logger LOG = LoggerFactory.getLogger(CoordinatorNode.class);
+
+    private final Deque<AutoCloseable> components = new ArrayDeque<>();
+
+    /** Created first, because addMetrics installs the registry in which the components record. */
+    private final Routes routes = new Routes().addMetrics();
+
+    private Supplier<Optional<String>> failureCheck = Optional::empty;
+
+    private final LiveTopology topology;
+
+    private final ClientProtocols clientProtocols;
+
+    /** The components that the client protocols serve. */
+    public record Services(
+            NodeConfig config,
+            CoordinatorPeers peers,
+            QueryLog log,
+            MembershipService membership,
+            QueryService queries) {}
+
+    /** The client-facing layer, which depends on this module. */
+    public interface ClientProtocols {
+        /** Adds the HTTP API to {@code routes} and starts the other listeners, which closing the result stops. */
+        AutoCloseable start(Services services, Routes routes);
+    }
+
+    private CoordinatorNode(NodeConfig config, ClientProtocols clientProtocols) {
+        this.clientProtocols = clientProtocols;
+        topology = new LiveTopology(config);
+    }
+
+    /** Returns once the node listens. {@code GET /health} tells when it can answer. */
+    public static CoordinatorNode start(NodeConfig config, ClientProtocols clientProtocols) {
+        return create(config, clientProtocols, node -> {
+            HubCluster hubs = node.addComponent(new HubCluster(config, node.topology));
+            node.startServices(
+                    config,
+                    hubs::startScheduler,
+                    hubs,
+                    hubs.getCaller(),
+                    HubProbe.create(hubs.getCaller(), node.topology));
+        });
+    }
+
+    /** Starts a coordinator whose queries run on the given schedulers instead of on the topology's hubs. */
+    public static CoordinatorNode start(
+            NodeConfig config,
+            ClientProtocols clientProtocols,
+            LongFunction<QueryScheduler> schedulerFactory,
+            ResultReader resultReader,
+            HubProbe hubProbe) {
+        return create(
+                config,
+                clientProtocols,
+                node -> node.startServices(
+                        config,
+                        (term, _) -> schedulerFactory.apply(term),
+                        resultReader,
+                        node.addComponent(new HubConnections(config, node.topology)),
+                        hubProbe));
+    }
+
+    @Override
+    public Optional<String> findStorageFailure() {
+        return failureCheck.get();
+    }
+
+    /** Stops the components in the reverse order of their start. */
+    @Override
+    public synchronized void close() {
+        while (!components.isEmpty()) {
+            AutoCloseable component = components.pop();
+            try {
+                component.close();
+            } catch (Exception e) {
+                LOG.warn("Cannot close {}", component, e);
+            }
+        }
+    }
+
+    private static CoordinatorNode create(
+            NodeConfig config, ClientProtocols clientProtocols, Consumer<CoordinatorNode> starter) {
+        CoordinatorNode node = new CoordinatorNode(config, clientProtocols);
+        try {
+            starter.accept(node);
+            return node;
+        } catch (RuntimeException e) {
+            node.close();
+            throw e;
+        }
+    }
+
+    private void startServices(
+            NodeConfig config,
+            QueryScheduler.Factory schedulerFactory,
+            ResultReader resultReader,
+            HubCaller hubs,
+            HubProbe hubProbe) {
+        CoordinatorPeers peers = addComponent(new CoordinatorPeers(config, topology, NodeAddress::rpcPort));
+        QueryLog log = addComponent(QueryLog.start(config, topology));
+        addComponent(new HubReachabilityCheck(log, peers, hubProbe));
+        MembershipService membership =
+                addComponent(new MembershipService(config, topology, log, peers, hubs, InstantSource.system()));
+        QueryService service = addComponent(
+                new QueryService(config, log, peers, schedulerFactory, resultReader, InstantSource.system()));
+
+        failureCheck = log::findFailure;
+        routes.addHealth(log::findUnavailableReason);
+        addComponent(clientProtocols.start(new Services(config, peers, log, membership, service), routes));
+        addComponent(HttpServer.start(config, routes));
+    }
+
+    private <T extends AutoCloseable> T addComponent(T component) {
+        components.push(component);
+        return component;
+    }
+}

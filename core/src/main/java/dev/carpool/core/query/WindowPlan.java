@@ -1,0 +1,47 @@
+package dev.carpool.core.query;
+
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.Slice;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The placed global plan of one window. Sites scan, filter and aggregate the covers. Each site's hub rolls the covers
+ * up into fragments. A query's merge hub gathers the fragments' cells and runs the residual.
+ *
+ * @param siteAssignment the sites that each hub reads, by hub name
+ */
+public record WindowPlan(
+        List<Cover> covers,
+        List<FragmentPlan> fragments,
+        List<QueryPlan> queries,
+        Map<String, IntRanges> siteAssignment) {
+
+    /**
+     * An aggregate that crosses the site links once. Its lookups are joined at the sites. If its definition has the
+     * date column as a key, it serves any subset of its dates; otherwise its fragments have exactly its dates.
+     *
+     * @param queryIds the queries that it serves
+     * @param estimatedBytes the compressed bytes, over all sites, that the hubs do not hold yet
+     */
+    public record Cover(Slice slice, List<Long> queryIds, long estimatedBytes) {}
+
+    /**
+     * A distinct fragment, or those of its sites and dates that one cover serves. Lookups that are not keys of the cover
+     * are joined at the hubs.
+     */
+    public record FragmentPlan(Slice slice, int coverIndex) {}
+
+    /**
+     * A query's fragments, and the hub that runs its residual.
+     *
+     * @param inputs for each fragment of the query, the indexes of the plan's fragments that partition its sites and
+     *     dates
+     * @param unsharedBytes the estimated bytes that the query would transfer if it were planned alone
+     */
+    public record QueryPlan(long queryId, List<List<Integer>> inputs, String mergeHub, long unsharedBytes) {
+        public List<Integer> getFragmentIndexes() {
+            return inputs.stream().flatMap(List::stream).toList();
+        }
+    }
+}

@@ -1,0 +1,27 @@
+package dev.carpool.gateway;
+
+import dev.carpool.coordinator.CoordinatorNode;
+import dev.carpool.gateway.http.ConsoleRoutes;
+import dev.carpool.gateway.http.MembershipRoutes;
+import dev.carpool.gateway.http.QueryRoutes;
+import dev.carpool.gateway.http.StatusRoutes;
+import dev.carpool.gateway.postgres.PostgresServer;
+import dev.carpool.transport.http.Routes;
+
+/** A coordinator's client protocols: the HTTP API, the web console and the PostgreSQL protocol. */
+public final class Gateway {
+    private Gateway() {}
+
+    /** Implements {@link CoordinatorNode.ClientProtocols}. */
+    public static AutoCloseable start(CoordinatorNode.Services services, Routes routes) {
+        MembershipRoutes.addTo(routes, services.membership());
+        new QueryRoutes(services.queries(), services.log()).addTo(routes);
+        new StatusRoutes(
+                        services.config().name(),
+                        services.log(),
+                        services.queries().getReports())
+                .addTo(routes);
+        ConsoleRoutes.addTo(routes);
+        return PostgresServer.start(services.config(), services.queries(), services.peers());
+    }
+}

@@ -1,0 +1,55 @@
+package dev.carpool.protocol;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.IntRanges;
+import java.util.regex.Pattern;
+
+/**
+ * An error, with what the scheduler needs to recover from it.
+ *
+ * @param unavailableSites the unreachable sites that prevent reading the version; empty for any other error
+ * @param readableVersion the newest older version at which the hub holds the unavailable sites' data, or 0
+ * @param fragmentIndex the window's fragment whose read failed, or {@link #NO_FRAGMENT}
+ */
+public record Failure(
+        ErrorCode code, String message, IntRanges unavailableSites, long readableVersion, int fragmentIndex) {
+    public static final int NO_FRAGMENT = -1;
+
+    /** Data exceptions, constraint violations, errors in generated SQL, and internal errors. */
+    private static final Pattern EVALUATION_SQL_STATES = Pattern.compile("2[123]...|42601|42846|42883|0A000|XX000");
+
+    public static Failure from(Throwable error) {
+        CarpoolException exception = CarpoolException.from(error);
+        return of(exception.getCode(), exception.getMessage());
+    }
+
+    public static Failure of(ErrorCode code, String message) {
+        return new Failure(code, message, IntRanges.EMPTY, 0, NO_FRAGMENT);
+    }
+
+    public static Failure ofUnavailableSites(IntRanges sites, long readableVersion) {
+        String message =
+                "Sites are unreachable: site_ids=" + sites.stream().boxed().toList();
+        return new Failure(ErrorCode.CONNECTION_FAILURE, message, sites, readableVersion, NO_FRAGMENT);
+    }
+
+    /**
+     * Returns this failure as every query that reads the fragment's cover receives it. An error from evaluating a cover
+     * can quote its expressions and rows, which may be another user's, so such a message is replaced.
+     */
+    public Failure withFragmentIndex(int index) {
+        boolean canQuoteCover =
+                EVALUATION_SQL_STATES.matcher(code.getSqlState()).matches();
+        return new Failure(
+                code,
+                canQuoteCover ? "A shared transfer failed; the hub's log has the cause" : message,
+                unavailableSites,
+                readableVersion,
+                index);
+    }
+
+    public CarpoolException toException() {
+        return new CarpoolException(code, message);
+    }
+}

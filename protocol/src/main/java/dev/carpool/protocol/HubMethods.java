@@ -1,0 +1,33 @@
+package dev.carpool.protocol;
+
+import dev.carpool.transport.rpc.Empty;
+import dev.carpool.transport.rpc.MethodId;
+import dev.carpool.transport.rpc.Priority;
+import dev.carpool.transport.rpc.RpcMethod;
+
+/** The calls that a hub serves for coordinators and for other hubs. */
+public final class HubMethods {
+    public static final RpcMethod<Heartbeat, Heartbeat.Reply> HEARTBEAT =
+            new RpcMethod<>(MethodId.HEARTBEAT, Heartbeat.class, Heartbeat.Reply.class, Priority.CONTROL);
+    public static final RpcMethod<GetInventory, GetInventory.Reply> GET_INVENTORY =
+            new RpcMethod<>(MethodId.GET_INVENTORY, GetInventory.class, GetInventory.Reply.class, Priority.DELTA);
+    public static final RpcMethod<ResolveFilters, ResolveFilters.Reply> RESOLVE_FILTERS =
+            new RpcMethod<>(MethodId.RESOLVE_FILTERS, ResolveFilters.class, ResolveFilters.Reply.class, Priority.DELTA);
+    public static final RpcMethod<OpenWindow, Empty> OPEN_WINDOW =
+            new RpcMethod<>(MethodId.OPEN_WINDOW, OpenWindow.class, Empty.class, Priority.DELTA);
+    public static final RpcMethod<RunQuery, RunQuery.Reply> RUN_QUERY =
+            new RpcMethod<>(MethodId.RUN_QUERY, RunQuery.class, RunQuery.Reply.class, Priority.DELTA);
+    public static final RpcMethod<ReleaseWindow, ReleaseWindow.Reply> RELEASE_WINDOW =
+            new RpcMethod<>(MethodId.RELEASE_WINDOW, ReleaseWindow.class, ReleaseWindow.Reply.class, Priority.DELTA);
+    public static final RpcMethod<FetchFragment, FetchFragment.Reply> FETCH_FRAGMENT =
+            new RpcMethod<>(MethodId.FETCH_FRAGMENT, FetchFragment.class, FetchFragment.Reply.class, Priority.BULK);
+    public static final RpcMethod<ResultPage, Empty> STORE_PAGE =
+            new RpcMethod<>(MethodId.STORE_PAGE, ResultPage.class, Empty.class, Priority.BULK);
+    public static final RpcMethod<ResultPage.Key, ResultPage> READ_PAGE =
+            new RpcMethod<>(MethodId.READ_PAGE, ResultPage.Key.class, ResultPage.class, Priority.BULK);
+
+    public static final RpcMethod<ProbeSite, Empty> PROBE_SITE =
+            new RpcMethod<>(MethodId.PROBE_SITE, ProbeSite.class, Empty.class, Priority.CONTROL);
+
+    private HubMethods() {}
+}

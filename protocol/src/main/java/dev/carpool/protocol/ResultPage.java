@@ -1,0 +1,83 @@
+package dev.carpool.protocol;
+
+import com.fasterxml.jackson.core.type.TypeReference;
+import com.github.luben.zstd.Zstd;
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.Json;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One page of a result. The hub that produces the result computes the checksum, and the coordinator that reads it
+ * verifies the checksum against the digest in the query log, so it covers both disks and every hop.
+ *
+ * @param payload the rows as a JSON array of arrays, compressed with zstd
+ */
+@SuppressWarnings("ArrayRecordComponent") // Pages are never compared, and copying the payload would be wasteful.
+public record ResultPage(Key key, int checksum, byte[] payload) {
+    private static final int COMPRESSION_LEVEL = 1;
+    private static final TypeReference<List<List<@Nullable String>>> ROWS_TYPE = new TypeReference<>() {};
+
+    /** The identity of a page. */
+    public record Key(String resultId, int pageIndex) {
+        /** Returns the Unix time at which the result's attempt started; 0 for an id from release 0.1.0. */
+        public long parseEpochSecond() {
+            int separatorIndex = resultId.indexOf('-');
+            return separatorIndex < 0 ? 0 : Long.parseLong(resultId.substring(separatorIndex + 1));
+        }
+    }
+
+    /** Returns a unique id, which ends in the time that limits how long the result's pages are repaired. */
+    public static String createResultId(RandomGenerator random, long epochSecond) {
+        return HexFormat.of().toHexDigits(random.nextLong()) + HexFormat.of().toHexDigits(random.nextLong()) + "-"
+                + epochSecond;
+    }
+
+    public static byte[] encodeRows(List<List<@Nullable String>> rows) {
+        try {
+            return Zstd.compress(Json.MAPPER.writeValueAsBytes(rows), COMPRESSION_LEVEL);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Returns a page of the result with the given digest. */
+    public static ResultPage create(Key key, long digest, byte[] payload) {
+        return new ResultPage(key, computeChecksum(key, digest, payload), payload);
+    }
+
+    /** Returns the rows. Throws DATA_CORRUPTED unless this is the page {@code expectedKey} of the given digest. */
+    public List<List<@Nullable String>> decodeRows(Key expectedKey, long digest) {
+        if (checksum != computeChecksum(expectedKey, digest, payload)) {
+            throw new CarpoolException(
+                    ErrorCode.DATA_CORRUPTED,
+                    "Result page checksum mismatch: result_id=%s, page_index=%d"
+                            .formatted(expectedKey.resultId(), expectedKey.pageIndex()));
+        }
+        try {
+            byte[] json = Zstd.decompress(payload, Math.toIntExact(Zstd.getFrameContentSize(payload)));
+            return Json.MAPPER.readValue(json, ROWS_TYPE);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static int computeChecksum(Key key, long digest, byte[] payload) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(key.resultId().getBytes(StandardCharsets.UTF_8));
+        checksum.update(ByteBuffer.allocate(Integer.BYTES + Long.BYTES)
+                .putInt(key.pageIndex())
+                .putLong(digest)
+                .flip());
+        checksum.update(payload);
+        return (int) checksum.getValue();
+    }
+}

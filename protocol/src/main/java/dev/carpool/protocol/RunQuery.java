@@ -1,0 +1,89 @@
+package dev.carpool.protocol;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.carpool.core.expression.Expression;
+import dev.carpool.core.query.PartitionedResidual;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one query of an open window at its merge hub, and stores the result. Cancelling the call interrupts the query.
+ *
+ * @param inputs one for each fragment of the compiled query
+ * @param replicaHubs the other live hubs, in order of preference. One of them stores the second copy of the result.
+ * @param ageLimit null to answer at any snapshot age
+ * @param partitioning null to run the whole residual at the merge hub
+ */
+public record RunQuery(
+        long term,
+        long windowId,
+        String resultId,
+        List<Input> inputs,
+        String residualSql,
+        int columnCount,
+        List<String> referenceTables,
+        List<String> replicaHubs,
+        @Nullable AgeLimit ageLimit,
+        @Nullable Partitioning partitioning) {
+    /** The form of the residual to run instead, if the inputs of its steps have at least {@code minCellCount} cells. */
+    public record Partitioning(PartitionedResidual residual, long minCellCount) {}
+
+    /** Returns a request that runs other SQL on other inputs, on one hub and at any snapshot age. */
+    public RunQuery withResidual(List<Input> newInputs, String sql) {
+        return new RunQuery(
+                term, windowId, resultId, newInputs, sql, columnCount, referenceTables, replicaHubs, null, null);
+    }
+
+    /**
+     * A fragment of the query.
+     *
+     * @param parts its cells, which may have equal keys in different parts; empty if it selects no site or no date
+     */
+    public record Input(List<Expression.Column> columns, List<Part> parts) {}
+
+    /** The cells of one of the plan's fragments at the sites that one hub reads. */
+    public record Part(int fragmentIndex, String hub) {}
+
+    /**
+     * The snapshot age above which the hub replies {@link Outdated} once the inputs have arrived.
+     *
+     * @param ageNanos the age when the request was sent
+     * @param includesWait whether the wait for the inputs counts toward the age
+     */
+    public record AgeLimit(long ageNanos, long maxAgeNanos, boolean includesWait) {}
+
+    /** The outcome of one attempt. */
+    @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "@")
+    public sealed interface Reply {}
+
+    /**
+     * The result is durable on {@code hubs}.
+     *
+     * @param confirmation null if the query read no table
+     */
+    public record Completed(
+            List<String> hubs,
+            long rowCount,
+            int pageCount,
+            long digest,
+            @Nullable Confirmation confirmation,
+            Profile profile)
+            implements Reply {}
+
+    /** The snapshot was past the age limit, so the residual did not run. */
+    public record Outdated(long latestCommitVersion) implements Reply {}
+
+    /** The attempt failed. */
+    public record Failed(Failure failure) implements Reply {}
+
+    /** The measurements of one attempt. {@code inputs} has the request's, and then the result of each partitioned step. */
+    public record Profile(List<InputProfile> inputs, long inputWaitNanos, long residualNanos) {}
+
+    /**
+     * The measurements of one fragment.
+     *
+     * @param backboneBytes the encoded cells that the merge hub pulled from other hubs
+     * @param siteLinkBytes the bytes that had crossed site links for the fragment's cover when the fragment was read
+     */
+    public record InputProfile(long cellCount, long backboneBytes, long siteLinkBytes) {}
+}

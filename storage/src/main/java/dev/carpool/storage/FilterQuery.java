@@ -1,0 +1,89 @@
+package dev.carpool.storage;
+
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.SqlText;
+import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.DateBound;
+import dev.carpool.core.aggregate.LookupJoins;
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.core.expression.Expressions;
+import dev.carpool.core.query.FragmentFilter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+
+/** Evaluates a site filter or a date filter on reference tables. */
+public final class FilterQuery {
+    private FilterQuery() {}
+
+    /** Returns the ids among sites, or the dates, that pass the filter. */
+    public static IntRanges evaluate(
+            Database database,
+            Catalog catalog,
+            FragmentFilter filter,
+            IntRanges sites,
+            UnaryOperator<String> tableSql) {
+        List<Expression> conjuncts = new ArrayList<>();
+        IntRanges selected = IntRanges.ALL;
+        for (Expression conjunct : filter.conjuncts()) {
+            DateBound bound = DateBound.fromConjunct(conjunct).orElse(null);
+            if (bound == null) {
+                conjuncts.add(conjunct);
+            } else {
+                selected = selected.intersect(database.query(
+                                bound.toSql(tableSql), row -> bound.selectDates(row.getObject(1, Long.class)))
+                        .getFirst());
+            }
+        }
+        return conjuncts.isEmpty() && filter.domain() == FragmentFilter.Domain.DATES
+                ? selected
+                : selected.intersect(selectCandidates(
+                        database, catalog, new FragmentFilter(filter.domain(), conjuncts), sites, tableSql));
+    }
+
+    private static IntRanges selectCandidates(
+            Database database,
+            Catalog catalog,
+            FragmentFilter filter,
+            IntRanges sites,
+            UnaryOperator<String> tableSql) {
+        LookupJoins joins = new LookupJoins(catalog, tableSql);
+        String where = " WHERE " + joins.toConjunctionSql(filter.conjuncts());
+        String sql = switch (filter.domain()) {
+            case SITES -> "SELECT " + joins.toSql(Cells.SITE) + joins.getFromSql(toCandidateSitesSql(sites)) + where;
+            case DATES -> {
+                Column date = filter.conjuncts().stream()
+                        .flatMap(Expressions::streamColumns)
+                        .findFirst()
+                        .orElseThrow();
+                yield "SELECT " + joins.toSql(date) + " - DATE '1970-01-01'"
+                        + joins.getFromSql(toCandidateDatesSql(catalog, filter, date, tableSql)) + where;
+            }
+        };
+        return IntRanges.from(database.query(sql, row -> row.getInt(1)).stream().mapToInt(Integer::intValue));
+    }
+
+    private static String toCandidateSitesSql(IntRanges sites) {
+        return "(SELECT unnest(CAST(%s AS INTEGER[])) AS %s)"
+                .formatted(sites.stream().boxed().toList(), SqlText.quoteIdentifier(Cells.SITE.name()));
+    }
+
+    /** A date filter accepts only keys of the tables that it looks up by the date column. */
+    private static String toCandidateDatesSql(
+            Catalog catalog, FragmentFilter filter, Column date, UnaryOperator<String> tableSql) {
+        return filter.streamLookups()
+                .filter(lookup -> lookup.key().equals(List.of(date)))
+                .map(Expression.Lookup::table)
+                .distinct()
+                .map(table -> "SELECT CAST(%s AS DATE) AS %s FROM %s AS t"
+                        .formatted(
+                                SqlText.quoteIdentifier(
+                                        catalog.getTable(table).primaryKey().getFirst()),
+                                SqlText.quoteIdentifier(date.name()),
+                                tableSql.apply(table)))
+                .collect(Collectors.joining(" UNION ", "(", ")"));
+    }
+}

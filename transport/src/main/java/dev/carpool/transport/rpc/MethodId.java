@@ -1,0 +1,53 @@
+package dev.carpool.transport.rpc;
+
+/** The wire id of every remote method. An id is never reused, so nodes of two releases cannot confuse two methods. */
+public enum MethodId {
+    LINK_HANDSHAKE(1),
+    LINK_REQUESTS(2),
+    LINK_REPLIES(3),
+    LINK_READ_SEGMENT(4),
+    LINK_PROBE(5),
+    LINK_READ_PROJECTION(6),
+    LINK_READ_REFERENCE_CHANGES(7),
+    LINK_PING_HUB(13),
+    LINK_GET_HIGH_WATER_MARKS(14),
+    LINK_SET_HUBS(15),
+    LINK_REPORT_SOURCE_HEALTH(29),
+    HEARTBEAT(32),
+    GET_INVENTORY(33),
+    RESOLVE_FILTERS(34),
+    OPEN_WINDOW(35),
+    RUN_QUERY(36),
+    RELEASE_WINDOW(37),
+    FETCH_FRAGMENT(38),
+    STORE_PAGE(39),
+    READ_PAGE(40),
+    PROBE_SITE(41),
+    FIND_MISSING_PAGES(48),
+    EXCHANGE_COMMIT_MARK(58),
+    RAFT_START_ELECTION(59),
+    RAFT_GET_SILENCE(60),
+    PUBLISH_TOPOLOGY(63),
+    RAFT_REQUEST_VOTE(64),
+    RAFT_APPEND_ENTRIES(65),
+    RAFT_INSTALL_SNAPSHOT(66),
+    RAFT_PING(67),
+    RAFT_FORWARD(68),
+    RAFT_GET_POSITION(69),
+    GET_SCHEDULER_REPORT(72),
+    CANCEL_STATEMENT(73),
+    GET_HUB_REACHABILITY(79),
+    STORE_LIST_OFFERS(96),
+    STORE_READ_CHUNKS(98),
+    RUN_PARTITION(110);
+
+    private final int value;
+
+    MethodId(int value) {
+        this.value = value;
+    }
+
+    public int getValue() {
+        return value;
+    }
+}
