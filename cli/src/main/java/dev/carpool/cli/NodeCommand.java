@@ -15,7 +15,9 @@ import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Metrics;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.slf4j.Logger;
@@ -42,6 +44,9 @@ final class NodeCommand implements Callable<Integer> {
     static int runNode(Path configFile) throws IOException, InterruptedException {
         NodeConfig config = NodeFile.read(configFile);
         TlsContexts.checkNodeName(config.tls(), config.name());
+        // The launcher's umask covers new files. This also covers a directory that was created or restored otherwise.
+        Files.setPosixFilePermissions(
+                Files.createDirectories(config.dataDirectory()), PosixFilePermissions.fromString("rwx------"));
         NodeSupervisor supervisor = new NodeSupervisor(
                 () -> startNode(config),
                 reason -> startFailureServer(config, reason),

@@ -120,6 +120,15 @@ class OperationsIT {
     }
 
     @Test
+    void nodesKeepTheirFilesPrivate() throws Exception {
+        for (ClusterFile.Node node : clusterFile.nodes()) {
+            ProcessOutput result =
+                    runProcess(Map.of(), List.of("find", node.dataDirectory().toString(), "-printf", "%m\\n"));
+            assertThat(result.output().lines()).isNotEmpty().allMatch(mode -> mode.endsWith("00"));
+        }
+    }
+
+    @Test
     void statusListsEverySite() throws Exception {
         ProcessOutput result = runCarpool("status");
 

@@ -2,6 +2,7 @@ package dev.carpool.core;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
@@ -13,15 +14,27 @@ import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import com.fasterxml.jackson.databind.jsontype.NamedType;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 
 /** The Jackson configuration of every format: records, with their components in snake case and nothing else. */
 public final class Json {
     public static final ObjectMapper MAPPER = configure(new ObjectMapper());
 
     private Json() {}
+
+    /** Returns a digest of a value's JSON, which detects accidental differences. */
+    public static UUID computeDigest(Object value) {
+        try {
+            return UUID.nameUUIDFromBytes(MAPPER.writeValueAsString(value).getBytes(StandardCharsets.UTF_8));
+        } catch (JsonProcessingException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
 
     /** Applies the shared configuration to a mapper of any Jackson data format. */
     public static ObjectMapper configure(ObjectMapper mapper) {

@@ -90,6 +90,21 @@ class HttpApiTest {
     }
 
     @Test
+    void reusedKeyWithAnotherQueryIsAConflict() {
+        String queryId = cluster.submitQuery(0, Map.of("sql", "SELECT 1", "idempotency_key", "reused"));
+        cluster.awaitQuery(0, queryId);
+
+        assertThat(cluster.post(1, "ann", Map.of("sql", "SELECT 2", "idempotency_key", "reused"))
+                        .status())
+                .isEqualTo(409);
+        assertThat(cluster.post(2, "ann", Map.of("sql", "SELECT 1", "idempotency_key", "reused", "min_version", 5))
+                        .status())
+                .isEqualTo(409);
+        assertThat(cluster.submitQuery(1, Map.of("sql", "SELECT 1", "idempotency_key", "reused", "timeout_ms", 9000)))
+                .isEqualTo(queryId);
+    }
+
+    @Test
     void pageReadSurvivesReconnectionAndReportsLostRows() {
         String queryId = cluster.submitQuery(0, Map.of("sql", "SELECT 1"));
         cluster.scheduler.pageReadFailures.addAll(List.of(ErrorCode.CONNECTION_FAILURE, ErrorCode.CONNECTION_FAILURE));

@@ -49,7 +49,7 @@ class SiteNodeTest {
             Credentials.createUser("analyst", UserRole.ANALYST, 7, "analyst", "password"),
             Credentials.createUser("operator", UserRole.OPERATOR, 0, "operator", "password"));
     private static final String UPSERT =
-            "{'table': 'stock', 'operation': 'upsert', 'row': {'site_id': 7, 'product_id': 2, 'on_hand': 1.005}}";
+            "{'table': 'stock', 'operation': 'upsert', 'row': {'site_id': 7, 'product_id': 2, 'on_hand': 1.01}}";
 
     private final HttpClient client = HttpClient.newHttpClient();
     private NodeConfig config;
@@ -93,7 +93,7 @@ class SiteNodeTest {
     void commitsInOrderAndOnceAcrossRestart() throws Exception {
         String body = "{'idempotency_key': 'k', 'changes': [%s, %s, %s]}"
                 .formatted(
-                        UPSERT.replace("1.005", "9"),
+                        UPSERT.replace("1.01", "9"),
                         UPSERT,
                         "{'table': 'stock', 'operation': 'delete', 'row': {'site_id': '7', 'product_id': 1}}");
         Reply reply = post("/v1/transactions", "till", body);
@@ -102,6 +102,11 @@ class SiteNodeTest {
         node.close();
         node = SiteNode.start(config);
         assertThat(post("/v1/transactions", "till", body)).isEqualTo(reply);
+        assertThat(post("/v1/transactions", "till", body.replace("1.01", "'1.010'")))
+                .isEqualTo(reply);
+        assertThat(post("/v1/transactions", "till", body.replace("1.01", "1.02"))
+                        .status())
+                .isEqualTo(409);
         assertThat(readStock()).containsExactly("2=1.01");
     }
 
@@ -110,13 +115,13 @@ class SiteNodeTest {
         Map<String, ErrorCode> invalidChanges = Map.of(
                 UPSERT.replace("'site_id': 7", "'site_id': 8"),
                 ErrorCode.CHECK_VIOLATION,
-                UPSERT.replace("1.005", "null"),
+                UPSERT.replace("1.01", "null"),
                 ErrorCode.NOT_NULL_VIOLATION,
-                UPSERT.replace("1.005", "10000"),
+                UPSERT.replace("1.01", "10000"),
                 ErrorCode.NUMERIC_VALUE_OUT_OF_RANGE,
-                UPSERT.replace("1.005", "[1]"),
+                UPSERT.replace("1.01", "[1]"),
                 ErrorCode.DATATYPE_MISMATCH,
-                UPSERT.replace("1.005", "1, 'colour': null"),
+                UPSERT.replace("1.01", "1, 'colour': null"),
                 ErrorCode.UNDEFINED_COLUMN,
                 UPSERT.replace("stock", "shelf"),
                 ErrorCode.UNDEFINED_TABLE,
@@ -136,6 +141,9 @@ class SiteNodeTest {
                     .isEqualTo(entry.getValue().getSqlState());
             assertThat(reply.body().at("/error/message").asText()).startsWith("changes[1]: ");
         }
+        Reply inexact =
+                post("/v1/transactions", "till", "{'changes': [%s]}".formatted(UPSERT.replace("1.01", "1.005")));
+        assertThat(inexact.body().at("/error/code").asText()).isEqualTo(ErrorCode.DATA_EXCEPTION.getSqlState());
         Reply oversized = post("/v1/transactions", "till", "{'changes': [%s{}]}".formatted("{},".repeat(100_000)));
         assertThat(oversized.body().at("/error/code").asText())
                 .isEqualTo(ErrorCode.PROGRAM_LIMIT_EXCEEDED.getSqlState());

@@ -1,6 +1,7 @@
 package dev.carpool.cli.cluster;
 
 import dev.carpool.core.config.Settings;
+import dev.carpool.storage.load.CsvOptions;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -16,6 +17,7 @@ final class SettingKeys {
 
     static void validate(Settings settings, ClusterSpec spec) throws IOException {
         settings.getSharingMode();
+        spec.sites().forEach(site -> CsvOptions.of(settings, site.siteId()));
         String documentation;
         try (InputStream input = Objects.requireNonNull(SettingKeys.class.getResourceAsStream("/configuration.md"))) {
             documentation = new String(input.readAllBytes(), StandardCharsets.UTF_8);

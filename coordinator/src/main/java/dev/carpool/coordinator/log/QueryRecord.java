@@ -2,6 +2,8 @@ package dev.carpool.coordinator.log;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** An acknowledged query in the replicated state. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "kind")
@@ -11,16 +13,30 @@ public sealed interface QueryRecord {
 
     String getUserName();
 
+    /** Returns the {@link Submission#computeDigest}; null for a finished query of a snapshot that predates it. */
+    @Nullable
+    UUID requestDigest();
+
     /** A query without an outcome. */
     record Active(long queryId, Submission submission) implements QueryRecord {
         @Override
         public String getUserName() {
             return submission.userName();
         }
+
+        @Override
+        public UUID requestDigest() {
+            return Submission.computeDigest(submission.sql(), submission.explainMode(), submission.minVersion());
+        }
     }
 
     /** A query with its final outcome. The SQL text is dropped, which bounds the record's size. */
-    record Finished(long queryId, String userName, String idempotencyKey, Outcome outcome) implements QueryRecord {
+    record Finished(
+            long queryId,
+            String userName,
+            String idempotencyKey,
+            @Nullable UUID requestDigest,
+            Outcome outcome) implements QueryRecord {
         @Override
         public String getUserName() {
             return userName;

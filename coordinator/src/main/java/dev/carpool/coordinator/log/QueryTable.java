@@ -171,7 +171,8 @@ public final class QueryTable {
             latestAnsweredVersion =
                     Math.max(latestAnsweredVersion, succeeded.answer().snapshotVersion());
         }
-        Finished finished = new Finished(queryId, submission.userName(), submission.idempotencyKey(), outcome);
+        Finished finished = new Finished(
+                queryId, submission.userName(), submission.idempotencyKey(), query.requestDigest(), outcome);
         finishedQueries.put(queryId, finished);
         return Optional.of(finished);
     }

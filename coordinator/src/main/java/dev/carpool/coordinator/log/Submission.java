@@ -1,7 +1,10 @@
 package dev.carpool.coordinator.log;
 
 import dev.carpool.coordinator.schedule.QueryScheduler.ExplainMode;
+import dev.carpool.core.Json;
 import dev.carpool.core.query.QueryContext;
+import java.util.List;
+import java.util.UUID;
 
 /**
  * Everything that any leader needs to run a query.
@@ -20,6 +23,11 @@ public record Submission(
         long pinnedVersion,
         long timeoutMs) {
     private static final int CHARACTERS_PER_SLOT = 8192;
+
+    /** Returns a digest of what a retry must repeat: the fields that decide which answers are right. */
+    public static UUID computeDigest(String sql, ExplainMode explainMode, long minVersion) {
+        return Json.computeDigest(List.of(sql, explainMode, minVersion));
+    }
 
     /** Returns the query's weight at admission: 1 for an ordinary query, more for one whose text needs more memory. */
     public int getSlotCount() {

@@ -110,6 +110,23 @@ public final class QueryService implements AutoCloseable {
         if (key == null) {
             return admitQuery(user, request, UUID.randomUUID().toString());
         }
+        long queryId = findOrAdmitQuery(user, request, key);
+        ExplainPrefix prefix = ExplainPrefix.parse(request.sql());
+        UUID digest = Submission.computeDigest(prefix.query(), prefix.mode(), request.minVersion());
+        // The check follows the commit, because another coordinator may have admitted the same key meanwhile.
+        if (!digest.equals(log.getTable()
+                .findQuery(queryId)
+                .map(QueryRecord::requestDigest)
+                .orElse(digest))) {
+            throw new CarpoolException(
+                    ErrorCode.UNIQUE_VIOLATION,
+                    "idempotency_key \"%s\" belongs to query %d, which has another sql or min_version"
+                            .formatted(key, queryId));
+        }
+        return queryId;
+    }
+
+    private long findOrAdmitQuery(User user, QueryRequest request, String key) {
         Optional<Long> existing = log.hasCaughtUp() ? log.getTable().findQueryId(user.name(), key) : Optional.empty();
         try {
             return existing.orElseGet(() -> admitQuery(user, request, key));

@@ -85,7 +85,8 @@ class QueryTableTest {
         table.apply(new Command.Cancel(1, 6), 1);
         table.apply(new Command.Finish(1, 2, 0, new Outcome.Failed(7, ErrorCode.IO_ERROR, "late")), 2);
 
-        assertThat(table.findQuery(1)).contains(new QueryRecord.Finished(1, "ann", "key", SUCCESS));
+        assertThat(((QueryRecord.Finished) table.findQuery(1).orElseThrow()).outcome())
+                .isEqualTo(SUCCESS);
         assertThat(table.getActiveSlotsByUser()).isEmpty();
     }
 

@@ -68,6 +68,7 @@ public final class QueryRoutes {
             // The user is authorized, so even a privilege error from the compiler means that the SQL is invalid.
             int status = switch (e.getCode()) {
                 case CANNOT_CONNECT_NOW -> 503;
+                case UNIQUE_VIOLATION -> 409;
                 case INTERNAL_ERROR -> throw e;
                 default -> 400;
             };

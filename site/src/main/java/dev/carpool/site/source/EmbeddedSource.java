@@ -4,6 +4,7 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.storage.Database;
+import dev.carpool.storage.load.CsvOptions;
 import dev.carpool.storage.load.FileImporter;
 import dev.carpool.storage.version.StoreOptions;
 import dev.carpool.storage.version.TableLoader;
@@ -67,7 +68,9 @@ public final class EmbeddedSource implements SiteSource {
     public static EmbeddedSource open(NodeConfig config, Database database) {
         StoreOptions options = StoreOptions.of(config);
         Path importDirectory = config.importDirectory();
-        TableLoader loader = importDirectory == null ? TableLoader.EMPTY : new FileImporter(importDirectory, options);
+        TableLoader loader = importDirectory == null
+                ? TableLoader.EMPTY
+                : new FileImporter(importDirectory, options, CsvOptions.of(config.settings(), config.siteId()));
         return new EmbeddedSource(
                 VersionedStore.open(database, options, loader),
                 loader,
@@ -137,7 +140,8 @@ public final class EmbeddedSource implements SiteSource {
             throw new CarpoolException(ErrorCode.CANNOT_CONNECT_NOW, "The site is stopping", e);
         } catch (CompletionException e) {
             CarpoolException error = CarpoolException.from(e);
-            if (error.getCode() == ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE) {
+            if (error.getCode() == ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE
+                    || error.getCode() == ErrorCode.UNIQUE_VIOLATION) {
                 return HttpResponse.error(409, error);
             }
             throw error;

@@ -2,6 +2,7 @@ package dev.carpool.site.source;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.Json;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.TableSchema;
@@ -10,9 +11,12 @@ import dev.carpool.storage.value.RowParser;
 import dev.carpool.storage.value.ValueParser;
 import dev.carpool.storage.version.Change;
 import dev.carpool.storage.version.Transaction;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Validates the body of {@code POST /v1/transactions} against the catalog. */
@@ -54,27 +58,59 @@ final class TransactionParser {
                 throw new CarpoolException(e.getCode(), "changes[%d]: %s".formatted(changes.size(), e.getMessage()), e);
             }
         }
-        return new Transaction(key, request.minVersion(), changes);
+        return new Transaction(
+                key, key == null ? null : computeDigest(requestedChanges, changes), request.minVersion(), changes);
+    }
+
+    /**
+     * Covers only what the writer sent, by declared names and by value. So a retry matches after a column was added or
+     * widened, and whatever the order and spelling of its fields.
+     */
+    private UUID computeDigest(List<@Nullable RequestedChange> requestedChanges, List<Change> changes) {
+        List<Object> items = new ArrayList<>();
+        for (int changeIndex = 0; changeIndex < changes.size(); changeIndex++) {
+            Change change = changes.get(changeIndex);
+            TableSchema table = catalog.getTable(change.table());
+            Map<String, @Nullable Object> row = require(
+                    require(requestedChanges.get(changeIndex), "the change").row(), "row");
+            Map<String, @Nullable String> values = new TreeMap<>();
+            for (int index = 0; index < table.columns().size(); index++) {
+                ColumnSchema column = table.columns().get(index);
+                String value = change.values().get(index);
+                if (row.containsKey(column.declaredName())) {
+                    values.put(
+                            column.declaredName(),
+                            value != null && column.type().isExactNumber()
+                                    ? new BigDecimal(value).stripTrailingZeros().toPlainString()
+                                    : value);
+                }
+            }
+            items.add(List.of(table.declaredName(), change.operation(), values));
+        }
+        return Json.computeDigest(items);
     }
 
     private Change parseChange(RequestedChange change) {
-        TableSchema table = catalog.getTable(require(change.table(), "table"));
+        TableSchema table = catalog.findDeclaredTable(require(change.table(), "table"))
+                .orElseThrow(() -> new CarpoolException(
+                        ErrorCode.UNDEFINED_TABLE, "relation \"%s\" does not exist".formatted(change.table())));
         if (table.isReference() != (siteId == SiteLink.REFERENCE_SITE_ID)) {
             throw new CarpoolException(
                     ErrorCode.CHECK_VIOLATION,
                     "%s table \"%s\" cannot be written at site %d"
-                            .formatted(table.isReference() ? "reference" : "site", table.name(), siteId));
+                            .formatted(table.isReference() ? "reference" : "site", table.declaredName(), siteId));
         }
-        List<@Nullable String> texts = getTexts(table, require(change.row(), "row"));
-        RowParser parser = new RowParser(table, siteId, ValueParser.ASSIGNMENT);
+        RowParser parser = new RowParser(table, siteId, ValueParser.LOSSLESS);
         String operation = require(change.operation(), "operation");
+        List<@Nullable String> texts = getTexts(table, require(change.row(), "row"), operation.equals("upsert"));
         return switch (operation) {
             case "upsert" -> new Change(table.name(), Change.Operation.UPSERT, parser.parseRow(texts));
             case "delete" -> {
                 if (table.primaryKey().isEmpty()) {
                     throw new CarpoolException(
                             ErrorCode.FEATURE_NOT_SUPPORTED,
-                            "cannot delete from table \"%s\", which has no primary key".formatted(table.name()));
+                            "cannot delete from table \"%s\", which has no primary key"
+                                    .formatted(table.declaredName()));
                 }
                 yield new Change(table.name(), Change.Operation.DELETE, parser.parseKey(texts));
             }
@@ -85,21 +121,34 @@ final class TransactionParser {
         };
     }
 
-    private static List<@Nullable String> getTexts(TableSchema table, Map<String, @Nullable Object> row) {
+    /** A delete takes no defaults, since an incomplete key must not select a row. */
+    private List<@Nullable String> getTexts(
+            TableSchema table, Map<String, @Nullable Object> row, boolean appliesDefaults) {
         List<@Nullable String> texts = new ArrayList<>(table.columns().size());
         int knownCount = 0;
         for (ColumnSchema column : table.columns()) {
-            Object value = row.get(column.name());
+            String omittedText = column.name().equals(table.siteColumn())
+                    ? Integer.toString(siteId)
+                    : appliesDefaults && column.defaultValue() != null
+                            ? column.defaultValue().text()
+                            : null;
+            Object value = row.getOrDefault(column.declaredName(), omittedText);
             if (value instanceof Map || value instanceof List) {
                 throw new CarpoolException(
-                        ErrorCode.DATATYPE_MISMATCH, "column \"%s\": expected a JSON scalar".formatted(column.name()));
+                        ErrorCode.DATATYPE_MISMATCH,
+                        "column \"%s\": expected a JSON scalar".formatted(column.declaredName()));
             }
-            knownCount += row.containsKey(column.name()) ? 1 : 0;
+            knownCount += row.containsKey(column.declaredName()) ? 1 : 0;
             texts.add(value == null ? null : value.toString());
         }
         if (knownCount < row.size()) {
-            // Throws UNDEFINED_COLUMN for the first unknown name.
-            row.keySet().forEach(table::getColumn);
+            String name = row.keySet().stream()
+                    .filter(key -> table.findDeclaredColumn(key).isEmpty())
+                    .findFirst()
+                    .orElseThrow();
+            throw new CarpoolException(
+                    ErrorCode.UNDEFINED_COLUMN,
+                    "column \"%s\" of relation \"%s\" does not exist".formatted(name, table.declaredName()));
         }
         return texts;
     }

@@ -13,7 +13,6 @@ import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
 import java.nio.charset.Charset;
 import java.nio.charset.CodingErrorAction;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -34,7 +33,13 @@ final class CsvReader {
     private final Path file;
     private final RowParser parser;
     private final TableSchema table;
-    private final RegionalFormats regionalFormats = new RegionalFormats();
+    private final CsvOptions options;
+    private final HeaderLine headerLine;
+    private final List<Integer> fieldIndexes;
+    private final List<Integer> omittedIndexes;
+    private final RegionalDates dates;
+    private final RegionalNumbers numbers;
+    private boolean isScanned;
 
     /**
      * The header, and the dialect that it reveals.
@@ -45,39 +50,87 @@ final class CsvReader {
      */
     private record HeaderLine(Header header, int line, char separator, boolean isPadded, boolean isAllQuoted) {}
 
-    CsvReader(Path file, RowParser parser) {
+    private interface RowConsumer {
+        void accept(CSVRecord record, long line) throws SQLException;
+    }
+
+    CsvReader(Path file, RowParser parser, CsvOptions options) throws IOException {
         this.file = file;
         this.parser = parser;
         this.table = parser.getTable();
+        this.options = options;
+        this.headerLine = findHeader();
+        this.fieldIndexes = headerLine.header().getFieldIndexes(table);
+        this.omittedIndexes = Header.getOmittedIndexes(fieldIndexes);
+        this.dates = new RegionalDates(options, this::scanConventions);
+        this.numbers = new RegionalNumbers(options, this::scanConventions, this::isPointDefault);
     }
 
     /** Stages the rows, and returns their relation. */
     String read(StagingTable staging) throws IOException, SQLException {
-        HeaderLine header = findHeader();
-        long line = header.line();
+        readRows((record, line) -> staging.append(parser.parseRow(getValues(record, line), omittedIndexes), line));
+        return staging.finish();
+    }
+
+    private void readRows(RowConsumer consumer) throws IOException, SQLException {
+        long line = headerLine.line() + 1L;
         try (BufferedReader reader = openReader()) {
-            List<Integer> fieldIndexes = header.header().getFieldIndexes(table);
-            for (int index = 0; index < header.line(); index++) {
+            for (int index = 0; index < headerLine.line(); index++) {
                 reader.readLine();
             }
-            line++;
-            CSVParser records = createFormat(header).parse(reader);
+            CSVParser records = createFormat(headerLine).parse(reader);
             for (CSVRecord record : records) {
                 if (!isBlankRow(record)) {
-                    staging.append(parser.parseRow(getValues(record, header, fieldIndexes, line)), line);
+                    checkFieldCount(record);
+                    consumer.accept(record, line);
                 }
-                line = header.line() + records.getCurrentLineNumber() + 1;
+                line = headerLine.line() + records.getCurrentLineNumber() + 1;
             }
         } catch (CarpoolException e) {
-            throw new CarpoolException(e.getCode(), "line %d: %s".formatted(line, e.getMessage()), e);
+            // An error of scanConventions already has its own line.
+            throw String.valueOf(e.getMessage()).startsWith("line ")
+                    ? e
+                    : new CarpoolException(e.getCode(), "line %d: %s".formatted(line, e.getMessage()), e);
         } catch (UncheckedIOException e) {
             throw new CarpoolException(
                     ErrorCode.BAD_COPY_FILE_FORMAT,
                     "line %d: a quoted field is not closed, or is followed by other characters".formatted(line),
                     e);
         }
-        regionalFormats.checkUnambiguous();
-        return staging.finish();
+    }
+
+    /** Reads the file a second time, when an ambiguous value precedes all values that could decide it. */
+    private void scanConventions() {
+        if (isScanned) {
+            return;
+        }
+        isScanned = true;
+        try {
+            readRows((record, line) -> {
+                for (int index = 0; index < fieldIndexes.size(); index++) {
+                    ColumnSchema column = table.columns().get(index);
+                    String field = getField(record, index);
+                    if (field != null && isNumber(column)) {
+                        numbers.observe(stripSpaces(field), column, line);
+                    } else if (field != null && isDate(column)) {
+                        dates.observe(stripSpaces(field), column, line);
+                    }
+                }
+            });
+        } catch (IOException | SQLException e) {
+            throw new CarpoolException(ErrorCode.IO_ERROR, e.toString(), e);
+        }
+    }
+
+    /**
+     * Programs write 1.200 for 1.2, in the format of PostgreSQL's COPY. A spreadsheet that writes it for 1200 separates
+     * the fields with semicolons or tabs, since its locale needs the comma for decimals.
+     */
+    private boolean isPointDefault(ColumnSchema column) {
+        boolean holdsThreeDecimals =
+                !column.type().isExactNumber() || column.type().scale() >= 3;
+        return !dates.hasDottedDates()
+                && (headerLine.separator() == ',' || (headerLine.separator() != ';' && holdsThreeDecimals));
     }
 
     /** The header is the first line, and its separator the one, that names the most columns. Titles may precede it. */
@@ -107,13 +160,17 @@ final class CsvReader {
                     }
                 }
             }
+            if ((best == null ? lines : best.header().names()).stream().anyMatch(text -> text.contains("\0"))
+                    && bestMatchCount < table.columns().size()) {
+                throw new CarpoolException(ErrorCode.BAD_COPY_FILE_FORMAT, "header: " + describeEncodingError());
+            }
         }
         if (best == null) {
             throw new CarpoolException(
                     ErrorCode.BAD_COPY_FILE_FORMAT,
                     "line 1: expected a header with the columns %s, separated by commas, semicolons, tabs or pipes"
                             .formatted(table.columns().stream()
-                                    .map(ColumnSchema::name)
+                                    .map(ColumnSchema::declaredName)
                                     .toList()));
         }
         return best;
@@ -135,12 +192,11 @@ final class CsvReader {
     /** Spreadsheets write empty rows as separators only. They are data only if they are valid as a row of NULLs. */
     private boolean isBlankRow(CSVRecord record) {
         return record.stream().allMatch(field -> field == null || field.isBlank())
-                && (record.size() < table.columns().size()
+                && (record.size() < table.columns().size() - omittedIndexes.size()
                         || table.columns().stream().anyMatch(column -> !column.isNullable()));
     }
 
-    private List<@Nullable String> getValues(
-            CSVRecord record, HeaderLine headerLine, List<Integer> fieldIndexes, long line) {
+    private void checkFieldCount(CSVRecord record) {
         Header header = headerLine.header();
         for (int index = 0; index < Math.max(record.size(), header.names().size()); index++) {
             boolean isNamed =
@@ -153,9 +209,17 @@ final class CsvReader {
                                 .formatted(record.size(), header.names().size()));
             }
         }
+    }
+
+    private @Nullable String getField(CSVRecord record, int columnIndex) {
+        int fieldIndex = fieldIndexes.get(columnIndex);
+        return fieldIndex == Header.OMITTED ? null : record.get(fieldIndex);
+    }
+
+    private List<@Nullable String> getValues(CSVRecord record, long line) {
         List<@Nullable String> values = new ArrayList<>(fieldIndexes.size());
         for (int index = 0; index < fieldIndexes.size(); index++) {
-            String field = record.get(fieldIndexes.get(index));
+            String field = getField(record, index);
             ColumnSchema column = table.columns().get(index);
             boolean isQuotedNull = headerLine.isAllQuoted() && "".equals(field) && column.isNullable();
             values.add(field == null || isQuotedNull ? null : toPostgresText(field, column, line));
@@ -164,16 +228,48 @@ final class CsvReader {
     }
 
     private @Nullable String toPostgresText(String field, ColumnSchema column, long line) {
-        if (field.indexOf('\0') >= 0) {
-            throw new CarpoolException(
-                    ErrorCode.BAD_COPY_FILE_FORMAT,
-                    "column \"%s\": the value is not valid text; save the file as UTF-8".formatted(column.name()));
+        try {
+            if (field.indexOf('\0') >= 0) {
+                throw new CarpoolException(ErrorCode.BAD_COPY_FILE_FORMAT, describeEncodingError());
+            }
+            SqlType.Kind kind = column.type().kind();
+            if (kind == SqlType.Kind.TEXT || kind == SqlType.Kind.VARCHAR) {
+                return field;
+            }
+            String text = stripSpaces(field);
+            if (text.isEmpty()) {
+                return null;
+            }
+            return isNumber(column)
+                    ? numbers.convert(text, column, line)
+                    : isDate(column) ? dates.convert(text, column, line) : text;
+        } catch (CarpoolException e) {
+            throw RowParser.addColumnName(e, column);
         }
-        SqlType.Kind kind = column.type().kind();
-        if (kind == SqlType.Kind.TEXT || kind == SqlType.Kind.VARCHAR) {
-            return field;
-        }
-        return field.isBlank() ? null : regionalFormats.convert(field.strip(), column, line);
+    }
+
+    private String describeEncodingError() {
+        return "the text is not valid %s; save the file as UTF-8, or set import.encoding, for example to windows-1252"
+                .formatted(options.encoding());
+    }
+
+    /** Spreadsheets write no-break spaces between thousands and before AM and PM. */
+    private static String stripSpaces(String field) {
+        return field.replace('\u00A0', ' ').replace('\u202F', ' ').strip();
+    }
+
+    private static boolean isNumber(ColumnSchema column) {
+        return switch (column.type().kind()) {
+            case NUMERIC, REAL, DOUBLE, SMALLINT, INTEGER, BIGINT -> true;
+            default -> false;
+        };
+    }
+
+    private static boolean isDate(ColumnSchema column) {
+        return switch (column.type().kind()) {
+            case DATE, TIMESTAMP, TIMESTAMPTZ -> true;
+            default -> false;
+        };
     }
 
     private static int countOccurrences(String text, String part) {
@@ -197,7 +293,7 @@ final class CsvReader {
                 .setPath(file)
                 .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
                 .get();
-        Charset charset = input.hasBOM() ? Charset.forName(input.getBOMCharsetName()) : StandardCharsets.UTF_8;
+        Charset charset = input.hasBOM() ? Charset.forName(input.getBOMCharsetName()) : options.encoding();
         return new BufferedReader(new InputStreamReader(
                 input,
                 charset.newDecoder().onMalformedInput(CodingErrorAction.REPLACE).replaceWith("\0")));

@@ -40,15 +40,26 @@ public final class FileImporter implements TableLoader {
 
     private final Path directory;
     private final StoreOptions options;
+    private final CsvOptions csvOptions;
 
     public FileImporter(Path directory, StoreOptions options) {
+        this(directory, options, CsvOptions.DEFAULT);
+    }
+
+    public FileImporter(Path directory, StoreOptions options, CsvOptions csvOptions) {
         this.directory = directory;
+        this.csvOptions = csvOptions;
         this.options = options;
     }
 
     @Override
+    public void checkInputs() {
+        findFiles();
+    }
+
+    @Override
     public void load(DuckDBConnection connection, VersionedTable table) throws SQLException {
-        Path file = findFiles().get(table.getSchema().name());
+        Path file = findFiles().get(table.getSchema().declaredName());
         if (file == null) {
             return;
         }
@@ -61,7 +72,7 @@ public final class FileImporter implements TableLoader {
                     Stream.concat(table.getSchema().columns().stream(), Stream.of(LOCATION))
                             .toList());
             String relationSql = isCsv
-                    ? new CsvReader(file, parser).read(staging)
+                    ? new CsvReader(file, parser, csvOptions).read(staging)
                     : new ParquetReader(connection, file, parser, options.siteId()).read(staging);
             table.insertInitialRows(connection, relationSql);
             checkUniqueKeys(connection, table, relationSql, isCsv ? "lines" : "rows");
@@ -76,24 +87,26 @@ public final class FileImporter implements TableLoader {
         LOGGER.info("Imported {} in {} ms", file, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
     }
 
-    /** Refuses a data file that belongs to no table, since ignoring it would silently leave rows out. */
+    /** Refuses every visible entry that belongs to no table, since ignoring it would silently leave rows out. */
     private Map<String, Path> findFiles() {
         Map<String, Path> filesByTable = new HashMap<>();
         try (Stream<Path> files = Files.list(directory)) {
             for (Path file : files.sorted().toList()) {
                 String name = file.getFileName().toString().toLowerCase(Locale.ROOT);
-                Optional<String> table = findTable(name, EXTENSIONS);
+                Optional<String> table = findTable(name, options.getTables());
                 if (table.isPresent()) {
                     Path other = filesByTable.put(table.get(), file);
                     if (other != null) {
                         throw createFileError(file, "%s holds the same table".formatted(other));
                     }
-                } else if (isDataFile(name)) {
+                } else if (!name.startsWith(".")
+                        && findTable(name, options.catalog().getSnapshot().droppedTables())
+                                .isEmpty()) {
                     throw createFileError(
                             file,
-                            "its name is not <table>.parquet or <table>.csv for one of the site's tables %s"
+                            "its name is not <table>.parquet or <table>.csv for one of the site's tables %s; rename it, or move it out of the directory"
                                     .formatted(options.getTables().stream()
-                                            .map(TableSchema::name)
+                                            .map(TableSchema::declaredName)
                                             .toList()));
                 }
             }
@@ -104,18 +117,11 @@ public final class FileImporter implements TableLoader {
         return filesByTable;
     }
 
-    private boolean isDataFile(String fileName) {
-        return !fileName.startsWith(".")
-                && (EXTENSIONS.stream().anyMatch(fileName::contains)
-                        || findTable(fileName, List.of("", ".tsv", ".xlsx", ".xls", ".json"))
-                                .isPresent());
-    }
-
-    private Optional<String> findTable(String fileName, List<String> extensions) {
-        return options.getTables().stream()
-                .map(TableSchema::name)
+    private static Optional<String> findTable(String fileName, List<TableSchema> tables) {
+        return tables.stream()
+                .map(TableSchema::declaredName)
                 .filter(table ->
-                        extensions.stream().anyMatch(extension -> fileName.equalsIgnoreCase(table + extension)))
+                        EXTENSIONS.stream().anyMatch(extension -> fileName.equalsIgnoreCase(table + extension)))
                 .findFirst();
     }
 

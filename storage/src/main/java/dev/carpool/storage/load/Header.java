@@ -13,6 +13,9 @@ import java.util.stream.IntStream;
 
 /** The column names of a file. They match a table's in any order and case, and with spaces for underscores. */
 record Header(List<String> names) {
+    /** The field index of a column that the file lacks. */
+    static final int OMITTED = -1;
+
     /** Returns how many of the table's columns the header has. */
     long countMatches(TableSchema table) {
         return table.columns().stream()
@@ -25,12 +28,15 @@ record Header(List<String> names) {
         List<Integer> fieldIndexes = new ArrayList<>();
         for (ColumnSchema column : table.columns()) {
             List<Integer> indexes = findIndexes(column);
+            if (indexes.isEmpty() && isOptional(table, column)) {
+                indexes = List.of(OMITTED);
+            }
             if (indexes.size() != 1) {
                 throw new CarpoolException(
                         indexes.isEmpty() ? ErrorCode.UNDEFINED_COLUMN : ErrorCode.AMBIGUOUS_COLUMN,
                         "column \"%s\" %s the header %s"
                                 .formatted(
-                                        column.name(),
+                                        column.declaredName(),
                                         indexes.isEmpty() ? "is missing from" : "occurs twice in",
                                         names.stream().map(ValueParser::quote).toList()));
             }
@@ -39,10 +45,30 @@ record Header(List<String> names) {
         return fieldIndexes;
     }
 
+    /** Returns the indexes of the columns that the file lacks. */
+    static List<Integer> getOmittedIndexes(List<Integer> fieldIndexes) {
+        return IntStream.range(0, fieldIndexes.size())
+                .filter(index -> fieldIndexes.get(index) == OMITTED)
+                .boxed()
+                .toList();
+    }
+
+    /** A file may predate an added column. Otherwise a default applies only if no field could be the misspelled column. */
+    private boolean isOptional(TableSchema table, ColumnSchema column) {
+        boolean hasDefault = column.defaultValue() != null;
+        return column.name().equals(table.siteColumn())
+                || (column.addedVersion() > 0 && (hasDefault || column.isNullable()))
+                || (hasDefault
+                        && countMatches(table)
+                                == names.stream()
+                                        .filter(name -> !name.isBlank())
+                                        .count());
+    }
+
     private List<Integer> findIndexes(ColumnSchema column) {
-        List<Integer> exactIndexes = findIndexes(name -> name.equalsIgnoreCase(column.name()));
+        List<Integer> exactIndexes = findIndexes(name -> name.equalsIgnoreCase(column.declaredName()));
         return exactIndexes.isEmpty()
-                ? findIndexes(name -> normalize(name).equals(normalize(column.name())))
+                ? findIndexes(name -> normalize(name).equals(normalize(column.declaredName())))
                 : exactIndexes;
     }
 

@@ -54,13 +54,22 @@ final class ParquetReader {
         List<Integer> indexes =
                 new Header(typesByName.stream().map(Map.Entry::getKey).toList()).getFieldIndexes(parser.getTable());
         for (ColumnSchema column : parser.getTable().columns()) {
+            if (indexes.get(fields.size()) == Header.OMITTED) {
+                String value = parser.getOmittedValue(column);
+                String type = column.type().getDuckDbType();
+                fields.add(new Field(
+                        "CAST(%s AS %s)".formatted(value == null ? "NULL" : SqlText.quoteLiteral(value), type),
+                        type,
+                        column));
+                continue;
+            }
             Map.Entry<String, String> source = typesByName.get(indexes.get(fields.size()));
             if (NON_SCALAR_TYPE.matcher(source.getValue()).matches()) {
                 throw new CarpoolException(
                         ErrorCode.DATATYPE_MISMATCH,
                         "column \"%s\" has type %s, but the table has %s"
                                 .formatted(
-                                        column.name(),
+                                        column.declaredName(),
                                         source.getValue(),
                                         column.type().getPostgresName()));
             }
@@ -148,9 +157,6 @@ final class ParquetReader {
         if (type.isBlankPadded()) {
             return "rtrim(%s, ' ')".formatted(field.sql());
         }
-        if (type.kind() == SqlType.Kind.VARCHAR && type.precision() > 0) {
-            return "left(%s, %d)".formatted(field.sql(), type.precision());
-        }
         return "TRY_CAST(%s AS %s)".formatted(field.sql(), type.getDuckDbType());
     }
 
@@ -172,8 +178,8 @@ final class ParquetReader {
         if (field.sourceType().equals("VARCHAR")) {
             conditions.add("contains(%s, chr(0))".formatted(source));
             if (column.type().precision() > 0) {
-                conditions.add("length(rtrim(%s, ' ')) > %d"
-                        .formatted(source, column.type().precision()));
+                conditions.add("length(%s) > %d"
+                        .formatted(getValueSql(field), column.type().precision()));
             }
         }
         return String.join(" OR ", conditions);

@@ -29,13 +29,13 @@ public final class RowParser {
         return parseRow(texts, List.of());
     }
 
-    /** Like {@link #parseRow(List)}, but the columns at {@code omittedIndexes} are not checked, and are null. */
+    /** Like {@link #parseRow(List)}, but the columns at {@code omittedIndexes} have their {@link #getOmittedValue}. */
     public List<@Nullable String> parseRow(List<@Nullable String> texts, List<Integer> omittedIndexes) {
         List<@Nullable String> values = new ArrayList<>(texts.size());
         for (int index = 0; index < texts.size(); index++) {
             values.add(
                     omittedIndexes.contains(index)
-                            ? null
+                            ? getOmittedValue(table.columns().get(index))
                             : parseValue(table.columns().get(index), texts.get(index)));
         }
         return values;
@@ -47,10 +47,28 @@ public final class RowParser {
         for (int index = 0; index < texts.size(); index++) {
             ColumnSchema column = table.columns().get(index);
             boolean isKey = table.primaryKey().contains(column.name());
-            String value = isKey || texts.get(index) != null ? parseValue(column, texts.get(index)) : null;
+            String text = texts.get(index) == null && column.name().equals(table.siteColumn())
+                    ? siteIdText
+                    : texts.get(index);
+            String value = isKey || text != null ? parseValue(column, text) : null;
             values.add(isKey ? value : null);
         }
         return values;
+    }
+
+    /** Returns the value of a column that the source lacks: the site id, the declared default, or null. */
+    public @Nullable String getOmittedValue(ColumnSchema column) {
+        if (column.name().equals(table.siteColumn())) {
+            return siteIdText;
+        }
+        return column.defaultValue() == null
+                ? null
+                : parseValue(column, column.defaultValue().text());
+    }
+
+    public static CarpoolException addColumnName(CarpoolException error, ColumnSchema column) {
+        return new CarpoolException(
+                error.getCode(), "column \"%s\": %s".formatted(column.declaredName(), error.getMessage()), error);
     }
 
     private @Nullable String parseValue(ColumnSchema column, @Nullable String text) {
@@ -70,7 +88,7 @@ public final class RowParser {
             }
             return value;
         } catch (CarpoolException e) {
-            throw new CarpoolException(e.getCode(), "column \"%s\": %s".formatted(column.name(), e.getMessage()), e);
+            throw addColumnName(e, column);
         }
     }
 }

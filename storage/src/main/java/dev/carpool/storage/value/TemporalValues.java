@@ -30,7 +30,7 @@ final class TemporalValues {
     private TemporalValues() {}
 
     /** A timestamp with time zone is converted to UTC, which is also the zone of one that has no offset. */
-    static String parseDateTime(String text, SqlType type, boolean isLossless) {
+    static String parseDateTime(String text, SqlType type) {
         SqlType.Kind kind = type.kind();
         try {
             DateTimeLiteral literal = (kind == SqlType.Kind.TIME
@@ -50,10 +50,9 @@ final class TemporalValues {
             int offsetSeconds = zone == null || UTC_NAMES.contains(zone)
                     ? 0
                     : ZoneOffset.of(zone).getTotalSeconds();
-            if (isLossless
-                    && ((kind != SqlType.Kind.TIMESTAMPTZ && offsetSeconds != 0)
-                            || (kind == SqlType.Kind.DATE && micros != 0)
-                            || literal.isRounded())) {
+            if ((kind != SqlType.Kind.TIMESTAMPTZ && offsetSeconds != 0)
+                    || (kind == SqlType.Kind.DATE && micros != 0)
+                    || literal.isRounded()) {
                 throw ValueParser.createLossError(text, type.getPostgresName());
             }
             if (kind == SqlType.Kind.TIME) {
@@ -91,6 +90,10 @@ final class TemporalValues {
             while (part.find()) {
                 end = part.end();
                 if (part.group("unit") == null) {
+                    if (part.group("fraction") != null
+                            && !part.group("fraction").matches("\\.\\d{1,6}0*")) {
+                        throw ValueParser.createLossError(text, type.getPostgresName());
+                    }
                     long magnitude = toMicros(part);
                     micros = Math.addExact(micros, part.group("sign").equals("-") ? -magnitude : magnitude);
                     continue;

@@ -13,8 +13,6 @@ import java.util.regex.Pattern;
  * value that PostgreSQL would store.
  */
 public enum ValueParser {
-    /** Rounds and truncates where PostgreSQL's assignment does. */
-    ASSIGNMENT,
     /** Refuses a value that its column cannot hold exactly. */
     LOSSLESS;
 
@@ -42,8 +40,7 @@ public enum ValueParser {
             case BIGINT -> parseInteger(text.trim(), type, Long.MAX_VALUE);
             case NUMERIC -> parseNumeric(text.trim(), type);
             case REAL, DOUBLE -> parseFloat(text.trim(), type);
-            case DATE, TIME, TIMESTAMP, TIMESTAMPTZ ->
-                TemporalValues.parseDateTime(text.trim(), type, this == LOSSLESS);
+            case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> TemporalValues.parseDateTime(text.trim(), type);
             case INTERVAL -> TemporalValues.parseInterval(text.trim(), type);
             case UUID -> parseUuid(text, type);
         };
@@ -86,7 +83,7 @@ public enum ValueParser {
                     ErrorCode.STRING_DATA_RIGHT_TRUNCATION,
                     "value %s is too long for type %s(%d)".formatted(quote(text), type.getPostgresName(), maxLength));
         }
-        return text.substring(0, end);
+        throw createLossError(text, "%s(%d)".formatted(type.getPostgresName(), maxLength));
     }
 
     private static String parseBoolean(String text, SqlType type) {
@@ -97,16 +94,14 @@ public enum ValueParser {
         };
     }
 
-    /** Data frame libraries write the integers of a column with missing values as 12.0, so an import accepts that. */
-    private String parseInteger(String text, SqlType type, long maxValue) {
+    /** Data frame libraries write the integers of a column with missing values as 12.0, so that is accepted. */
+    private static String parseInteger(String text, SqlType type, long maxValue) {
         int start = text.startsWith("-") || text.startsWith("+") ? 1 : 0;
         int end = start;
         while (end < text.length() && text.charAt(end) >= '0' && text.charAt(end) <= '9') {
             end++;
         }
-        if (end == start
-                || (end < text.length()
-                        && !(this == LOSSLESS && text.substring(end).matches("\\.0*")))) {
+        if (end == start || (end < text.length() && !text.substring(end).matches("\\.0*"))) {
             throw createSyntaxError(text, type);
         }
         try {
@@ -120,7 +115,7 @@ public enum ValueParser {
         }
     }
 
-    private String parseNumeric(String text, SqlType type) {
+    private static String parseNumeric(String text, SqlType type) {
         if (!NUMBER.matcher(text).matches()) {
             if (NON_FINITE.matcher(text).matches()) {
                 throw new CarpoolException(
@@ -140,7 +135,7 @@ public enum ValueParser {
         if (rounded.precision() > type.precision()) {
             throw createRangeError(text, "numeric(%d,%d)".formatted(type.precision(), type.scale()));
         }
-        if (this == LOSSLESS && rounded.compareTo(value) != 0) {
+        if (rounded.compareTo(value) != 0) {
             throw createLossError(text, "numeric(%d,%d)".formatted(type.precision(), type.scale()));
         }
         return rounded.toPlainString();
@@ -158,7 +153,30 @@ public enum ValueParser {
         if (Double.isInfinite(value) || (value == 0 && text.matches("[+\\-.0]*+[1-9].*"))) {
             throw createRangeError(text, type.getPostgresName());
         }
-        return isReal ? Float.toString((float) value) : Double.toString(value);
+        String shortest = isReal ? Float.toString((float) value) : Double.toString(value);
+        if (value != 0 && !shortest.equals(text) && !isRepresentation(text, value, shortest)) {
+            throw createLossError(text, type.getPostgresName());
+        }
+        return shortest;
+    }
+
+    /**
+     * Returns whether the binary value reproduces every significant digit of the text. That holds for 0.1 and for any
+     * correctly printed float, and not for 16777217 as a real.
+     */
+    private static boolean isRepresentation(String text, double value, String shortest) {
+        if (text.length() > MAX_NUMERIC_DIGITS) {
+            return false;
+        }
+        BigDecimal written = new BigDecimal(text).stripTrailingZeros();
+        return new BigDecimal(shortest).compareTo(written) == 0
+                || BigDecimal.valueOf(value).compareTo(written) == 0
+                || new BigDecimal(value)
+                                .subtract(written)
+                                .abs()
+                                .multiply(BigDecimal.TWO)
+                                .compareTo(written.ulp())
+                        <= 0;
     }
 
     private static String parseUuid(String text, SqlType type) {

@@ -9,4 +9,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param previousVersion the version of the commit before it, which reveals a gap in the log
  */
-record Commit(long version, long previousVersion, @Nullable UUID keyDigest, List<Change> changes) {}
+record Commit(
+        long version,
+        long previousVersion,
+        @Nullable UUID keyDigest,
+        @Nullable UUID changesDigest,
+        List<Change> changes) {
+    /** Creates a commit without an idempotency key. */
+    Commit(long version, long previousVersion, List<Change> changes) {
+        this(version, previousVersion, null, null, changes);
+    }
+}

@@ -1,5 +1,7 @@
 package dev.carpool.storage.version;
 
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,7 +21,7 @@ final class CommitQueue {
     private final int idempotencyKeyCount;
     private final CommitGaps gaps;
     private final CommitTimeline timeline = new CommitTimeline();
-    private final LinkedHashMap<UUID, Long> versionsByKey = new LinkedHashMap<>();
+    private final LinkedHashMap<UUID, IdempotencyKey> versionsByKey = new LinkedHashMap<>();
 
     private List<Commit> pending = new ArrayList<>();
     private volatile long pendingBytes;
@@ -38,7 +40,7 @@ final class CommitQueue {
     }
 
     /** Starts from recovered tables. The times of their commits are unknown. */
-    synchronized void reset(StoreState state, long closedBound, Map<UUID, Long> idempotencyKeys) {
+    synchronized void reset(StoreState state, long closedBound, Map<UUID, IdempotencyKey> idempotencyKeys) {
         long recoveredVersion = state.progress().commitVersion();
         lastCommitVersion = recoveredVersion;
         gaps.reset(recoveredVersion);
@@ -53,19 +55,26 @@ final class CommitQueue {
 
     /** Logs and enqueues a transaction, unless its key is known. Returns its version in both cases. */
     synchronized long addTransaction(Transaction transaction, @Nullable UUID keyDigest, CommitLog log) {
-        Long knownVersion = versionsByKey.get(keyDigest);
-        if (knownVersion != null) {
-            return knownVersion;
+        IdempotencyKey known = versionsByKey.get(keyDigest);
+        if (known != null) {
+            if (known.changesDigest() != null && !known.changesDigest().equals(transaction.changesDigest())) {
+                throw new CarpoolException(
+                        ErrorCode.UNIQUE_VIOLATION,
+                        "idempotency_key \"%s\" belongs to commit_version=%d, which has other changes; nothing was applied"
+                                .formatted(transaction.idempotencyKey(), known.version()));
+            }
+            return known.version();
         }
         clock.checkPlausible("min_version", transaction.minVersion());
         long version = clock.issueVersion(Math.max(clock.getWallVersion(), transaction.minVersion() + 1));
-        Commit commit = new Commit(version, lastCommitVersion, keyDigest, transaction.changes());
+        Commit commit =
+                new Commit(version, lastCommitVersion, keyDigest, transaction.changesDigest(), transaction.changes());
         gaps.prepareCommit(version);
         log.append(commit);
         recordVersion(version);
         enqueue(commit);
         if (keyDigest != null) {
-            versionsByKey.put(keyDigest, version);
+            versionsByKey.put(keyDigest, new IdempotencyKey(version, transaction.changesDigest()));
             while (versionsByKey.size() > idempotencyKeyCount) {
                 versionsByKey.pollFirstEntry();
             }
@@ -77,7 +86,7 @@ final class CommitQueue {
     synchronized void addReplicated(ReplicatedCommit commit, List<Change> changes) {
         if (!changes.isEmpty()) {
             long previousVersion = lastCommitVersion;
-            enqueue(new Commit(issueReplicatedVersion(commit), previousVersion, null, changes));
+            enqueue(new Commit(issueReplicatedVersion(commit), previousVersion, changes));
         }
         sourcePosition = commit.sourcePosition();
     }

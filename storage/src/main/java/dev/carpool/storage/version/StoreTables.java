@@ -58,6 +58,7 @@ final class StoreTables {
                 CREATE SCHEMA IF NOT EXISTS store;
                 CREATE TABLE IF NOT EXISTS store.state AS SELECT CAST(NULL AS VARCHAR) AS json;
                 CREATE TABLE IF NOT EXISTS store.idempotency_keys (digest UUID, version BIGINT);
+                ALTER TABLE store.idempotency_keys ADD COLUMN IF NOT EXISTS changes_digest UUID;
                 COMMIT""");
         StoreState.Identity identity = new StoreState.Identity(options.siteId(), isReplica, digestSchema(options));
         state = database.query("SELECT json FROM store.state WHERE json IS NOT NULL", row -> row.getString(1)).stream()
@@ -91,11 +92,13 @@ final class StoreTables {
     }
 
     /** Returns the latest keys, oldest first. */
-    Map<UUID, Long> readIdempotencyKeys(int maxCount) {
-        Map<UUID, Long> keys = new LinkedHashMap<>();
+    Map<UUID, IdempotencyKey> readIdempotencyKeys(int maxCount) {
+        Map<UUID, IdempotencyKey> keys = new LinkedHashMap<>();
         database.query(
-                        "SELECT digest, version FROM store.idempotency_keys ORDER BY version DESC LIMIT " + maxCount,
-                        row -> Map.entry(row.getObject(1, UUID.class), row.getLong(2)))
+                        "SELECT digest, version, changes_digest FROM store.idempotency_keys ORDER BY version DESC LIMIT "
+                                + maxCount,
+                        row -> Map.entry(row.getObject(1, UUID.class), new IdempotencyKey(row.getLong(2), (UUID)
+                                row.getObject(3))))
                 .reversed()
                 .forEach(entry -> keys.put(entry.getKey(), entry.getValue()));
         return keys;
@@ -121,6 +124,7 @@ final class StoreTables {
 
     /** Replaces all rows and idempotency keys. A crash leaves the previous content. */
     void replace(TableLoader loader, StoreState newState) {
+        loader.checkInputs();
         write(connection -> {
             Database.execute(connection, "DELETE FROM store.idempotency_keys");
             for (VersionedTable table : tables.values()) {
@@ -196,6 +200,7 @@ final class StoreTables {
                     appender.beginRow()
                             .append(commit.keyDigest())
                             .append(commit.version())
+                            .append(commit.changesDigest())
                             .endRow();
                 }
             }

@@ -103,7 +103,8 @@ public final class VersionedStore implements AutoCloseable {
         return new VersionedStore(database, options, source);
     }
 
-    /** Commits a transaction, and returns its version once it is durable. A known key returns its first version. */
+    /** Commits a transaction, and returns its version once it is durable. A known key returns its first version, or
+     * fails with UNIQUE_VIOLATION if its changes differ. */
     public long commit(Transaction transaction) {
         if (source != null) {
             throw new IllegalStateException("A replica's store accepts only replicated transactions");
@@ -137,7 +138,7 @@ public final class VersionedStore implements AutoCloseable {
             flush();
             long version = queue.issueReplicatedVersion(commit);
             tables.apply(
-                    batches.map(changes -> List.of(new Commit(version, 0, null, changes)))
+                    batches.map(changes -> List.of(new Commit(version, 0, changes)))
                             .iterator(),
                     commit.sourcePosition(),
                     tables.getState().closedBound());

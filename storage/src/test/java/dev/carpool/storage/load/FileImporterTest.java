@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -42,6 +43,7 @@ class FileImporterTest {
 
     private Path importDirectory;
     private Database database;
+    private Settings settings = Settings.EMPTY;
 
     @BeforeEach
     void openDatabase() throws IOException {
@@ -101,7 +103,7 @@ class FileImporterTest {
             7,2,03/02/2024,1,a        | INVALID_DATETIME_FORMAT     | line 4: column "day"
             7,2,2024-03-02,1.005,a    | DATA_EXCEPTION              | line 4: column "price"
             7,2.5,2024-03-02,1,a      | INVALID_TEXT_REPRESENTATION | line 4: column "item_id"
-            7,2,2024-03-02,"1,200",a  | BAD_COPY_FILE_FORMAT        | line 4: column "price": "1,200" may have
+            7,2,2024-03-02,"1,200",a  | BAD_COPY_FILE_FORMAT        | line 4: column "price": "1,200" is ambiguous
             7,2,2024-03-02,1,5,a      | BAD_COPY_FILE_FORMAT        | line 4: the row has 6 fields
             7,2,2024-03-02,1          | BAD_COPY_FILE_FORMAT        | line 4: the row has 4 fields
             7,2,2024-03-02,1,"a       | BAD_COPY_FILE_FORMAT        | line 4: a quoted field
@@ -118,6 +120,80 @@ class FileImporterTest {
         assertFails(ErrorCode.UNDEFINED_COLUMN, "\"price\" is missing", this::importRows);
         Files.writeString(importDirectory.resolve("item.csv"), HEADER);
         assertFails(ErrorCode.CONFIG_FILE_ERROR, "item.csv", this::importRows);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"items.txt", "items.csv.gz", "export", "items (1).csv"})
+    void refusesEveryUnrecognizedFile(String fileName) throws IOException {
+        Files.writeString(importDirectory.resolve(".DS_Store"), "");
+        Files.writeString(importDirectory.resolve(fileName), HEADER);
+        assertFails(ErrorCode.CONFIG_FILE_ERROR, fileName, this::importRows);
+    }
+
+    @Test
+    void readsTheDeclaredEncodingAndSuppliesTheSiteColumn() throws IOException {
+        Files.writeString(
+                importDirectory.resolve("items.csv"), "item_id,day,price,name\n1,2024-03-02,1.5,café", ISO_8859_1);
+        assertFails(ErrorCode.BAD_COPY_FILE_FORMAT, "import.encoding", this::importRows);
+        settings = new Settings(Map.of("import.encoding", "utf-8", "import.encoding.7", "windows-1252"));
+        assertThat(importRows()).containsExactly(EXPECTED_ROW);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            ; | 02/03/2026;1.200            | 25/03/2026;2,5      |                                | 1200.00
+            ; | 3/2/2026;1,200              | 3/25/2026 0:00;2.5  |                                | 1200.00
+            ; | 02-03-2026;1,200            | 25-03-2026;2,50     |                                | 1.20
+            ; | 2 Mar 2026;1.234,5          | 25-Mar-2026;2,5     |                                | 1234.50
+            ; | March 2nd, 2026;1 234,5     | 25. 3. 2026;2,5     |                                | 1234.50
+            ; | Mon, 2 March 2026;−1'234.5  | Mar. 25, 2026;2.5   |                                | -1234.50
+            , | 02.03.2026,"1,234.50"       | 2026-03-25,2.5      |                                | 1234.50
+            ; | 02/03/26;1                  | 25-Mar-26;2.5       | import.date_order=dmy          | 1.00
+            ; | 03/02/2026;1                | 2026-03-25;2.5      | import.date_order=mdy          | 1.00
+            ; | 02.03.2026;2.000            | 25.03.2026;25e-1    | import.decimal_separator=comma | 2000.00
+            , | 2026-03-02,1.200            | 2026-03-25,25e-1    |                                | 1.20
+            """)
+    void readsRegionalFormatsThatLeaveNoDoubt(
+            String separator, String firstRow, String secondRow, String setting, String expectedPrice)
+            throws IOException {
+        writeRegionalFile(separator, firstRow, secondRow, setting);
+        assertThat(importRows()).containsExactly("7|1|2026-03-02|" + expectedPrice, "7|2|2026-03-25|2.50");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            ;   | 02.03.2026;1.200    | 25.03.2026;2.000   |                       | BAD_COPY_FILE_FORMAT        | set import.decimal_separator
+            ;   | 2026-03-02;1.200    | 2026-03-25;2       |                       | BAD_COPY_FILE_FORMAT        | line 2: column "price": "1.200" is ambiguous
+            `|` | `2026-03-02|2.000`  | `2026-03-25|2`     |                       | BAD_COPY_FILE_FORMAT        | "2.000" is ambiguous
+            ,   | 02.03.2026,1.200    | 25.03.2026,2       |                       | BAD_COPY_FILE_FORMAT        | "1.200" is ambiguous
+            ;   | 2026-03-02;1.5      | 2026-03-25;2,5     |                       | BAD_COPY_FILE_FORMAT        | "2,5" contradicts "1.5" in line 2
+            ;   | 2026-03-02;1,2,3    | 2026-03-25;2.5     |                       | INVALID_TEXT_REPRESENTATION | "1,2,3"
+            ;   | 02/03/2026;1        | 04/03/2026;2       |                       | INVALID_DATETIME_FORMAT     | set import.date_order
+            ;   | 25/03/26;1          | 26/03/26;2         |                       | INVALID_DATETIME_FORMAT     | its year has two digits
+            ;   | 25/03/2026;1        | 03/26/2026;2       |                       | BAD_COPY_FILE_FORMAT        | contradicts "25/03/2026"
+            ;   | 25/03/2026;1        | 26/03/2026;2       | import.date_order=mdy | BAD_COPY_FILE_FORMAT        | contradicts the setting
+            """)
+    void namesTheAmbiguity(
+            String separator,
+            String firstRow,
+            String secondRow,
+            String setting,
+            ErrorCode expectedCode,
+            String expectedMessage)
+            throws IOException {
+        writeRegionalFile(separator, firstRow, secondRow, setting);
+        assertFails(expectedCode, expectedMessage, this::importRows);
+    }
+
+    private void writeRegionalFile(String separator, String firstRow, String secondRow, String setting)
+            throws IOException {
+        if (setting != null) {
+            String[] pair = setting.split("=", 2);
+            settings = new Settings(Map.of(pair[0], pair[1]));
+        }
+        Files.writeString(
+                importDirectory.resolve("items.csv"),
+                "item_id,name,day,price\n1,,%s\n2,,%s\n".replace(",", separator).formatted(firstRow, secondRow));
     }
 
     @Test
@@ -184,7 +260,8 @@ class FileImporterTest {
 
     private List<String> importRows() {
         StoreOptions options = StoreOptions.of(directory, 7, CATALOG);
-        try (VersionedStore store = VersionedStore.open(database, options, new FileImporter(importDirectory, options));
+        try (VersionedStore store = VersionedStore.open(
+                        database, options, new FileImporter(importDirectory, options, CsvOptions.of(settings, 7)));
                 StoreReader reader = store.openReader(1)) {
             return database.query(
                     "SELECT concat_ws('|', *COLUMNS(*)) FROM " + reader.getSnapshotSql("items", 1),

@@ -40,19 +40,19 @@ class ValueParserTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             boolean          | t;TRUE; yes ;of;o;0;2;
-            smallint         | 32767;32768;-32768;-32769;+007; 5 ;1.0;1e2;-;;٣
+            smallint         | 32767;32768;-32768;-32769;+007; 5 ;1.5;1e2;-;;٣
             bigint           | 9223372036854775807;9223372036854775808;-9223372036854775808;0x10
-            numeric(5,2)     | 1.005;-1.005;999.994;999.995;-0.001;1e2;1e3;.5;5.;1e-400;1,5;.;1e999999999
-            numeric(2,2)     | 0;0.994;0.995
-            numeric(38,10)   | 1234567890123456789012345678.01234567895
+            numeric(5,2)     | 1.010;-1.01;999.99;999.995;-0.000;1e2;1e3;.5;5.;1,5;.;1e999999999
+            numeric(2,2)     | 0;0.99;0.995
+            numeric(38,10)   | 1234567890123456789012345678.0123456789
             numeric          | 1.50;1e3;1.50e1;-0.00;00012;1e-5;x
-            real             | 0.1;16777217;1e38;1e39;1e-50;-0;NaN;-inf;1f
-            double precision | 0.1;1e308;1e309;4.9e-324;1e-400;Infinity;0e5;123456789.123456789
-            varchar(3)       | abc;abcd;abc  ;😀😀😀;;' \\
+            real             | 0.1;16777216;0.100000001;0.10000000149011612;1e10;1e38;1e39;1e-50;-0;NaN;-inf;1f
+            double precision | 0.1;1e308;1e309;4.9e-324;1e-400;Infinity;0e5;123456789.12345679;0.10000000000000001
+            varchar(3)       | abc;abcd;ab ;😀😀😀;;' \\
             char(3)          | a;a  ;abc   ; a;abcd
-            date             | 2024-02-29;2023-02-29;2024-2-3;20240203;2024/02/03;0000-01-01;0001-01-01;2024-02-03 23:00:00-05;x
-            time             | 4:05;24:00:00;24:00:01;23:59:59.9999999;12:00 AM;01:02:03.5 pm;10:60;10:00:00+02
-            timestamp        | 2024-02-03;2024-02-03T04:05:06.1234565;2024-12-31 24:00;2024-02-03 04:05:60;2024-02-03 04:05+02;2024-02-03 25:00
+            date             | 2024-02-29;2023-02-29;2024-2-3;20240203;2024/02/03;0000-01-01;0001-01-01;2024-02-03 00:00:00;x
+            time             | 4:05;24:00:00;24:00:01;23:59:59.999999;12:00 AM;01:02:03.5 pm;10:60
+            timestamp        | 2024-02-03;2024-02-03T04:05:06.1234560;2024-12-31 24:00;2024-02-03 04:05:60;2024-02-03 25:00
             timestamptz      | 2024-02-03 04:05:06;2024-02-03T04:05:06Z;2024-01-01 00:00:00+05:30;1800-01-01 00:00:00-04:56:02
             interval         | 1 year 2 mons 3 days 04:05:06.5;-1 days +02:00:00;-00:00:01;100:00:00;2 weeks 90 minutes;-3 years -1 mons;1 fortnight
             uuid             | A0EEBC99-9C0B-4EF8-BB6D-6BB9BD380A11;{a0eebc999c0b4ef8bb6d6bb9bd380a11};a0eebc99
@@ -64,7 +64,7 @@ class ValueParserTest {
             for (String text : texts.split(";", -1)) {
                 String actual;
                 try {
-                    String canonical = ValueParser.ASSIGNMENT.parse(text, type);
+                    String canonical = ValueParser.LOSSLESS.parse(text, type);
                     String stored = database.query(
                                     "SELECT CAST(CAST(? AS %s) AS VARCHAR)".formatted(type.getDuckDbType()),
                                     row -> row.getString(1),
@@ -80,14 +80,30 @@ class ValueParserTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            numeric(5,2)     | 1.005;-1.005;999.994;-0.001;1e-400
+            real             | 16777217;1234567.89;0.123456789;1.2345e-44
+            double precision | 9007199254740993;123456789.123456789
+            varchar(3)       | `abc  `
+            date             | 2024-02-03 23:00:00-05
+            time             | 23:59:59.9999999;10:00:00+02
+            timestamp        | 2024-02-03T04:05:06.1234565;2024-02-03 04:05+02
+            interval         | 00:00:01.0000005
+            """)
+    void refusesValuesThatPostgresWouldRound(String typeName, String texts) {
+        for (String text : texts.split(";", -1)) {
+            assertFails(
+                    ErrorCode.DATA_EXCEPTION, "exactly", () -> ValueParser.LOSSLESS.parse(text, parseType(typeName)));
+        }
+    }
+
     @Test
     void refusesValuesThatCannotBeStored() {
         assertFails(
-                ErrorCode.FEATURE_NOT_SUPPORTED,
-                "NaN",
-                () -> ValueParser.ASSIGNMENT.parse("NaN", parseType("numeric")));
-        assertFails(ErrorCode.DATA_EXCEPTION, "U+0000", () -> ValueParser.ASSIGNMENT.parse("a\0", SqlType.TEXT));
-        assertFails(ErrorCode.DATA_EXCEPTION, "U+D83D", () -> ValueParser.ASSIGNMENT.parse("a\uD83D", SqlType.TEXT));
+                ErrorCode.FEATURE_NOT_SUPPORTED, "NaN", () -> ValueParser.LOSSLESS.parse("NaN", parseType("numeric")));
+        assertFails(ErrorCode.DATA_EXCEPTION, "U+0000", () -> ValueParser.LOSSLESS.parse("a\0", SqlType.TEXT));
+        assertFails(ErrorCode.DATA_EXCEPTION, "U+D83D", () -> ValueParser.LOSSLESS.parse("a\uD83D", SqlType.TEXT));
     }
 
     private static SqlType parseType(String typeName) {

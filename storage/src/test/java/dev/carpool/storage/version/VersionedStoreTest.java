@@ -150,9 +150,14 @@ class VersionedStoreTest {
         site.store.flush();
         long loggedVersion = site.store.commit(new Transaction("b", 0, List.of(deleteSale(1, 1))));
         site.restart();
-        assertThat(site.store.commit(new Transaction("b", 0, List.of()))).isEqualTo(loggedVersion);
+        assertThat(site.store.commit(new Transaction("b", 0, List.of(deleteSale(1, 1)))))
+                .isEqualTo(loggedVersion);
         assertThat(site.store.commit(new Transaction("a", 0, List.of(upsertSale(1, 1, DAY, "1.00")))))
                 .isEqualTo(appliedVersion);
+        for (String key : List.of("a", "b")) {
+            Transaction other = new Transaction(key, 0, List.of(upsertSale(2, 1, DAY, "1.00")));
+            assertFails(ErrorCode.UNIQUE_VIOLATION, "other changes", () -> site.store.commit(other));
+        }
         assertThat(site.readRows("sales", loggedVersion + 10)).isEmpty();
 
         IntStream.range(0, 99).forEach(index -> site.store.commit(new Transaction("key" + index, 0, List.of())));
@@ -161,7 +166,8 @@ class VersionedStoreTest {
         assertThat(site.database.queryLong("SELECT count(*) FROM store.idempotency_keys"))
                 .isEqualTo(100);
         site.restart();
-        assertThat(site.store.commit(new Transaction("b", 0, List.of()))).isEqualTo(loggedVersion);
+        assertThat(site.store.commit(new Transaction("b", 0, List.of(deleteSale(1, 1)))))
+                .isEqualTo(loggedVersion);
         assertThat(site.store.commit(new Transaction("a", 0, List.of()))).isGreaterThan(loggedVersion);
     }
 
