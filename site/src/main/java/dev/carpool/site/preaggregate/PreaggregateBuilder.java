@@ -96,6 +96,17 @@ final class PreaggregateBuilder {
         return ratios;
     }
 
+    /** Returns whether every cell's sum of the column fits the stored type. No cell spans two dates. */
+    boolean canStoreSums(Expression.Column column) {
+        String sql = "SELECT 1 FROM %s GROUP BY %s HAVING sum(abs(CAST(%s AS DOUBLE))) > 0.5e%d LIMIT 1"
+                .formatted(
+                        rowsSql,
+                        dateSql,
+                        quoteIdentifier(column.name()),
+                        PreaggregateTables.SUM_PRECISION - column.type().scale());
+        return database.query(sql, _ -> true).isEmpty();
+    }
+
     /** Builds from the smallest of {@code ancestors} that covers the definition, or else from the table's rows. */
     Preaggregate build(long id, AggregateDefinition definition, Collection<Preaggregate> ancestors) {
         Function<IntRanges, String> cellsSql = ancestors.stream()

@@ -205,7 +205,8 @@ public final class PreaggregateMaintenance implements AutoCloseable {
                     && !getExisting().isEmpty()) {
                 return;
             }
-            for (AggregateDefinition definition : new PreaggregateSelector(catalog, table, statistics)
+            for (AggregateDefinition definition : new PreaggregateSelector(
+                            catalog, table, statistics, getBuilder()::canStoreSums)
                     .selectDefinitions(getBuilder()::estimateSizeRatios)) {
                 if (getExisting().stream()
                         .noneMatch(existing -> existing.definition().equals(definition))) {

@@ -45,6 +45,7 @@ final class PreaggregateSelector {
     private final Catalog catalog;
     private final TableSchema table;
     private final Column dateColumn;
+    private final Predicate<Column> canStoreSums;
     private final List<Measure> measures = new ArrayList<>();
     private final List<Dimension> dimensions = new ArrayList<>();
 
@@ -66,7 +67,9 @@ final class PreaggregateSelector {
 
     private record Dimension(Role role, Set<Expression> keys) {}
 
-    PreaggregateSelector(Catalog catalog, TableSchema table, TableStatistics statistics) {
+    PreaggregateSelector(
+            Catalog catalog, TableSchema table, TableStatistics statistics, Predicate<Column> canStoreSums) {
+        this.canStoreSums = canStoreSums;
         this.catalog = catalog;
         this.table = table;
         ColumnSchema date = table.findDateColumn().orElseThrow();
@@ -147,7 +150,8 @@ final class PreaggregateSelector {
                 && type.precision() < 18
                 && (isDecimal || statistics.entropyBits() <= MAX_INTEGER_MEASURE_BITS)
                 && (isDecimal || !schema.name().endsWith("id"))
-                && measures.size() < MAX_MEASURES) {
+                && measures.size() < MAX_MEASURES
+                && canStoreSums.test(column)) {
             measures.add(Measure.of(Measure.Kind.SUM, column));
             signs.add(Coarsenings.createSign(column));
             if (isDecimal || !isSmall) {

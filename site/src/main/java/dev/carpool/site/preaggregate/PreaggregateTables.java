@@ -39,8 +39,8 @@ final class PreaggregateTables {
     /** A new format gets a new schema name. */
     static final String SCHEMA = "preaggregates_v1";
 
-    /** DuckDB reads wider decimals several times slower. A sum that exceeds this fails the build. */
-    private static final int SUM_PRECISION = 18;
+    /** DuckDB reads wider decimals several times slower, so a column with larger sums is not a measure. */
+    static final int SUM_PRECISION = 18;
 
     private static final Column WEIGHT = new Column(StoreReader.WEIGHT_COLUMN, SqlType.BIGINT);
 

@@ -1,0 +1,57 @@
+package dev.carpool.site.preaggregate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.carpool.core.aggregate.Measure;
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.config.Settings;
+import dev.carpool.core.expression.Expression;
+import dev.carpool.storage.Database;
+import dev.carpool.storage.schema.SchemaParser;
+import dev.carpool.storage.version.Change;
+import dev.carpool.storage.version.StoreOptions;
+import dev.carpool.storage.version.Transaction;
+import dev.carpool.storage.version.VersionedStore;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PreaggregateMaintenanceTest {
+    private static final Catalog CATALOG = SchemaParser.parse(
+            "CREATE TABLE sales (site_id int, id int PRIMARY KEY, day date NOT NULL, amount numeric(8,2), flags bigint)",
+            Set.of(),
+            Settings.EMPTY);
+
+    @Test
+    void keepsTheOtherMeasuresWhenOneColumnGetsExtremeValues(@TempDir Path directory) {
+        try (Database database = Database.open(new Database.Options(null, 1, 256, directory.resolve("spill")));
+                VersionedStore store = VersionedStore.open(
+                        database,
+                        StoreOptions.of(directory, 1, CATALOG),
+                        (connection, table) -> table.insertInitialRows(connection, """
+                        (SELECT 1 AS site_id, n AS id, DATE '2024-01-01' AS day, 1.5 AS amount, n % 2 AS flags FROM range(1000) t(n))"""));
+                PreaggregateMaintenance maintenance = new PreaggregateMaintenance(database, CATALOG, store, 1)) {
+            Measure amount = Measure.of(Measure.Kind.SUM, new Expression.Column("amount", SqlType.numeric(8, 2)));
+            maintenance.run();
+            assertThat(maintenance.getPreaggregates().getAll())
+                    .isNotEmpty()
+                    .allMatch(built -> built.definition().measures().size() == 2);
+
+            store.closeVersion(store.commit(new Transaction(
+                    null,
+                    0,
+                    List.of(new Change(
+                            "sales",
+                            Change.Operation.UPSERT,
+                            List.of("1", "0", "2024-01-01", "1.50", Long.toString(Long.MIN_VALUE)))))));
+            maintenance.run();
+
+            assertThat(maintenance.getPreaggregates().getAll())
+                    .isNotEmpty()
+                    .allMatch(built -> built.definition().measures().equals(List.of(amount)));
+        }
+    }
+}
