@@ -36,8 +36,11 @@ public record Change(
     public enum Operation {
         /** Replaces the row with the same primary key, or appends the row if there is none. */
         UPSERT,
+        /** In a table without a primary key, it has all values and removes one identical row. */
         DELETE,
-        TRUNCATE
+        TRUNCATE,
+        /** Removes the rows that satisfy the change's only value, a DuckDB condition on the table's columns. */
+        DELETE_WHERE
     }
 
     /** Returns the values of a row's primary key. */

@@ -55,24 +55,33 @@ final class TableWriter {
     void apply(DuckDBConnection connection, List<VersionedChange> changes) throws SQLException {
         int start = 0;
         for (int index = 0; index < changes.size(); index++) {
-            if (changes.get(index).change().operation() == Change.Operation.TRUNCATE) {
+            Change change = changes.get(index).change();
+            if (change.operation() == Change.Operation.TRUNCATE
+                    || change.operation() == Change.Operation.DELETE_WHERE) {
                 applyRowChanges(connection, changes.subList(start, index));
-                truncate(connection, changes.get(index).version());
+                String conditionSql = change.values().isEmpty()
+                        ? "true"
+                        : Objects.requireNonNull(change.values().getFirst());
+                deleteRows(connection, conditionSql, changes.get(index).version());
                 start = index + 1;
             }
         }
         applyRowChanges(connection, changes.subList(start, changes.size()));
     }
 
-    private void truncate(DuckDBConnection connection, long version) throws SQLException {
+    private void deleteRows(DuckDBConnection connection, String conditionSql, long version) throws SQLException {
         Database.execute(
                 connection,
-                "INSERT INTO %s SELECT *, %d FROM %s WHERE %s < %2$d; DELETE FROM %3$s"
-                        .formatted(table.getHistorySql(), version, table.getLiveSql(), ADDED));
+                "INSERT INTO %s SELECT *, %d FROM %s WHERE %s < %2$d AND (%s); DELETE FROM %3$s WHERE %5$s"
+                        .formatted(table.getHistorySql(), version, table.getLiveSql(), ADDED, conditionSql));
     }
 
     private void applyRowChanges(DuckDBConnection connection, List<VersionedChange> changes) throws SQLException {
         if (changes.isEmpty()) {
+            return;
+        }
+        if (table.getKeyColumns().isEmpty()) {
+            KeylessChanges.apply(connection, table, changes);
             return;
         }
         List<VersionedChange> completeChanges = UnchangedValues.fill(connection, table, changes);
@@ -82,15 +91,7 @@ final class TableWriter {
             boolean isDelete = entry.change().operation() == Change.Operation.DELETE;
             staging.append(entry.change().values(), entry.version(), sequence++, isDelete ? 1 : 0);
         }
-        String stagedSql = staging.finish();
-        if (table.getKeyColumns().isEmpty()) {
-            Database.execute(
-                    connection,
-                    "INSERT INTO %s SELECT %s, %s FROM %s"
-                            .formatted(table.getLiveSql(), table.getColumnsSql(), ADDED, stagedSql));
-        } else {
-            mergeByKey(connection, stagedSql, findLookupFilter(connection, changes));
-        }
+        mergeByKey(connection, staging.finish(), findLookupFilter(connection, changes));
         staging.drop();
     }
 

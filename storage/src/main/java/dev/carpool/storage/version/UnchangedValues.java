@@ -45,8 +45,7 @@ final class UnchangedValues {
                 List<@Nullable String> previousRow = rowsByKey.get(key);
                 if (previousRow == null) {
                     throw new CarpoolException(
-                            ErrorCode.DATA_CORRUPTED,
-                            "Table \"%s\" lacks the updated row with key %s".formatted(schema.name(), key));
+                            ErrorCode.DATA_CORRUPTED, "Table \"%s\" lacks an updated row".formatted(schema.name()));
                 }
                 unchanged.columnIndexes().forEach(index -> values.set(index, previousRow.get(index)));
             }

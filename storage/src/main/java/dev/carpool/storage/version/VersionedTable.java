@@ -24,7 +24,8 @@ import java.util.stream.Stream;
  */
 public final class VersionedTable {
     static final String ADDED = quoteIdentifier(StoreReader.VERSION_COLUMN);
-    static final String REMOVED = quoteIdentifier("$removed_version");
+    static final String REMOVED_COLUMN = "$removed_version";
+    static final String REMOVED = quoteIdentifier(REMOVED_COLUMN);
     static final String WEIGHT = quoteIdentifier(StoreReader.WEIGHT_COLUMN);
 
     /** Bounds the hash table of the duplicate check. */

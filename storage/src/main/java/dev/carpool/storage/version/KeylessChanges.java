@@ -1,0 +1,126 @@
+package dev.carpool.storage.version;
+
+import static dev.carpool.core.SqlText.quoteIdentifier;
+import static dev.carpool.storage.version.VersionedTable.ADDED;
+import static dev.carpool.storage.version.VersionedTable.REMOVED;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.catalog.ColumnSchema;
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.storage.Database;
+import dev.carpool.storage.version.TableWriter.VersionedChange;
+import java.sql.SQLException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.duckdb.DuckDBConnection;
+import org.jspecify.annotations.Nullable;
+
+/** Applies inserts and deletes to a table without a primary key, which is a multiset of rows. */
+final class KeylessChanges {
+    private KeylessChanges() {}
+
+    static void apply(DuckDBConnection connection, VersionedTable table, List<VersionedChange> changes)
+            throws SQLException {
+        StagingTable staging = new StagingTable(
+                connection,
+                Stream.concat(
+                                table.getSchema().columns().stream(),
+                                Stream.of(StoreReader.VERSION_COLUMN, VersionedTable.REMOVED_COLUMN)
+                                        .map(name -> new ColumnSchema(name, SqlType.BIGINT, false)))
+                        .toList());
+        long storedDeleteCount = stageImages(staging, changes);
+        String stagedSql = staging.finish();
+        if (storedDeleteCount > 0) {
+            deleteStoredRows(connection, table, stagedSql, storedDeleteCount);
+        }
+        Database.execute(
+                connection,
+                "INSERT INTO %s BY NAME SELECT * FROM %s WHERE %s > 0 AND %s > %3$s"
+                        .formatted(table.getHistorySql(), stagedSql, ADDED, REMOVED));
+        Database.execute(
+                connection,
+                "INSERT INTO %s BY NAME SELECT %s, %s FROM %s WHERE %s = 0"
+                        .formatted(table.getLiveSql(), table.getColumnsSql(), ADDED, stagedSql, REMOVED));
+        staging.drop();
+    }
+
+    /**
+     * Stages each row with the versions that add and remove it; a version is 0 if that change is not in the batch.
+     * Returns the number of deletes whose row is in the live table.
+     */
+    private static long stageImages(StagingTable staging, List<VersionedChange> changes) throws SQLException {
+        Map<List<@Nullable String>, Deque<Long>> laterDeleteVersions = new HashMap<>();
+        long[] removedVersions = new long[changes.size()];
+        for (int index = changes.size() - 1; index >= 0; index--) {
+            Change change = changes.get(index).change();
+            Deque<Long> versions = laterDeleteVersions.get(change.values());
+            if (change.operation() == Change.Operation.DELETE) {
+                laterDeleteVersions
+                        .computeIfAbsent(change.values(), _ -> new ArrayDeque<>())
+                        .push(changes.get(index).version());
+            } else if (versions != null && !versions.isEmpty()) {
+                removedVersions[index] = versions.pop();
+            }
+        }
+        for (int index = 0; index < changes.size(); index++) {
+            VersionedChange entry = changes.get(index);
+            if (entry.change().operation() != Change.Operation.DELETE) {
+                staging.append(entry.change().values(), entry.version(), removedVersions[index]);
+            }
+        }
+        long storedDeleteCount = 0;
+        for (var entry : laterDeleteVersions.entrySet()) {
+            for (long version : entry.getValue()) {
+                staging.append(entry.getKey(), 0, version);
+                storedDeleteCount++;
+            }
+        }
+        return storedDeleteCount;
+    }
+
+    /** The n-th delete of a row removes the n-th of its copies. */
+    private static void deleteStoredRows(
+            DuckDBConnection connection, VersionedTable table, String stagedSql, long expectedCount)
+            throws SQLException {
+        List<ColumnSchema> columns = table.getSchema().columns();
+        String identitySql = VersionedTable.joinSql(
+                columns, column -> getIdentitySql("s", column) + " AS " + quoteIdentifier(column.name()));
+        String matchSql = columns.stream()
+                .map(column -> "%s %s d.%s"
+                        .formatted(
+                                getIdentitySql("t", column),
+                                column.isNullable() ? "IS NOT DISTINCT FROM" : "=",
+                                quoteIdentifier(column.name())))
+                .collect(Collectors.joining(" AND "));
+        Database.execute(
+                connection, """
+                CREATE TEMP TABLE removals AS
+                SELECT t.rowid AS row_id, d."$versions"[row_number() OVER (PARTITION BY d."$group")] AS version
+                FROM %s t JOIN (SELECT *, row_number() OVER () AS "$group" FROM (
+                    SELECT %s, list(%s) AS "$versions" FROM %s s WHERE %s = 0 GROUP BY ALL)) d ON %s;
+                DELETE FROM temp.removals WHERE version IS NULL""".formatted(table.getLiveSql(), identitySql, REMOVED, stagedSql, ADDED, matchSql));
+        long actualCount = Database.query(connection, "SELECT count(*) FROM temp.removals", row -> row.getLong(1))
+                .getFirst();
+        if (actualCount != expectedCount) {
+            throw new CarpoolException(
+                    ErrorCode.DATA_CORRUPTED,
+                    "Table \"%s\" has %d of %d deleted rows"
+                            .formatted(table.getSchema().name(), actualCount, expectedCount));
+        }
+        Database.execute(connection, """
+                INSERT INTO %s BY NAME SELECT t.*, r.version AS %s FROM %s t JOIN temp.removals r ON t.rowid = r.row_id
+                WHERE t.%s < r.version;
+                DELETE FROM %3$s t USING temp.removals r WHERE t.rowid = r.row_id;
+                DROP TABLE temp.removals""".formatted(table.getHistorySql(), REMOVED, table.getLiveSql(), ADDED));
+    }
+
+    private static String getIdentitySql(String alias, ColumnSchema column) {
+        return column.type().toIdentitySql(alias + "." + quoteIdentifier(column.name()));
+    }
+}
