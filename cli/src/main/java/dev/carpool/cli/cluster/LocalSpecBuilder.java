@@ -135,7 +135,7 @@ final class LocalSpecBuilder {
         boolean hasReferenceSource =
                 settings.find("source." + SiteLink.REFERENCE_SITE_ID).isPresent();
         if (!hasReferenceSource && options.settings().keySet().stream().anyMatch(SOURCE_SETTING.asMatchPredicate())) {
-            // The table's rows may be in the sites' databases, with a site column of another name.
+            // The table's rows may be in the sites' databases, which need no site column.
             return List.of();
         }
         Set<String> importedTables = new HashSet<>();
@@ -143,7 +143,7 @@ final class LocalSpecBuilder {
             matchEntries(directory, TABLE_FILE).forEach(match -> importedTables.add(match.group(1)));
         }
         List<TableSchema> tables =
-                SchemaParser.parseTables(Files.readString(Objects.requireNonNull(options.schemaFile())));
+                SchemaParser.parseTables(Files.readString(Objects.requireNonNull(options.schemaFile())), settings);
         List<String> names = tables.stream()
                 .filter(table -> {
                     String siteColumn = SchemaParser.getSiteColumnName(table.name(), settings);
@@ -154,6 +154,9 @@ final class LocalSpecBuilder {
                 .map(TableSchema::name)
                 .filter(name -> !importedTables.contains(name))
                 .toList();
+        ClusterSpec.require(
+                names.size() < tables.size() || !hasReferenceSource,
+                "No table has a site column, so name the tables of site 0 with --set reference_tables=TABLE,...");
         return names.size() < tables.size() ? names : List.of();
     }
 

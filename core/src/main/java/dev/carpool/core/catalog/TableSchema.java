@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param siteColumn the column that holds the site id; null for a reference table
  * @param declaredName the name in the schema file, in users' SQL and at the sources
  * @param droppedColumns every column that the table had in an earlier catalog version, and lacks now
+ * @param namespace the PostgreSQL schema that the schema file qualifies the name with; null if it is unqualified
  */
 public record TableSchema(
         String name,
@@ -25,7 +26,8 @@ public record TableSchema(
         List<String> primaryKey,
         @Nullable String siteColumn,
         String declaredName,
-        @JsonSetter(nulls = Nulls.AS_EMPTY) List<ColumnSchema> droppedColumns) {
+        @JsonSetter(nulls = Nulls.AS_EMPTY) List<ColumnSchema> droppedColumns,
+        @Nullable String namespace) {
     public TableSchema {
         columns = List.copyOf(columns);
         primaryKey = List.copyOf(primaryKey);
@@ -35,7 +37,11 @@ public record TableSchema(
     }
 
     public TableSchema(String name, List<ColumnSchema> columns, List<String> primaryKey, @Nullable String siteColumn) {
-        this(name, columns, primaryKey, siteColumn, name, List.of());
+        this(name, columns, primaryKey, siteColumn, name, List.of(), null);
+    }
+
+    public TableSchema withNamespace(@Nullable String newNamespace) {
+        return new TableSchema(name, columns, primaryKey, siteColumn, declaredName, droppedColumns, newNamespace);
     }
 
     public boolean isReference() {

@@ -1,43 +1,85 @@
 package dev.carpool.storage.schema;
 
-import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.SqlType.Kind;
 import dev.carpool.core.syntax.Token;
 import dev.carpool.core.syntax.TypeName;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the type of a column, which must be one that a site can store. */
+/** Reads the types of columns, and remembers the domains and enums that the script declares. */
 final class ColumnTypes {
     private static final int MICROSECOND_DIGITS = 6;
 
-    private ColumnTypes() {}
+    private final Map<QualifiedName, ColumnDefinition> domains = new LinkedHashMap<>();
+    private final Map<QualifiedName, List<String>> enumLabels = new LinkedHashMap<>();
 
-    static SqlType read(DdlCursor tokens, String columnName) {
+    /** Reads what follows CREATE DOMAIN. */
+    void readDomain(DdlCursor tokens) {
+        QualifiedName name = tokens.readQualifiedName();
+        tokens.accept("as");
+        ColumnDefinition domain = readType(tokens);
+        domain.readConstraints(tokens);
+        domains.put(name, domain);
+    }
+
+    /** Reads what follows CREATE TYPE. */
+    void readEnum(DdlCursor tokens) {
+        QualifiedName name = tokens.readQualifiedName();
+        if (tokens.accept("as", "enum")) {
+            enumLabels.put(
+                    name,
+                    tokens.accept("(", ")")
+                            ? List.of()
+                            : tokens.parseParenthesizedList(() -> tokens.next().text()));
+        }
+    }
+
+    /** Returns a column that has the type at the cursor, and the constraints of its domain. */
+    ColumnDefinition readType(DdlCursor tokens) {
         Token first = tokens.peek();
+        String namespace = null;
         while (tokens.peek(1).is(".")) {
-            tokens.expectLabel();
+            namespace = tokens.expectLabel();
             tokens.expect(".");
         }
         TypeName typeName = TypeName.parse(tokens);
-        String name = typeName.name();
-        List<Integer> modifiers = typeName.modifiers();
-        String writtenName = tokens.getSourceFrom(first);
-        if (tokens.isAtAny("[", "array")) {
-            name += "[]";
-            writtenName += "[]";
+        boolean hasValidModifiers = typeName.modifiers().stream().allMatch(modifier -> modifier >= 0);
+        while (TypeName.isIntervalField(tokens.peek()) || tokens.isAtAny("to", "(")) {
+            hasValidModifiers = false;
+            tokens.skipGroup();
         }
-        SqlType type = modifiers.stream().anyMatch(modifier -> modifier < 0) ? null : findType(name, modifiers);
-        if (type == null || TypeName.isIntervalField(tokens.peek())) {
-            throw tokens.createError(
-                    ErrorCode.FEATURE_NOT_SUPPORTED,
-                    ("column \"%s\" has the unsupported type %s. The supported types are boolean, smallint, integer, bigint,"
-                                    + " numeric up to 38 digits, real, double precision, text, varchar, char, date, time,"
-                                    + " timestamp, timestamptz, interval and uuid; times have microsecond precision.")
-                            .formatted(columnName, writtenName));
+        boolean isArray = tokens.isAtAny("[", "array");
+        while (tokens.isAtAny("[", "array")) {
+            tokens.skipGroup();
         }
-        return type;
+        QualifiedName name = new QualifiedName(namespace, typeName.name());
+        ColumnDefinition column =
+                findDeclared(domains, name).map(ColumnDefinition::copy).orElse(null);
+        if (column == null) {
+            column = new ColumnDefinition();
+            if (hasValidModifiers && findDeclared(enumLabels, name).isEmpty()) {
+                column.type = findType(name.name(), typeName.modifiers());
+                column.isNotNull = name.name().contains("serial");
+            }
+        }
+        if (isArray) {
+            column.type = null;
+        }
+        if (column.type == null) {
+            column.unsupportedItem = "type " + tokens.getSourceFrom(first);
+        }
+        return column;
+    }
+
+    private static <T> Optional<T> findDeclared(Map<QualifiedName, T> declared, QualifiedName name) {
+        return declared.entrySet().stream()
+                .filter(entry -> entry.getKey().matches(name))
+                .map(Map.Entry::getValue)
+                .findFirst();
     }
 
     private static @Nullable SqlType findType(String name, List<Integer> modifiers) {

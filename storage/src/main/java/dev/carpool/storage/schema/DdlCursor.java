@@ -21,20 +21,19 @@ final class DdlCursor extends TokenCursor {
         return peek().isAnyOf(alternatives);
     }
 
-    /** Returns the last part of a name such as {@code public.sales}. */
-    String readQualifiedName() {
-        String name = expectLabel();
+    QualifiedName readQualifiedName() {
+        QualifiedName name = new QualifiedName(null, expectLabel());
         while (accept(".")) {
-            name = expectLabel();
+            name = new QualifiedName(name.name(), expectLabel());
         }
         return name;
     }
 
-    /** Skips one token, or a whole group in parentheses or brackets. */
+    /** Skips one token, or a whole group in parentheses or brackets. The group of a rule has semicolons. */
     void skipGroup() {
         int depth = 0;
         do {
-            if (isAtEnd() || (depth > 0 && isAtAny(";"))) {
+            if (isAtEnd() || (depth > 0 && isAtAny(";") && peek(1).isAnyOf("create", "alter"))) {
                 throw createSyntaxError("\")\"");
             }
             Token token = next();

@@ -9,20 +9,21 @@ import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.config.Settings;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * Reads a {@link Catalog} from PostgreSQL DDL, written by hand or by {@code pg_dump --schema-only}. It keeps columns,
- * types, NOT NULL and primary keys. It skips defaults, other constraints, partitions, and statements about other objects.
+ * types, NOT NULL, constant defaults and primary keys. It skips other constraints, partitions and other objects.
  */
 public final class SchemaParser {
     private static final String SITE_COLUMN_PREFIX = "site_column.";
     private static final String DEFAULT_SITE_COLUMN = "site_id";
-    private static final String[] CONSTRAINT_KEYWORDS = {"constraint", "primary", "unique", "check", "foreign"};
+    private static final String EXCLUDE_SETTING = "schema.exclude";
     private static final Set<String> SKIPPED_STATEMENTS = Set.of(
             "create",
             "alter",
@@ -43,66 +44,55 @@ public final class SchemaParser {
             "security");
 
     private final DdlCursor tokens;
-    private final Map<String, TableDefinition> tables = new LinkedHashMap<>();
+    private final ColumnTypes types = new ColumnTypes();
+    private final List<TableDefinition> tables = new ArrayList<>();
+    private final List<String> excludedNames;
+    private final Set<String> declaredNames = new HashSet<>();
 
-    private static final class TableDefinition {
-        private final String name;
-        private final Map<String, SqlType> columns = new LinkedHashMap<>();
-        private final Set<String> notNullColumns = new HashSet<>();
-        private final List<String> primaryKey = new ArrayList<>();
-
-        TableDefinition(String name) {
-            this.name = name;
-        }
-    }
-
-    private SchemaParser(String ddl) {
+    private SchemaParser(String ddl, Settings settings) {
         this.tokens = new DdlCursor(ddl);
+        this.excludedNames = settings.find(EXCLUDE_SETTING)
+                .map(names -> List.of(names.strip().split("\\s*,\\s*")))
+                .orElse(List.of());
     }
 
     /** Parses a script. Every table outside {@code referenceTables} is a site table. */
     public static Catalog parse(String ddl, Set<String> referenceTables, Settings settings) {
-        SchemaParser parser = readSchema(ddl);
+        List<TableSchema> tables = parseTables(ddl, settings);
+        List<String> names = tables.stream().map(TableSchema::name).toList();
         for (String name : referenceTables) {
-            if (!parser.tables.containsKey(name)) {
+            if (!names.contains(name)) {
                 throw createConfigurationError("Reference table \"%s\" is not in the schema".formatted(name));
             }
         }
         for (String key : settings.values().keySet()) {
             if (key.startsWith(SITE_COLUMN_PREFIX)) {
                 String name = key.substring(SITE_COLUMN_PREFIX.length());
-                if (!parser.tables.containsKey(name) || referenceTables.contains(name)) {
+                if (!names.contains(name) || referenceTables.contains(name)) {
                     throw createConfigurationError(
                             "Setting %s does not name a site table of the schema".formatted(key));
                 }
             }
         }
-        return Catalog.of(parser.tables.values().stream()
-                .map(table ->
-                        buildTable(table, referenceTables.contains(table.name) ? null : getSiteColumn(table, settings)))
+        return Catalog.of(tables.stream()
+                .map(table -> referenceTables.contains(table.name()) ? table : toSiteTable(table, settings))
                 .toList());
     }
 
     /** Returns the tables without deciding which are site tables, so each as a reference table. */
-    public static List<TableSchema> parseTables(String ddl) {
-        return readSchema(ddl).tables.values().stream()
-                .map(table -> buildTable(table, null))
-                .toList();
+    public static List<TableSchema> parseTables(String ddl, Settings settings) {
+        SchemaParser parser = new SchemaParser(ddl, settings);
+        while (!parser.tokens.isAtEnd()) {
+            parser.readStatement();
+        }
+        parser.tables.removeIf(
+                table -> parser.isExcluded(table.name.toString()) || parser.isExcluded(table.name.name()));
+        parser.checkTables();
+        return parser.tables.stream().map(TableDefinition::build).toList();
     }
 
     public static String getSiteColumnName(String tableName, Settings settings) {
         return settings.find(SITE_COLUMN_PREFIX + tableName).orElse(DEFAULT_SITE_COLUMN);
-    }
-
-    private static SchemaParser readSchema(String ddl) {
-        SchemaParser parser = new SchemaParser(ddl);
-        while (!parser.tokens.isAtEnd()) {
-            parser.readStatement();
-        }
-        if (parser.tables.isEmpty()) {
-            throw createConfigurationError("The schema has no CREATE TABLE statement");
-        }
-        return parser;
     }
 
     private void readStatement() {
@@ -110,6 +100,10 @@ public final class SchemaParser {
             readCreateTable();
         } else if (tokens.accept("alter", "table")) {
             readAlterTable();
+        } else if (tokens.accept("create", "domain")) {
+            types.readDomain(tokens);
+        } else if (tokens.accept("create", "type")) {
+            types.readEnum(tokens);
         } else if (!tokens.isAtAny(";") && SKIPPED_STATEMENTS.stream().noneMatch(tokens.peek()::is)) {
             throw tokens.createSyntaxError("a DDL statement");
         }
@@ -117,183 +111,105 @@ public final class SchemaParser {
             if (tokens.isAtAny("create") && tokens.peek(1).is("table")) {
                 throw tokens.createSyntaxError("\";\"");
             }
-            tokens.skipGroup();
-        }
-    }
-
-    private void readCreateTable() {
-        tokens.accept("if", "not", "exists");
-        TableDefinition table = new TableDefinition(tokens.readQualifiedName());
-        if (tokens.accept("partition", "of")) {
-            return;
-        }
-        checkNewName("table", table.name, tables.keySet());
-        tables.put(table.name, table);
-        tokens.expect("(");
-        do {
-            readTableElement(table);
-        } while (tokens.accept(","));
-        tokens.expect(")");
-        if (tokens.isAtAny("inherits")) {
-            throw tokens.createError(
-                    ErrorCode.FEATURE_NOT_SUPPORTED, "INHERITS is not supported: table \"%s\"".formatted(table.name));
-        }
-    }
-
-    private void readAlterTable() {
-        tokens.accept("if", "exists");
-        tokens.accept("only");
-        // pg_dump also uses ALTER TABLE for views, sequences and partitions.
-        TableDefinition table = tables.get(tokens.readQualifiedName());
-        if (table == null) {
-            return;
-        }
-        do {
-            if (tokens.accept("add")) {
-                tokens.accept("column");
-                readTableElement(table);
-            } else if (tokens.accept("attach", "partition")) {
-                tables.remove(tokens.readQualifiedName());
-            } else if (tokens.accept("alter")) {
-                readAlterColumn(table);
-            } else if (tokens.isAtAny("rename", "drop")) {
-                throw createAlterError(table);
-            }
-            tokens.skipUntil(",", ";");
-        } while (tokens.accept(","));
-    }
-
-    private void readAlterColumn(TableDefinition table) {
-        tokens.accept("column");
-        String column = tokens.expectLabel();
-        if (tokens.accept("set", "not", "null")) {
-            table.notNullColumns.add(column);
-        } else if (tokens.accept("drop", "not", "null")) {
-            table.notNullColumns.remove(column);
-        } else if (tokens.accept("type") || tokens.accept("set", "data", "type")) {
-            throw createAlterError(table);
-        }
-    }
-
-    private void readTableElement(TableDefinition table) {
-        if (tokens.isAtAny("like")) {
-            throw tokens.createError(
-                    ErrorCode.FEATURE_NOT_SUPPORTED, "LIKE is not supported: table \"%s\"".formatted(table.name));
-        }
-        boolean isExclusion = tokens.isAtAny("exclude")
-                && (tokens.peek(1).is("using") || tokens.peek(1).is("("));
-        if (!tokens.isAtAny(CONSTRAINT_KEYWORDS) && !isExclusion) {
-            readColumn(table);
-            return;
-        }
-        if (tokens.accept("constraint")) {
-            tokens.expectLabel();
-        }
-        if (tokens.accept("primary", "key")) {
-            List<String> key = new ArrayList<>();
-            tokens.expect("(");
-            do {
-                key.add(tokens.expectLabel());
-            } while (tokens.accept(","));
-            tokens.expect(")");
-            setPrimaryKey(table, key);
-        }
-        tokens.skipUntil(",", ")", ";");
-    }
-
-    private void readColumn(TableDefinition table) {
-        String name = tokens.expectLabel();
-        checkNewName("column", name, table.columns.keySet());
-        if (tokens.peek().text().contains("serial")) {
-            table.notNullColumns.add(name);
-        }
-        table.columns.put(name, ColumnTypes.read(tokens, table.name + "." + name));
-        if (!tokens.isAtEnd()
-                && !tokens.isAtAny(CONSTRAINT_KEYWORDS)
-                && !tokens.isAtAny(
-                        ",",
-                        ")",
-                        ";",
-                        "not",
-                        "null",
-                        "default",
-                        "references",
-                        "generated",
-                        "collate",
-                        "compression",
-                        "storage")) {
-            throw tokens.createSyntaxError("a constraint or \",\" after column \"%s\"".formatted(name));
-        }
-        while (!tokens.isAtEnd() && !tokens.isAtAny(",", ")", ";")) {
-            if (tokens.accept("not", "null") || tokens.accept("as", "identity")) {
-                table.notNullColumns.add(name);
-            } else if (tokens.accept("primary", "key")) {
-                setPrimaryKey(table, List.of(name));
+            if (tokens.accept("begin", "atomic") && !tokens.isAtAny("end")) {
+                while (!tokens.accept(";", "end")) {
+                    tokens.skipGroup();
+                }
             } else {
                 tokens.skipGroup();
             }
         }
     }
 
-    private void setPrimaryKey(TableDefinition table, List<String> key) {
-        if (!table.primaryKey.isEmpty() || Set.copyOf(key).size() < key.size()) {
-            throw tokens.createError(
-                    ErrorCode.SYNTAX_ERROR,
-                    "table \"%s\" repeats its primary key or a key column".formatted(table.name));
-        }
-        table.primaryKey.addAll(key);
-        table.notNullColumns.addAll(key);
-    }
-
-    /** DuckDB's names ignore case, and Carpool's own columns start with a dollar sign. */
-    private void checkNewName(String objectKind, String name, Set<String> existingNames) {
-        if (existingNames.stream().anyMatch(name::equalsIgnoreCase)) {
-            throw tokens.createError(
-                    ErrorCode.SYNTAX_ERROR, "%s \"%s\" is declared twice, ignoring case".formatted(objectKind, name));
-        }
-        if (name.startsWith("$") || name.equalsIgnoreCase("rowid")) {
-            throw tokens.createError(
-                    ErrorCode.FEATURE_NOT_SUPPORTED, "the %s name \"%s\" is reserved".formatted(objectKind, name));
+    private void readCreateTable() {
+        tokens.accept("if", "not", "exists");
+        QualifiedName name = tokens.readQualifiedName();
+        if (!tokens.accept("partition", "of")) {
+            tables.add(new TableDefinition(name, tokens, types, this::isExcluded));
+            tables.getLast().readDefinition();
         }
     }
 
-    private CarpoolException createAlterError(TableDefinition table) {
-        return tokens.createError(
-                ErrorCode.FEATURE_NOT_SUPPORTED,
-                "ALTER TABLE cannot drop, rename or retype; declare table \"%s\" in its final form"
-                        .formatted(table.name));
+    private void readAlterTable() {
+        tokens.accept("if", "exists");
+        tokens.accept("only");
+        QualifiedName name = tokens.readQualifiedName();
+        // pg_dump also uses ALTER TABLE for views, sequences and partitions, which may have partitions of their own.
+        Optional<TableDefinition> table = tables.stream()
+                .filter(candidate -> candidate.name.matches(name))
+                .findFirst();
+        do {
+            if (tokens.accept("attach", "partition")) {
+                QualifiedName partition = tokens.readQualifiedName();
+                tables.removeIf(candidate -> candidate.name.matches(partition));
+            } else {
+                table.ifPresent(TableDefinition::readAlteration);
+            }
+            tokens.skipUntil(",", ";");
+        } while (tokens.accept(","));
     }
 
-    private static String getSiteColumn(TableDefinition table, Settings settings) {
-        String column = getSiteColumnName(table.name, settings);
-        SqlType type = table.columns.get(column);
-        if (type == null
-                || !List.of(SqlType.SMALLINT, SqlType.INTEGER, SqlType.BIGINT).contains(type)) {
+    private boolean isExcluded(String name) {
+        declaredNames.add(name);
+        return excludedNames.contains(name);
+    }
+
+    /** Reports every unsupported item in one error. */
+    private void checkTables() {
+        List<String> unknownNames = excludedNames.stream()
+                .filter(name -> !declaredNames.contains(name))
+                .toList();
+        if (!unknownNames.isEmpty()) {
+            throw createConfigurationError(
+                    "Setting %s names no table or column of the schema: %s".formatted(EXCLUDE_SETTING, unknownNames));
+        }
+        if (tables.isEmpty()) {
+            throw createConfigurationError("The schema has no CREATE TABLE statement");
+        }
+        List<CarpoolException> problems = new ArrayList<>();
+        // DuckDB's names ignore case.
+        Map<String, QualifiedName> names = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        for (TableDefinition table : tables) {
+            problems.addAll(table.problems);
+            QualifiedName other = names.put(table.name.name(), table.name);
+            if (other != null) {
+                problems.add(new CarpoolException(
+                        ErrorCode.SYNTAX_ERROR,
+                        "table \"%s\" is declared twice, ignoring case and schema: %s and %s"
+                                .formatted(other.name(), other, table.name)));
+            }
+        }
+        if (!problems.isEmpty()) {
+            throw new CarpoolException(
+                    problems.getFirst().getCode(),
+                    problems.stream().map(CarpoolException::getMessage).collect(Collectors.joining("\n"))
+                            + "\ndocs/sources.md lists what is supported. To load the schema without some items, set %s=TABLE,TABLE.COLUMN"
+                                    .formatted(EXCLUDE_SETTING));
+        }
+    }
+
+    /** A table that lacks the default site column gets it as its last column and its first key column. */
+    private static TableSchema toSiteTable(TableSchema table, Settings settings) {
+        String siteColumn = getSiteColumnName(table.name(), settings);
+        List<ColumnSchema> columns = new ArrayList<>(table.columns());
+        List<String> primaryKey = new ArrayList<>(table.primaryKey());
+        ColumnSchema declared = table.findColumn(siteColumn).orElse(null);
+        if (declared == null
+                && siteColumn.equals(DEFAULT_SITE_COLUMN)
+                && columns.stream().noneMatch(column -> column.name().equalsIgnoreCase(siteColumn))) {
+            columns.add(new ColumnSchema(siteColumn, SqlType.INTEGER, false));
+            if (!primaryKey.isEmpty()) {
+                primaryKey.addFirst(siteColumn);
+            }
+        } else if (declared != null && declared.type().isInteger()) {
+            columns.set(columns.indexOf(declared), new ColumnSchema(siteColumn, declared.type(), false));
+        } else {
             throw createConfigurationError(
                     ("Table \"%1$s\" has no integer column \"%2$s\". Name its site column with --set %3$s%1$s=COLUMN, or put"
                                     + " its data under site_0 or its name in the setting reference_tables to make it a reference table.")
-                            .formatted(table.name, column, SITE_COLUMN_PREFIX));
+                            .formatted(table.name(), siteColumn, SITE_COLUMN_PREFIX));
         }
-        return column;
-    }
-
-    private static TableSchema buildTable(TableDefinition table, @Nullable String siteColumn) {
-        for (String key : table.primaryKey) {
-            if (!table.columns.containsKey(key)) {
-                throw new CarpoolException(
-                        ErrorCode.UNDEFINED_COLUMN,
-                        "column \"%s\" named in the primary key of table \"%s\" does not exist"
-                                .formatted(key, table.name));
-            }
-        }
-        List<ColumnSchema> columns = table.columns.entrySet().stream()
-                .map(column -> new ColumnSchema(
-                        column.getKey(),
-                        column.getValue(),
-                        !table.notNullColumns.contains(column.getKey())
-                                && !column.getKey().equals(siteColumn)))
-                .toList();
-        return new TableSchema(table.name, columns, table.primaryKey, siteColumn);
+        return new TableSchema(table.name(), columns, primaryKey, siteColumn).withNamespace(table.namespace());
     }
 
     private static CarpoolException createConfigurationError(String message) {
