@@ -7,12 +7,15 @@ import dev.carpool.core.config.SiteLink;
 import dev.carpool.core.statistics.TableStatistics;
 import dev.carpool.hub.link.ReferenceStore;
 import dev.carpool.hub.link.SiteGateway;
+import dev.carpool.transport.protocol.ColumnCosts;
+import dev.carpool.transport.protocol.ColumnRequest;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 
 /** A gateway that records the sites' confirmations, for the status page. */
 public final class ObservedSiteGateway implements SiteGateway {
@@ -52,14 +55,25 @@ public final class ObservedSiteGateway implements SiteGateway {
     }
 
     @Override
+    public CompletableFuture<Transfer> fetchColumns(int siteId, ColumnRequest request, List<Long> queryIds) {
+        return delegate.fetchColumns(siteId, request, queryIds);
+    }
+
+    @Override
+    public CompletableFuture<ColumnCosts> getColumnCosts(int siteId, String table) {
+        return delegate.getColumnCosts(siteId, table);
+    }
+
+    @Override
     public CompletableFuture<Transfer> fetch(
             int siteId,
             AggregateDefinition definition,
             IntRanges dates,
             long fromVersion,
             long toVersion,
-            List<Long> queryIds) {
-        return delegate.fetch(siteId, definition, dates, fromVersion, toVersion, queryIds);
+            List<Long> queryIds,
+            LongPredicate shouldDownload) {
+        return delegate.fetch(siteId, definition, dates, fromVersion, toVersion, queryIds, shouldDownload);
     }
 
     /** Returns a store that also records the confirmations of site 0, which do not pass through this gateway. */

@@ -6,11 +6,13 @@ import dev.carpool.transport.protocol.SiteRequest;
 import dev.carpool.transport.protocol.SiteRequest.Advance;
 import dev.carpool.transport.protocol.SiteRequest.Fetch;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** A request to a site, with the part of its payload that has arrived. It outlives connections. Its channel guards it. */
 final class PendingRequest {
     private final SiteRequest request;
+    private final LongPredicate shouldDownload;
     private final CompletableFuture<Response> response = new CompletableFuture<>();
     private final long createdAtNanos = System.nanoTime();
     private long requestId = -1;
@@ -18,6 +20,7 @@ final class PendingRequest {
     private int recomputationCount;
     private boolean isMemoryReserved;
     private @Nullable Download download;
+    private @Nullable CompletableFuture<?> approval;
 
     /**
      * A complete payload.
@@ -27,7 +30,8 @@ final class PendingRequest {
     @SuppressWarnings("ArrayRecordComponent") // Never modified, and never compared by content.
     record Response(long incarnation, long sentAtNanos, byte[] payload) {}
 
-    PendingRequest(SiteRequest request) {
+    PendingRequest(SiteRequest request, LongPredicate shouldDownload) {
+        this.shouldDownload = shouldDownload;
         this.request = request;
     }
 
@@ -54,6 +58,24 @@ final class PendingRequest {
                 || (request instanceof Fetch fetch && fetch.key().isDiff());
     }
 
+    boolean isBackground() {
+        return request instanceof SiteRequest.FetchColumns && request.queryIds().isEmpty();
+    }
+
+    /** Asks the requester, once, whether to download a spooled payload. The future fails if it declines. */
+    CompletableFuture<?> requestApproval(long byteCount) {
+        if (approval == null) {
+            approval = CompletableFuture.runAsync(
+                    () -> {
+                        if (!shouldDownload.test(byteCount)) {
+                            throw new TransferDeclinedException(byteCount);
+                        }
+                    },
+                    Thread::startVirtualThread);
+        }
+        return approval;
+    }
+
     /** Returns the number of waiting queries, increased by the seconds waited, so that no transfer starves. */
     double getUrgency(long nowNanos) {
         return Math.max(1, request.queryIds().size()) * (1 + (nowNanos - createdAtNanos) / 1e9);
@@ -71,10 +93,10 @@ final class PendingRequest {
     /** Reserves heap for a bulk download until the response completes. Deltas and single segments never wait. */
     boolean tryReserveMemory(DownloadBudget budget, long byteCount) {
         if (!isMemoryReserved && !isDelta() && byteCount > SiteReply.SEGMENT_BYTES) {
-            if (!budget.tryReserve(byteCount)) {
+            if (!budget.tryReserve(byteCount, isBackground())) {
                 return false;
             }
-            var _ = response.whenComplete((_, _) -> budget.release(byteCount));
+            var _ = response.whenComplete((_, _) -> budget.release(byteCount, isBackground()));
         }
         isMemoryReserved = true;
         return true;

@@ -6,6 +6,8 @@ import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.statistics.TableStatistics;
 import dev.carpool.transport.protocol.ChangeReport.TableReport;
+import dev.carpool.transport.protocol.ColumnCosts;
+import dev.carpool.transport.protocol.ColumnRequest;
 import dev.carpool.transport.protocol.ReferenceProjection;
 import dev.carpool.transport.protocol.SiteRequest;
 import dev.carpool.transport.protocol.TransferKey;
@@ -15,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 
 /** Translates the gateway's calls into site requests, and their payloads into results. */
@@ -78,13 +81,28 @@ final class RemoteSiteGateway implements SiteGateway {
     }
 
     @Override
+    public CompletableFuture<Transfer> fetchColumns(int siteId, ColumnRequest request, List<Long> queryIds) {
+        return sites.submitRequest(
+                siteId,
+                new SiteRequest.FetchColumns(request, List.copyOf(queryIds)),
+                RemoteSiteGateway::decodeTransfer);
+    }
+
+    @Override
+    public CompletableFuture<ColumnCosts> getColumnCosts(int siteId, String table) {
+        return sites.submitRequest(
+                siteId, new SiteRequest.GetColumnCosts(table), response -> ColumnCosts.decode(response.payload()));
+    }
+
+    @Override
     public CompletableFuture<Transfer> fetch(
             int siteId,
             AggregateDefinition definition,
             IntRanges dates,
             long fromVersion,
             long toVersion,
-            List<Long> queryIds) {
+            List<Long> queryIds,
+            LongPredicate shouldDownload) {
         List<Long> chargedQueryIds = List.copyOf(queryIds);
         List<ReferenceProjection> projections = ReferenceProjection.findAll(definition, catalog);
         CompletableFuture<ReferenceStamp> stamped = projections.isEmpty()
@@ -94,7 +112,10 @@ final class RemoteSiteGateway implements SiteGateway {
         var _ = stamped.thenCompose(stamp -> {
                     TransferKey key = new TransferKey(definition, dates, fromVersion, toVersion, stamp);
                     CompletableFuture<Transfer> submitted = sites.submitRequest(
-                            siteId, new SiteRequest.Fetch(key, chargedQueryIds), RemoteSiteGateway::decodeTransfer);
+                            siteId,
+                            new SiteRequest.Fetch(key, chargedQueryIds),
+                            shouldDownload,
+                            RemoteSiteGateway::decodeTransfer);
                     var _ = result.whenComplete((_, _) -> submitted.cancel(false));
                     return submitted;
                 })

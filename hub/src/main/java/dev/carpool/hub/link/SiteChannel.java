@@ -41,8 +41,7 @@ final class SiteChannel {
     }
 
     /** Cancelling the returned future withdraws the request. */
-    CompletableFuture<Response> submit(SiteRequest request) {
-        PendingRequest pending = new PendingRequest(request);
+    CompletableFuture<Response> submit(PendingRequest pending) {
         synchronized (this) {
             if (hasTimedOut() || (session != null && session.isUnresponsive())) {
                 return CompletableFuture.failedFuture(createUnreachableError());
@@ -130,7 +129,7 @@ final class SiteChannel {
 
     private synchronized void withdrawRequest(PendingRequest pending) {
         if (!unsentRequests.remove(pending) && session != null && session.removeRequest(pending)) {
-            enqueueRequest(new PendingRequest(new SiteRequest.Cancel(pending.getRequestId())));
+            enqueueRequest(new PendingRequest(new SiteRequest.Cancel(pending.getRequestId()), _ -> true));
         }
     }
 

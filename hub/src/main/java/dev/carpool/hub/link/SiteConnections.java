@@ -37,6 +37,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -121,12 +122,18 @@ final class SiteConnections implements ConnectionListener {
 
     /** Cancelling the returned future withdraws the request. */
     <T> CompletableFuture<T> submitRequest(int siteId, SiteRequest request, Function<Response, T> decoder) {
+        return submitRequest(siteId, request, _ -> true, decoder);
+    }
+
+    /** Like the other method. A spooled payload is downloaded only if {@code shouldDownload} accepts its size. */
+    <T> CompletableFuture<T> submitRequest(
+            int siteId, SiteRequest request, LongPredicate shouldDownload, Function<Response, T> decoder) {
         SiteChannel channel = channels.get(siteId);
         if (channel == null) {
             return CompletableFuture.failedFuture(new CarpoolException(
                     ErrorCode.CONNECTION_FAILURE, "site_id=%d is not in the topology".formatted(siteId)));
         }
-        CompletableFuture<Response> response = channel.submit(request);
+        CompletableFuture<Response> response = channel.submit(new PendingRequest(request, shouldDownload));
         CompletableFuture<T> result = response.thenApply(decoder);
         var _ = result.whenComplete((_, _) -> response.cancel(false));
         return result;

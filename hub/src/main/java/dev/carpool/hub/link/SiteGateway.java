@@ -4,9 +4,12 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.SourceHealth;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.statistics.TableStatistics;
+import dev.carpool.transport.protocol.ColumnCosts;
+import dev.carpool.transport.protocol.ColumnRequest;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 
 /**
  * A hub's access to the sites that are connected to it. Requests issued together travel together. A future fails with
@@ -45,6 +48,9 @@ public interface SiteGateway {
      * <p>With a fromVersion of 0, the result has the cells at toVersion. Otherwise it has the cells that differ between
      * the two versions, in either direction, including the effect of reference changes: signed differences if the
      * definition is additive, and otherwise replacement cells, in which a row count of 0 removes the cell.
+     *
+     * @param shouldDownload called at most once, on a virtual thread, with the size of a spooled payload. It may block.
+     *     If it returns false, nothing is downloaded and the future fails with {@link TransferDeclinedException}.
      */
     CompletableFuture<Transfer> fetch(
             int siteId,
@@ -52,13 +58,35 @@ public interface SiteGateway {
             IntRanges dates,
             long fromVersion,
             long toVersion,
-            List<Long> queryIds);
+            List<Long> queryIds,
+            LongPredicate shouldDownload);
+
+    /** Transfers an aggregate of any size. */
+    default CompletableFuture<Transfer> fetch(
+            int siteId,
+            AggregateDefinition definition,
+            IntRanges dates,
+            long fromVersion,
+            long toVersion,
+            List<Long> queryIds) {
+        return fetch(siteId, definition, dates, fromVersion, toVersion, queryIds, _ -> true);
+    }
+
+    /**
+     * Closes the request's version at a site, and transfers columns as the chunks that a ColumnTransferDecoder reads.
+     *
+     * @param queryIds empty for a background transfer, which yields the site's CPU and link to queries
+     */
+    CompletableFuture<Transfer> fetchColumns(int siteId, ColumnRequest request, List<Long> queryIds);
+
+    /** Asks a site for the encoded size of each column of a table. Each call is a round trip. */
+    CompletableFuture<ColumnCosts> getColumnCosts(int siteId, String table);
 
     /**
      * A complete transfer.
      *
      * @param incarnation changes when the site's history is replaced, which invalidates its earlier transfers
-     * @param chunks encoded by the chunk codec; an aggregate has the columns of {@link Cells}
+     * @param chunks for an aggregate, encoded by the chunk codec, with the columns of {@link Cells}
      */
     record Transfer(long incarnation, List<byte[]> chunks) {}
 

@@ -30,6 +30,9 @@ final class SiteSession {
     /** The credit of each priority: twice the bandwidth-delay product of 200 Mbit/s and 80 ms. */
     private static final long WINDOW_BYTES = 4 << 20;
 
+    /** A query's reply can wait behind this credit, for 0.2 s at 20 Mbit/s. */
+    private static final long BACKGROUND_WINDOW_BYTES = 512 << 10;
+
     private static final int MAX_RECOMPUTATION_COUNT = 3;
     private static final Duration CALL_TIMEOUT = Duration.ofMinutes(30);
     private static final Duration SILENCE_BEFORE_PROBE = Duration.ofSeconds(3);
@@ -44,6 +47,7 @@ final class SiteSession {
     private final Map<Long, PendingRequest> sentRequests = new LinkedHashMap<>();
     private final Window deltaWindow = new Window(Priority.DELTA);
     private final Window bulkWindow = new Window(Priority.BULK);
+    private final Window backgroundWindow = new Window(Priority.BULK);
     private final LinkMeter meter;
     private long nextRequestId;
     private long nextSequenceNumber;
@@ -116,8 +120,7 @@ final class SiteSession {
             }
             switch (reply) {
                 case SiteReply.Inline inline -> completeRequest(pending, inline.payload());
-                case SiteReply.Spooled spooled ->
-                    getWindow(pending).downloads.put(pending, pending.startDownload(spooled));
+                case SiteReply.Spooled spooled -> startDownloadIfApproved(pending, spooled);
                 case SiteReply.Failed failed -> {
                     // A site that cannot serve reads is the same to a query as one that cannot be reached.
                     ErrorCode code = failed.code() == ErrorCode.CANNOT_CONNECT_NOW
@@ -136,6 +139,7 @@ final class SiteSession {
     void resumeDownloads() {
         deltaWindow.requestSegments();
         bulkWindow.requestSegments();
+        backgroundWindow.requestSegments();
     }
 
     /** Makes a call if replies are overdue, since the transport checks liveness closely only during calls. */
@@ -177,8 +181,32 @@ final class SiteSession {
         return deltas;
     }
 
+    private void startDownloadIfApproved(PendingRequest pending, SiteReply.Spooled reply) {
+        var _ = pending.requestApproval(reply.byteCount())
+                .thenRunAsync(
+                        () -> {
+                            synchronized (lock) {
+                                if (sentRequests.containsKey(reply.requestId())) {
+                                    getWindow(pending).downloads.put(pending, pending.startDownload(reply));
+                                    updateMeter();
+                                    resumeDownloads();
+                                }
+                            }
+                        },
+                        Thread::startVirtualThread)
+                .whenComplete((_, error) -> {
+                    synchronized (lock) {
+                        if (error != null && sentRequests.containsKey(reply.requestId())) {
+                            failRequest(pending, CarpoolException.from(error));
+                        }
+                    }
+                });
+    }
+
     private void updateMeter() {
-        meter.setBusy(!deltaWindow.downloads.isEmpty() || !bulkWindow.downloads.isEmpty());
+        meter.setBusy(!deltaWindow.downloads.isEmpty()
+                || !bulkWindow.downloads.isEmpty()
+                || !backgroundWindow.downloads.isEmpty());
     }
 
     private void closeOnError(@Nullable Throwable error) {
@@ -199,7 +227,7 @@ final class SiteSession {
     }
 
     private Window getWindow(PendingRequest pending) {
-        return pending.isDelta() ? deltaWindow : bulkWindow;
+        return pending.isDelta() ? deltaWindow : pending.isBackground() ? backgroundWindow : bulkWindow;
     }
 
     /** Spends the credit of one priority on the download with the fewest remaining bytes for its urgency. */
@@ -213,7 +241,8 @@ final class SiteSession {
         }
 
         void requestSegments() {
-            if (requestedBytes >= WINDOW_BYTES) {
+            long creditBytes = getCreditBytes();
+            if (requestedBytes >= creditBytes) {
                 return;
             }
             long now = System.nanoTime();
@@ -224,12 +253,20 @@ final class SiteSession {
                     .toList();
             for (Map.Entry<PendingRequest, Download> candidate : candidates) {
                 Download download = candidate.getValue();
-                while (requestedBytes < WINDOW_BYTES
+                while (requestedBytes < creditBytes
                         && download.getUnrequestedBytes() > 0
                         && candidate.getKey().tryReserveMemory(budget, download.getUnrequestedBytes())) {
                     requestSegment(candidate.getKey(), download);
                 }
             }
+        }
+
+        /** While a query downloads, background downloads advance by one segment at a time. */
+        private long getCreditBytes() {
+            if (this != backgroundWindow) {
+                return WINDOW_BYTES;
+            }
+            return deltaWindow.requestedBytes + bulkWindow.requestedBytes > 0 ? 1 : BACKGROUND_WINDOW_BYTES;
         }
 
         private void requestSegment(PendingRequest pending, Download download) {
@@ -247,7 +284,7 @@ final class SiteSession {
                                         handleSegment(pending, download, index, segment, error);
                                     }
                                     if (connection.isOpen()) {
-                                        requestSegments();
+                                        resumeDownloads();
                                     }
                                 }
                             },

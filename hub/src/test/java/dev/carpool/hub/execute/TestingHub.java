@@ -16,6 +16,8 @@ import dev.carpool.hub.store.AggregateStore;
 import dev.carpool.protocol.HubCaller;
 import dev.carpool.storage.ChunkIo;
 import dev.carpool.storage.Database;
+import dev.carpool.transport.protocol.ColumnCosts;
+import dev.carpool.transport.protocol.ColumnRequest;
 import dev.carpool.transport.rpc.RpcHandlers;
 import dev.carpool.transport.rpc.RpcOptions;
 import dev.carpool.transport.rpc.RpcServer;
@@ -24,6 +26,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongPredicate;
 
 /**
  * A hub's executor behind a real RPC server, over fake sources. Each site has one cell, whose row count is its id. The
@@ -107,13 +110,24 @@ final class TestingHub implements AggregateStore, ReferenceStore, SiteGateway, A
     }
 
     @Override
+    public CompletableFuture<Transfer> fetchColumns(int siteId, ColumnRequest request, List<Long> queryIds) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<ColumnCosts> getColumnCosts(int siteId, String table) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
     public CompletableFuture<Transfer> fetch(
             int siteId,
             AggregateDefinition definition,
             IntRanges dates,
             long fromVersion,
             long toVersion,
-            List<Long> queryIds) {
+            List<Long> queryIds,
+            LongPredicate shouldDownload) {
         throw new UnsupportedOperationException();
     }
 

@@ -21,17 +21,27 @@ import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Cells;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.hub.link.SiteGateway.Transfer;
 import dev.carpool.site.ledger.ByteLedger;
+import dev.carpool.storage.Database;
+import dev.carpool.storage.segment.Segment;
+import dev.carpool.storage.transfer.ColumnTransferDecoder;
+import dev.carpool.storage.version.StoreReader;
+import dev.carpool.transport.codec.ChunkCodec;
+import dev.carpool.transport.protocol.ColumnCosts;
+import dev.carpool.transport.protocol.ColumnRequest;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -74,6 +84,62 @@ class TransferTest {
 
         assertThat(resumed.join().chunks()).containsExactlyElementsOf(expected.chunks());
         assertThat(proxy.getBytesFromSite() - bytesBeforeDisconnect).isLessThan(getSize(expected) / 2);
+    }
+
+    @Test
+    void columnTransfersResumeAndAddColumnsToASegment() throws IOException {
+        long version = commitRandomSales(ROW_COUNT);
+        TableSchema sales = TestingLinkCluster.CATALOG.getTable("sales");
+        Database database = cluster.getHub(0).database();
+        ColumnRequest first = new ColumnRequest(
+                "sales", version, List.of(), List.of("sale_date", "product_id", "amount"), List.of(IntRanges.ALL));
+        TestingProxy proxy = cluster.getProxy(1, 0);
+        proxy.stallAfter(80_000);
+        CompletableFuture<Transfer> background = cluster.getGateway(0).fetchColumns(1, first, List.of());
+        waitUntil(proxy::isStalled);
+        proxy.disconnect();
+        Segment given = new ColumnTransferDecoder(
+                        database, sales, first, background.join().chunks())
+                .decodeRange(null);
+
+        ColumnRequest second =
+                new ColumnRequest("sales", version, first.addedColumns(), List.of("receipt_id"), first.ranges());
+        Transfer added =
+                cluster.getGateway(0).fetchColumns(1, second, List.of(7L)).join();
+        Segment segment = new ColumnTransferDecoder(database, sales, second, added.chunks()).decodeRange(given);
+
+        List<byte[]> blocks = ChunkCodec.encodeFast(IntStream.range(0, segment.getBlockCount())
+                .mapToObj(block -> segment.readBlock(block, second.getColumns()))
+                .toList());
+        try (StoreReader reader = cluster.getSite(1).store().openReader(version)) {
+            List<List<String>> expected = TestingLinkCluster.queryRows(
+                    cluster.getSite(1).database(),
+                    "(SELECT sale_date, product_id, amount, receipt_id FROM %s)"
+                            .formatted(reader.getSnapshotSql("sales", version)));
+            assertThat(segment.getRowCount()).isEqualTo(ROW_COUNT);
+            assertThat(new HashSet<>(cluster.decodeRows(segment.getColumns(), blocks)))
+                    .isEqualTo(new HashSet<>(expected));
+        }
+        ColumnCosts costs = cluster.getGateway(0).getColumnCosts(1, "sales").join();
+        assertThat(costs.columns()).containsOnlyKeys("receipt_id", "line_number", "sale_date", "product_id", "amount");
+        assertThat(costs.columns().get("amount").bitsPerRow()).isGreaterThan(1);
+    }
+
+    @Test
+    void aDeclinedTransferIsNotDownloaded() {
+        long version = commitRandomSales(ROW_COUNT);
+        long bytesBefore = cluster.getProxy(1, 0).getBytesFromSite();
+        AtomicLong announcedBytes = new AtomicLong();
+
+        CompletableFuture<Transfer> declined = cluster.getGateway(0)
+                .fetch(1, LARGE, IntRanges.ALL, 0, version, List.of(7L), byteCount -> {
+                    announcedBytes.set(byteCount);
+                    return false;
+                });
+
+        assertThatThrownBy(declined::join).hasCauseInstanceOf(TransferDeclinedException.class);
+        assertThat(cluster.getProxy(1, 0).getBytesFromSite() - bytesBefore).isLessThan(10_000);
+        assertThat(getSize(fetch(0, LARGE, version).join())).isBetween(announcedBytes.get() - 10, announcedBytes.get());
     }
 
     @Test

@@ -20,6 +20,8 @@ import dev.carpool.storage.ChunkIo;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.schema.SchemaParser;
 import dev.carpool.transport.codec.Compression;
+import dev.carpool.transport.protocol.ColumnCosts;
+import dev.carpool.transport.protocol.ColumnRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,6 +31,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -137,13 +140,24 @@ final class TestingChain implements SiteGateway, ReferenceStore {
     }
 
     @Override
+    public CompletableFuture<Transfer> fetchColumns(int siteId, ColumnRequest request, List<Long> queryIds) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<ColumnCosts> getColumnCosts(int siteId, String table) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
     public CompletableFuture<Transfer> fetch(
             int siteId,
             AggregateDefinition definition,
             IntRanges dates,
             long fromVersion,
             long toVersion,
-            List<Long> queryIds) {
+            List<Long> queryIds,
+            LongPredicate shouldDownload) {
         return CompletableFuture.completedFuture(new Transfer(
                 1,
                 fromVersion == 0

@@ -14,6 +14,8 @@ import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.ColumnVector;
 import dev.carpool.transport.codec.Compression;
+import dev.carpool.transport.protocol.ColumnCosts;
+import dev.carpool.transport.protocol.ColumnRequest;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -23,6 +25,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -89,13 +92,24 @@ final class TestingGateway implements SiteGateway, ReferenceStore {
     }
 
     @Override
+    public CompletableFuture<Transfer> fetchColumns(int siteId, ColumnRequest request, List<Long> queryIds) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<ColumnCosts> getColumnCosts(int siteId, String table) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
     public CompletableFuture<Transfer> fetch(
             int siteId,
             AggregateDefinition definition,
             IntRanges dates,
             long fromVersion,
             long toVersion,
-            List<Long> queryIds) {
+            List<Long> queryIds,
+            LongPredicate shouldDownload) {
         CompletableFuture<Transfer> result = transferGates
                 .getOrDefault(siteId, CompletableFuture.completedFuture(true))
                 .thenApplyAsync(_ -> {

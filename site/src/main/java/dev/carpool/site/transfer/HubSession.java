@@ -93,7 +93,8 @@ final class HubSession {
     }
 
     private void serveRequest(long requestId, SiteRequest request) {
-        boolean isScan = request instanceof Fetch fetch && !fetch.key().isDiff();
+        boolean isScan = request instanceof SiteRequest.FetchColumns
+                || (request instanceof Fetch fetch && !fetch.key().isDiff());
         ReplySender sender = isScan ? scanSender : deltaSender;
         LongConsumer byteCounter = openByteCounter(request);
         SiteReply reply;
@@ -125,6 +126,8 @@ final class HubSession {
             case Advance advance -> producer.produceAdvance(advance, requester);
             case Fetch fetch -> producer.produceCells(fetch, requester);
             case CopyReferenceTables copy -> producer.produceReferenceCopy(copy.toVersion(), requester);
+            case SiteRequest.FetchColumns fetch -> producer.produceColumns(fetch, requester);
+            case SiteRequest.GetColumnCosts(String table) -> producer.produceColumnCosts(table, requester);
             case GetStatistics _ -> producer.produceStatistics();
             case Cancel _ -> throw new IllegalArgumentException("A cancellation has no result");
         };
@@ -164,6 +167,8 @@ final class HubSession {
                 ledger.openTransfer(advance.toVersion(), hub, advance.queryIds());
             case Fetch fetch -> ledger.openTransfer(fetch.key().toVersion(), hub, fetch.queryIds());
             case CopyReferenceTables copy -> ledger.openTransfer(copy.toVersion(), hub, List.of());
+            case SiteRequest.FetchColumns fetch ->
+                ledger.openTransfer(fetch.request().version(), hub, fetch.queryIds());
             default -> ledger::addControlBytes;
         };
     }

@@ -20,6 +20,7 @@ import dev.carpool.transport.protocol.ChangeReport;
 import dev.carpool.transport.protocol.ChangeReport.TableReport;
 import dev.carpool.transport.protocol.LinkProtocol.ProjectionChanges;
 import dev.carpool.transport.protocol.LinkProtocol.ProjectionRequest;
+import dev.carpool.transport.protocol.SiteRequest;
 import dev.carpool.transport.protocol.SiteRequest.Advance;
 import dev.carpool.transport.protocol.SiteRequest.Fetch;
 import dev.carpool.transport.protocol.StatisticsCodec;
@@ -45,6 +46,7 @@ final class PayloadProducer {
     private final SiteScanner scanner;
     private final ScanQueue diffQueue;
     private final ScanQueue scanQueue;
+    private final ColumnProducer columns;
 
     /** The consumer of a payload. */
     interface Requester {
@@ -86,6 +88,7 @@ final class PayloadProducer {
         this.replica = new ReferenceReplica(catalog, database, pools.getChangeExecutor(), store::getOldestVersion);
         ScanQueue.Context context =
                 new ScanQueue.Context(database, new ReentrantReadWriteLock(), scanner, spool, System::nanoTime);
+        this.columns = new ColumnProducer(catalog, database, store, pools, spool);
         this.diffQueue = new ScanQueue(context, pools.getDiffExecutor(), 1);
         this.scanQueue = new ScanQueue(context, pools.getScanExecutor(), pools.getScanThreadCount());
     }
@@ -146,6 +149,16 @@ final class PayloadProducer {
                 key,
                 queue.submit(key, references, fetch.queryIds().size(), requester::isAbandoned)
                         .join());
+    }
+
+    Result produceColumns(SiteRequest.FetchColumns fetch, Requester requester) {
+        closeVersion(fetch.request().version());
+        return columns.produceColumns(fetch, requester);
+    }
+
+    Result produceColumnCosts(String table, Requester requester) {
+        return spoolBytes(callOn(pools.getTableExecutor(), () -> columns.getCosts(table, requester.getIncarnation()))
+                .encode());
     }
 
     SiteScanner getScanner() {

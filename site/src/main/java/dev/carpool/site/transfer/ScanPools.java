@@ -5,6 +5,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
  * The threads on which a site runs DuckDB. Change logs, cell diffs and full scans have separate pools, so that a long
@@ -15,6 +16,8 @@ final class ScanPools implements AutoCloseable {
     private final ThreadPoolExecutor changePool = createPool("changes", 1);
     private final ThreadPoolExecutor tablePool = createPool("tables", 1);
     private final ThreadPoolExecutor diffPool = createPool("diff", 1);
+    private final ThreadPoolExecutor columnPool = createPool("columns", 2);
+    private final ThreadPoolExecutor backgroundPool = createPool("background", 1);
     private final ThreadPoolExecutor scanPool;
 
     ScanPools(int scanThreadCount) {
@@ -45,13 +48,30 @@ final class ScanPools implements AutoCloseable {
         return scanPool;
     }
 
+    /** Returns the executor of the column transfers that queries await. A short one can overtake a long one. */
+    Executor getColumnExecutor() {
+        return columnPool;
+    }
+
+    /** Returns the executor of the other column transfers. */
+    Executor getBackgroundExecutor() {
+        return backgroundPool;
+    }
+
+    /** Returns whether any work runs for which a query may wait. */
+    boolean isServingQueries() {
+        return Stream.of(changePool, tablePool, diffPool, scanPool, columnPool)
+                .anyMatch(pool -> pool.getActiveCount() > 0);
+    }
+
     int getScanThreadCount() {
         return scanPool.getCorePoolSize();
     }
 
     @Override
     public void close() {
-        List.of(closePool, changePool, tablePool, diffPool, scanPool).forEach(ThreadPoolExecutor::shutdownNow);
+        List.of(closePool, changePool, tablePool, diffPool, scanPool, columnPool, backgroundPool)
+                .forEach(ThreadPoolExecutor::shutdownNow);
     }
 
     private static ThreadPoolExecutor createPool(String name, int threadCount) {

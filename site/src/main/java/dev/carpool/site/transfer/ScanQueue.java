@@ -10,7 +10,6 @@ import dev.carpool.site.transfer.Spool.Payload;
 import dev.carpool.storage.ConnectionInterrupter;
 import dev.carpool.storage.Database;
 import dev.carpool.transport.protocol.TransferKey;
-import dev.carpool.transport.protocol.WireWriter;
 import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -47,7 +46,7 @@ final class ScanQueue {
     private static final long HEAVY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     /** A hub that has lost its connection may repeat the request within this time. */
-    private static final Duration INTERRUPT_DELAY = Duration.ofSeconds(4);
+    static final Duration INTERRUPT_DELAY = Duration.ofSeconds(4);
 
     private final Database database;
     private final ReadWriteLock statementLock;
@@ -281,13 +280,7 @@ final class ScanQueue {
 
         @Override
         public void complete(Consumer<Consumer<byte[]>> producer) {
-            Payload written = spool.write(
-                    key,
-                    output -> producer.accept(chunk -> {
-                        WireWriter frame = new WireWriter();
-                        frame.writeBytes(chunk);
-                        output.accept(frame.toByteArray());
-                    }));
+            Payload written = spool.writeChunks(key, producer);
             long elapsedNanos = nanoClock.getAsLong() - startNanos;
             Metrics.timer("carpool.site.scan", "kind", getKey().isDiff() ? "diff" : "full")
                     .record(elapsedNanos, TimeUnit.NANOSECONDS);

@@ -5,6 +5,7 @@ import static dev.carpool.transport.protocol.SiteReply.SEGMENT_BYTES;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.Checksums;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.transport.protocol.WireWriter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -89,6 +90,17 @@ final class Spool {
             deleteFile(getPath(writer.attemptId));
             throw e;
         }
+    }
+
+    /** Like {@link #write}, with each of the producer's arrays preceded by its length. */
+    Payload writeChunks(Object key, Consumer<Consumer<byte[]>> producer) {
+        return write(
+                key,
+                output -> producer.accept(chunk -> {
+                    WireWriter frame = new WireWriter();
+                    frame.writeBytes(chunk);
+                    output.accept(frame.toByteArray());
+                }));
     }
 
     /** Makes a small payload readable by its attempt id, from memory or, past the memory budget, from disk. */

@@ -33,6 +33,16 @@ public sealed interface ColumnVector {
             return values[row];
         }
 
+        /** Returns the array itself, which the caller must not modify. */
+        public long[] getValues() {
+            return values;
+        }
+
+        /** Returns the set itself, which the caller must not modify. */
+        public BitSet getNulls() {
+            return nulls;
+        }
+
         /** Returns the first null row at or after {@code row}, or -1. */
         public int findNextNull(int row) {
             return nulls.nextSetBit(row);
@@ -65,7 +75,7 @@ public sealed interface ColumnVector {
 
     /** Text, and the text form of values that do not fit 64 bits. */
     final class Texts implements ColumnVector {
-        private final List<@Nullable String> values;
+        final List<@Nullable String> values;
 
         public Texts(List<@Nullable String> values) {
             this.values = values;

@@ -55,6 +55,14 @@ final class DefinitionCodec {
         return definitions.read(input);
     }
 
+    InternTable<String> getStrings() {
+        return strings;
+    }
+
+    InternTable<List<String>> getStringLists() {
+        return stringLists;
+    }
+
     /** Writes column names by table name. */
     void writeColumnMap(WireWriter output, Map<String, List<String>> columns) {
         columnMaps.write(output, columns);

@@ -10,7 +10,7 @@ import java.util.List;
 
 /** The calls on the connection that a site dials to a hub. docs/transfers.md describes the protocol. */
 public final class LinkProtocol {
-    public static final int VERSION = 3;
+    public static final int VERSION = 4;
 
     /** A hub refuses further requests to a site that has this many unanswered ones. */
     public static final int MAX_PENDING_REQUESTS = 20_000;

@@ -19,7 +19,9 @@ public final class RequestCodec {
     private static final int FETCH = 1;
     private static final int COPY_REFERENCE_TABLES = 2;
     private static final int GET_STATISTICS = 3;
-    private static final int CANCEL = 4;
+    private static final int FETCH_COLUMNS = 4;
+    private static final int GET_COLUMN_COSTS = 5;
+    private static final int CANCEL = 6;
     private static final int CAPACITY = 1024;
 
     private final DefinitionCodec definitions = new DefinitionCodec();
@@ -68,6 +70,19 @@ public final class RequestCodec {
                 output.writeUnsigned(COPY_REFERENCE_TABLES);
                 versions.write(output, toVersion);
             }
+            case SiteRequest.FetchColumns(ColumnRequest columns, List<Long> queryIds) -> {
+                output.writeUnsigned(FETCH_COLUMNS);
+                definitions.getStrings().write(output, columns.table());
+                versions.write(output, columns.version());
+                definitions.getStringLists().write(output, columns.givenColumns());
+                definitions.getStringLists().write(output, columns.addedColumns());
+                output.writeList(columns.ranges(), dateRanges::write);
+                writeQueryIds(output, queryIds);
+            }
+            case SiteRequest.GetColumnCosts(String table) -> {
+                output.writeUnsigned(GET_COLUMN_COSTS);
+                definitions.getStrings().write(output, table);
+            }
             case GetStatistics _ -> output.writeUnsigned(GET_STATISTICS);
             case Cancel(long requestId) -> {
                 output.writeUnsigned(CANCEL);
@@ -93,6 +108,17 @@ public final class RequestCodec {
                 yield new Fetch(key, readQueryIds(input));
             }
             case COPY_REFERENCE_TABLES -> new CopyReferenceTables(versions.read(input));
+            case FETCH_COLUMNS ->
+                new SiteRequest.FetchColumns(
+                        new ColumnRequest(
+                                definitions.getStrings().read(input),
+                                versions.read(input),
+                                definitions.getStringLists().read(input),
+                                definitions.getStringLists().read(input),
+                                input.readList(dateRanges::read)),
+                        readQueryIds(input));
+            case GET_COLUMN_COSTS ->
+                new SiteRequest.GetColumnCosts(definitions.getStrings().read(input));
             case GET_STATISTICS -> new GetStatistics();
             default -> new Cancel(input.readUnsigned());
         };

@@ -30,6 +30,12 @@ public sealed interface SiteRequest {
     /** The payload is the length-prefixed chunks of an aggregate. */
     record Fetch(TransferKey key, List<Long> queryIds) implements SiteRequest {}
 
+    /** The payload is the length-prefixed chunks of a column transfer. Without query ids it runs in the background. */
+    record FetchColumns(ColumnRequest request, List<Long> queryIds) implements SiteRequest {}
+
+    /** The payload is an encoded {@link ColumnCosts}. */
+    record GetColumnCosts(String table) implements SiteRequest {}
+
     /** The payload is encoded by {@link StatisticsCodec}. */
     record GetStatistics() implements SiteRequest {}
 

@@ -69,6 +69,10 @@ public final class WireReader {
         return Arrays.copyOfRange(input, position - length, position);
     }
 
+    public byte[] readRemainingBytes() {
+        return readRawBytes(input.length - position);
+    }
+
     public String readString() {
         return new String(readBytes(), UTF_8);
     }

@@ -1,0 +1,59 @@
+package dev.carpool.transport.codec.multiset;
+
+import dev.carpool.transport.codec.ColumnVector;
+import java.util.BitSet;
+import java.util.List;
+
+/** A 64-bit hash of rows that does not depend on their order: the sum of a hash of each row. */
+final class MultisetDigest {
+    private static final long NULL_HASH = 0x6A09E667F3BCC909L;
+
+    private final long[] rowHashes;
+
+    MultisetDigest(int rowCount) {
+        rowHashes = new long[rowCount];
+    }
+
+    /** Appends columns to the rows, and returns the digest of all columns so far. */
+    long addColumns(List<ColumnVector> columns) {
+        for (ColumnVector column : columns) {
+            switch (column) {
+                case ColumnVector.Longs longs -> addNumbers(longs.getValues(), longs.getNulls());
+                case ColumnVector.Texts texts -> addTexts(texts);
+            }
+        }
+        long digest = rowHashes.length;
+        for (long hash : rowHashes) {
+            digest += hash;
+        }
+        return digest;
+    }
+
+    private void addNumbers(long[] values, BitSet nulls) {
+        for (int row = nulls.nextSetBit(0); row >= 0; row = nulls.nextSetBit(row + 1)) {
+            rowHashes[row] = mix(rowHashes[row], NULL_HASH);
+        }
+        for (int row = 0; row < values.length; row++) {
+            rowHashes[row] = mix(rowHashes[row], values[row]);
+        }
+    }
+
+    private void addTexts(ColumnVector.Texts texts) {
+        for (int row = 0; row < rowHashes.length; row++) {
+            String text = texts.get(row);
+            long hash = text == null ? NULL_HASH : text.length();
+            for (int index = 0; text != null && index < text.length(); index++) {
+                hash = mix(hash, text.charAt(index));
+            }
+            rowHashes[row] = mix(rowHashes[row], hash);
+        }
+    }
+
+    /** One step of SplitMix64. */
+    private static long mix(long hash, long value) {
+        long mixed = (hash ^ value) + 0x9E3779B97F4A7C15L;
+        mixed = (mixed ^ (mixed >>> 30)) * 0xBF58476D1CE4E5B9L;
+        mixed = (mixed ^ (mixed >>> 27)) * 0x94D049BB133111EBL;
+        return mixed ^ (mixed >>> 31);
+    }
+}
