@@ -3,6 +3,7 @@ package dev.carpool.cli;
 import dev.carpool.cli.cluster.ClusterDirectory;
 import dev.carpool.cli.cluster.ClusterSpec;
 import dev.carpool.cli.cluster.ClusterUpdate;
+import dev.carpool.cli.cluster.ClusterUsers;
 import dev.carpool.cli.cluster.LocalCluster;
 import dev.carpool.cli.cluster.LocalClusterOptions;
 import dev.carpool.cli.cluster.LocalMembership;
@@ -10,6 +11,7 @@ import dev.carpool.cli.wan.LinkProfile;
 import dev.carpool.core.config.Role;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +20,10 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The commands that create, start and stop clusters. */
-@Command(name = "cluster", description = "Creates, starts and stops a cluster.")
+@Command(
+        name = "cluster",
+        description = "Creates, starts and stops a cluster.",
+        subcommands = {UserCommands.SetUser.class, UserCommands.RemoveUser.class, UserCommands.RotateSecrets.class})
 final class ClusterCommand {
     @Command(
             name = "up",
@@ -126,7 +131,10 @@ final class ClusterCommand {
         difference
                 .removed()
                 .forEach(name -> System.out.printf("Removed %s. Stop it once it is not listed as pending.%n", name));
-        List<String> pending = update.describePending();
+        List<String> pending = new ArrayList<>(update.describePending());
+        new ClusterUsers(new ClusterDirectory(directory))
+                .awaitNodes()
+                .forEach(name -> pending.add(name + " has not confirmed the users"));
         pending.forEach(line -> System.out.println("Pending: " + line));
         System.out.println(
                 pending.isEmpty()
@@ -152,6 +160,8 @@ final class ClusterCommand {
             @Option(names = "--topology", required = true, paramLabel = "FILE") Path topologyFile)
             throws IOException {
         new ClusterDirectory(directory).write(ClusterSpec.read(topologyFile));
-        System.out.println("Copy each directory under " + directory.resolve("nodes") + " to its machine.");
+        System.out.println(
+                "Copy each directory under " + directory.resolve("nodes")
+                        + " to its machine. If the cluster has run before, also run cluster apply, which changes its nodes and users.");
     }
 }

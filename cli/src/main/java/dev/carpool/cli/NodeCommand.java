@@ -10,6 +10,7 @@ import dev.carpool.hub.HubNode;
 import dev.carpool.site.SiteNode;
 import dev.carpool.transport.http.HttpServer;
 import dev.carpool.transport.http.Routes;
+import dev.carpool.transport.security.LiveUsers;
 import dev.carpool.transport.security.TlsContexts;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
@@ -84,6 +85,6 @@ final class NodeCommand implements Callable<Integer> {
     private static Runnable startFailureServer(NodeConfig config, String reason) {
         String message = "%s stopped after a disk error, and restarts once its data directory has %d MiB free: %s"
                 .formatted(config.name(), MIN_FREE_MIB, reason);
-        return HttpServer.start(config, Routes.createUnavailable(message))::close;
+        return HttpServer.start(config, new LiveUsers(config), Routes.createUnavailable(message))::close;
     }
 }

@@ -1,5 +1,6 @@
 package dev.carpool.coordinator;
 
+import dev.carpool.coordinator.access.UserService;
 import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.coordinator.membership.MembershipService;
 import dev.carpool.coordinator.query.QueryService;
@@ -14,6 +15,7 @@ import dev.carpool.protocol.HubCaller;
 import dev.carpool.protocol.HubConnections;
 import dev.carpool.transport.http.HttpServer;
 import dev.carpool.transport.http.Routes;
+import dev.carpool.transport.security.LiveUsers;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -45,6 +47,7 @@ public final class CoordinatorNode implements Node {
             CoordinatorPeers peers,
             QueryLog log,
             MembershipService membership,
+            UserService users,
             QueryService queries) {}
 
     /** The client-facing layer, which depends on this module. */
@@ -135,8 +138,9 @@ public final class CoordinatorNode implements Node {
 
         failureCheck = log::findFailure;
         routes.addHealth(log::findUnavailableReason);
-        addComponent(clientProtocols.start(new Services(config, peers, log, membership, service), routes));
-        addComponent(HttpServer.start(config, routes));
+        UserService users = addComponent(new UserService(new LiveUsers(config), topology, log, peers, hubs));
+        addComponent(clientProtocols.start(new Services(config, peers, log, membership, users, service), routes));
+        addComponent(HttpServer.start(config, users.getLiveUsers(), routes));
     }
 
     private <T extends AutoCloseable> T addComponent(T component) {

@@ -5,6 +5,7 @@ import dev.carpool.gateway.http.ConsoleRoutes;
 import dev.carpool.gateway.http.MembershipRoutes;
 import dev.carpool.gateway.http.QueryRoutes;
 import dev.carpool.gateway.http.StatusRoutes;
+import dev.carpool.gateway.http.UserRoutes;
 import dev.carpool.gateway.postgres.PostgresServer;
 import dev.carpool.transport.http.Routes;
 
@@ -21,7 +22,8 @@ public final class Gateway {
                         services.log(),
                         services.queries().getReports())
                 .addTo(routes);
+        new UserRoutes(services.users()).addTo(routes);
         ConsoleRoutes.addTo(routes);
-        return PostgresServer.start(services.config(), services.queries(), services.peers());
+        return PostgresServer.start(services);
     }
 }

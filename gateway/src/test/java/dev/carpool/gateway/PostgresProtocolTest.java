@@ -170,15 +170,59 @@ class PostgresProtocolTest {
         assertThat(queryText("SHOW carpool.snapshot_version")).isEqualTo(version);
 
         cluster.scheduler.stalenessMs = 61_000;
-        statement.execute("SET client_min_messages = error");
+        assertThatThrownBy(() -> statement.execute("SELECT sum(price) FROM items"))
+                .hasMessageContainingAll("age 61000 ms", "lagging sites [7]", "SET carpool.on_stale = 'warning'");
+        statement.execute("SET carpool.on_stale = 'warning'; SET client_min_messages = error");
         statement.execute("SELECT 1");
         assertThat(statement.getWarnings().getSQLState()).isEqualTo("01000");
         assertThat(statement.getWarnings().getMessage()).contains("age 61000 ms", "lagging sites [7]");
-
-        statement.execute("SET carpool.on_stale = 'error'");
-        assertSqlState("72000", () -> statement.execute("SELECT 1"));
         statement.execute("DISCARD ALL");
-        assertThat(queryText("SELECT 1")).isEqualTo("1");
+        assertSqlState("72000", () -> statement.execute("SELECT 1"));
+    }
+
+    @Test
+    void staleAnswerIsReturnedOnlyIfItShowsItsSnapshot() throws SQLException {
+        cluster.scheduler.stalenessMs = 61_000;
+        for (String sql : List.of(
+                "SELECT sum(price), snapshot_version() FROM items",
+                "SELECT * FROM (SELECT id, snapshot_time() AS t FROM items) q ORDER BY id LIMIT 1",
+                "SELECT max(snapshot_time()), count(*) FROM items",
+                "SELECT now() - snapshot_time(), count(*) FROM items GROUP BY 1",
+                "SELECT (SELECT snapshot_time()), id FROM items UNION SELECT snapshot_time(), 0")) {
+            statement.execute(sql);
+            assertThat(statement.getWarnings().getSQLState()).as(sql).isEqualTo("01000");
+        }
+        for (String sql : List.of(
+                "SELECT sum(price) FROM items WHERE id < snapshot_version()",
+                "SELECT sum(CASE WHEN id < snapshot_version() THEN price END) FROM items",
+                "SELECT id FROM (SELECT id, snapshot_time() FROM items) q",
+                "SELECT 'snapshot_time()' AS snapshot_version FROM items")) {
+            assertSqlState("72000", () -> statement.execute(sql));
+        }
+    }
+
+    @Test
+    void connectionOptionAcceptsStaleAnswers() throws SQLException {
+        cluster.scheduler.stalenessMs = 61_000;
+        try (Connection lenient = cluster.connect(1, "options=-c%20carpool.on_stale=warning")) {
+            statement = lenient.createStatement();
+            statement.execute("DISCARD ALL");
+            assertThat(queryText("SELECT count(*) FROM items")).isEqualTo("250");
+        }
+    }
+
+    @Test
+    void minVersionAboveThePinnedSnapshotIsAnError() throws SQLException {
+        statement.execute("BEGIN ISOLATION LEVEL REPEATABLE READ");
+        long pinnedVersion = Long.parseLong(queryText("SELECT snapshot_version()"));
+        statement.execute("SET carpool.min_version = " + pinnedVersion);
+        assertThat(queryText("SELECT snapshot_version()")).isEqualTo(Long.toString(pinnedVersion));
+
+        String setHigherVersion = "SET carpool.min_version = " + (pinnedVersion + 1_000_000);
+        statement.execute(setHigherVersion);
+        assertSqlState("40001", () -> statement.execute("SELECT count(*) FROM items"));
+        statement.execute("ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ; " + setHigherVersion);
+        assertThat(queryText("SELECT snapshot_version()")).isEqualTo(Long.toString(pinnedVersion + 1_000_000));
     }
 
     @Test

@@ -11,6 +11,7 @@ import dev.carpool.hub.execute.HubExecutor;
 import dev.carpool.hub.execute.ObservedSiteGateway;
 import dev.carpool.hub.link.ReferenceStore;
 import dev.carpool.hub.link.SiteLinks;
+import dev.carpool.hub.link.UserRelay;
 import dev.carpool.hub.store.HubAggregateStore;
 import dev.carpool.protocol.HubConnections;
 import dev.carpool.sql.function.PostgresFunctions;
@@ -20,6 +21,7 @@ import dev.carpool.transport.http.Routes;
 import dev.carpool.transport.rpc.RpcHandlers;
 import dev.carpool.transport.rpc.RpcOptions;
 import dev.carpool.transport.rpc.RpcServer;
+import dev.carpool.transport.security.LiveUsers;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -108,9 +110,11 @@ public final class HubNode implements Node {
                 peers));
         executor.registerMethods(handlers);
         failureChecks.add(executor::findStorageFailure);
+        LiveUsers users = new LiveUsers(config);
+        UserRelay.register(handlers, topology, users);
         addComponent(RpcServer.start(config.listenHost(), address.rpcPort(), RpcOptions.of(config), handlers));
         links.prefetchReferences();
-        addComponent(HttpServer.start(config, routes.addHealth(links::findUnreadyReason)));
+        addComponent(HttpServer.start(config, users, routes.addHealth(links::findUnreadyReason)));
     }
 
     /** A database holds only what a hub can obtain again, so it is in memory and spills to the data directory. */

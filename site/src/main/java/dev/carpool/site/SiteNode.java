@@ -121,7 +121,7 @@ public final class SiteNode implements Node {
                 && !config.topology().hubs().isEmpty()) {
             links.awaitFirstHandshake(HANDSHAKE_WAIT);
         }
-        httpPort = register(HttpServer.start(config, routes)).getPort();
+        httpPort = register(HttpServer.start(config, links.getUsers(), routes)).getPort();
     }
 
     /** A restart does not repair a corrupt block, and the site can still serve the others. */

@@ -79,7 +79,8 @@ public final class SqlCompiler {
     /** Returns the result columns and parameter types. The context may omit parameters, or their values. */
     public QueryDescription describe(String sql, QueryContext context) {
         BoundQuery bound = new Binder(catalog).describe(sql, context);
-        return new QueryDescription(bound.columns(), bound.parameterTypes());
+        return new QueryDescription(
+                bound.columns(), bound.parameterTypes(), SnapshotColumns.isAnySelected(bound.root()));
     }
 
     private static CacheKey createKey(String sql, QueryContext context, boolean dependsOnTime) {

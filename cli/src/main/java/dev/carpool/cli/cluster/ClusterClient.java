@@ -8,7 +8,9 @@ import dev.carpool.core.Json;
 import dev.carpool.core.config.Role;
 import dev.carpool.core.config.SiteLink;
 import dev.carpool.core.config.Topology;
+import dev.carpool.core.config.User;
 import dev.carpool.gateway.http.MembershipRoutes;
+import dev.carpool.gateway.http.UserRoutes;
 import dev.carpool.transport.security.TlsContexts;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -18,6 +20,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -93,6 +96,18 @@ final class ClusterClient implements AutoCloseable {
                 "/v1/membership",
                 HttpRequest.newBuilder().PUT(HttpRequest.BodyPublishers.ofByteArray(body)),
                 MembershipStatus.class);
+    }
+
+    UserRoutes.Status getUsers() throws IOException, InterruptedException {
+        return callCoordinator("/v1/users", HttpRequest.newBuilder(), UserRoutes.Status.class);
+    }
+
+    void replaceUsers(List<User> users) throws IOException, InterruptedException {
+        byte[] body = Json.MAPPER.writeValueAsBytes(new UserRoutes.Change(users));
+        callCoordinator(
+                "/v1/users",
+                HttpRequest.newBuilder().PUT(HttpRequest.BodyPublishers.ofByteArray(body)),
+                UserRoutes.Status.class);
     }
 
     @Override

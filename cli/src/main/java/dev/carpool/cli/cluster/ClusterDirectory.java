@@ -71,6 +71,20 @@ public final class ClusterDirectory {
         }
     }
 
+    void checkLocal() {
+        ClusterSpec.require(
+                Files.exists(getSpecFile()),
+                directory + " holds no cluster from cluster up; use cluster apply for a topology file");
+    }
+
+    /** Excludes the other commands that change nodes or users, until the channel is closed. */
+    FileChannel lockMembership() throws IOException {
+        FileChannel channel =
+                FileChannel.open(resolve("membership.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        var _ = channel.lock();
+        return channel;
+    }
+
     /** Checks the schema and the settings. */
     static Catalog parseCatalog(ClusterSpec spec) throws IOException {
         Settings settings = new Settings(spec.settings());
@@ -147,7 +161,7 @@ public final class ClusterDirectory {
         NodeWriter(Catalog catalog, Settings settings, UserFile userFile) {
             this.catalog = catalog;
             this.settings = settings;
-            users = userFile.users().stream().map(UserFile.Entry::verifiers).toList();
+            users = userFile.listVerifiers();
             operator = userFile.users().getFirst();
         }
 

@@ -23,6 +23,11 @@ public record ClusterFile(String token, @Nullable Path caFile, List<Node> nodes)
             Path dataDirectory,
             String httpUrl,
             @Nullable String postgresUrl) {
+        Node withPassword(String password) {
+            String url = postgresUrl == null ? null : postgresUrl.replaceFirst(":[^:@]*@", ":" + password + "@");
+            return new Node(name, role, siteId, pid, dataDirectory, httpUrl, url);
+        }
+
         Node withPid(long newPid) {
             return new Node(name, role, siteId, newPid, dataDirectory, httpUrl, postgresUrl);
         }
@@ -41,6 +46,13 @@ public record ClusterFile(String token, @Nullable Path caFile, List<Node> nodes)
                                 .map(node::withPid)
                                 .orElse(node))
                         .toList());
+    }
+
+    ClusterFile withSecrets(String newToken, String password) {
+        return new ClusterFile(
+                newToken,
+                caFile,
+                nodes.stream().map(node -> node.withPassword(password)).toList());
     }
 
     public Node getNode(String name) {

@@ -4,6 +4,7 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.config.Role;
 import dev.carpool.core.config.User.UserRole;
+import dev.carpool.gateway.session.Session;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -12,6 +13,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,9 +86,17 @@ public record ClusterSpec(
         }
     }
 
-    /** A user besides the operator. siteId is the site that a source writes to. */
-    public record Account(String name, String role, int siteId) {
+    /**
+     * A user besides the operator.
+     *
+     * @param siteId the site that a source writes to
+     * @param settings the defaults of the user's PostgreSQL sessions
+     */
+    public record Account(String name, String role, int siteId, Map<String, String> settings) {
         public Account {
+            settings = Objects.requireNonNullElse(settings, Map.<String, String>of()).entrySet().stream()
+                    .collect(Collectors.toMap(entry -> entry.getKey().toLowerCase(Locale.ROOT), Map.Entry::getValue));
+            Session.checkSettings(settings);
             require(
                     name != null && name.matches("[\\w.-]+"),
                     "user name=" + name + " has characters other than letters, digits and _.-");
@@ -112,6 +122,10 @@ public record ClusterSpec(
     ClusterSpec withNodes(List<Machine> newCoordinators, List<Machine> newHubs, List<Site> newSites) {
         return new ClusterSpec(
                 schema, referenceTables, newCoordinators, newHubs, newSites, users, settings, backboneMbit);
+    }
+
+    ClusterSpec withUsers(List<Account> newUsers) {
+        return new ClusterSpec(schema, referenceTables, coordinators, hubs, sites, newUsers, settings, backboneMbit);
     }
 
     static String getDefaultName(Role role, int number) {

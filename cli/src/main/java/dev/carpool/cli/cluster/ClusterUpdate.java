@@ -43,6 +43,7 @@ public final class ClusterUpdate {
                 }
             }
             directory.write(spec, topology, (_, hubHost) -> hubHost);
+            new ClusterUsers(directory).publishUsers();
             return new Difference(subtract(topology, current.topology()), subtract(current.topology(), topology));
         }
     }

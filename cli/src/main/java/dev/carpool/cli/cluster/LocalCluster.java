@@ -105,6 +105,7 @@ public final class LocalCluster {
                     progress,
                     STALL_ADVICE);
         }
+        new ClusterUsers(directory).publishUsers();
     }
 
     /** Returns when the nodes are healthy. If one exits, it stops those that it started and throws CANNOT_CONNECT_NOW. */

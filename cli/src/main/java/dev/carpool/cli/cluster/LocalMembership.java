@@ -11,7 +11,6 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -172,13 +171,8 @@ public final class LocalMembership {
     }
 
     private FileChannel lockMembership() throws IOException {
-        ClusterSpec.require(
-                Files.exists(directory.getSpecFile()),
-                directory.resolve("") + " holds no cluster from cluster up; use cluster apply for a topology file");
-        FileChannel channel = FileChannel.open(
-                directory.resolve("membership.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-        var _ = channel.lock();
-        return channel;
+        directory.checkLocal();
+        return directory.lockMembership();
     }
 
     private int reservePorts(int portCount) throws IOException {

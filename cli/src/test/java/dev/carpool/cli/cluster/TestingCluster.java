@@ -27,12 +27,14 @@ import org.jspecify.annotations.Nullable;
 final class TestingCluster implements AutoCloseable {
     final LocalCluster cluster;
     final LocalMembership membership;
+    final ClusterDirectory clusterDirectory;
 
     private final Path directory;
     private final HttpClient client = HttpClient.newHttpClient();
 
     TestingCluster(Path directory) {
         this.directory = directory;
+        clusterDirectory = new ClusterDirectory(directory.resolve("a cluster"));
         cluster = new LocalCluster(directory.resolve("a cluster"), _ -> {});
         membership = new LocalMembership(directory.resolve("a cluster"), _ -> {});
     }

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.Topology;
+import dev.carpool.core.config.User;
 import java.util.List;
 
 /** A change to the {@link QueryTable}. Every command is idempotent, so an unknown outcome is retried. */
@@ -13,6 +14,7 @@ import java.util.List;
     @JsonSubTypes.Type(Command.Submit.class),
     @JsonSubTypes.Type(Command.Finish.class),
     @JsonSubTypes.Type(Command.Cancel.class),
+    @JsonSubTypes.Type(Command.ChangeUsers.class),
     @JsonSubTypes.Type(Command.Expire.class),
     @JsonSubTypes.Type(Command.ChangeMembership.class),
     @JsonSubTypes.Type(Command.Barrier.class)
@@ -41,6 +43,9 @@ public sealed interface Command {
 
     /** Cancels a query that has no outcome yet. */
     record Cancel(long queryId, long cancelledAtMs) implements Command {}
+
+    /** Replaces the users if they are at expectedVersion. The new version is at least minVersion. */
+    record ChangeUsers(long expectedVersion, long minVersion, List<User> users) implements Command {}
 
     /** Removes the oldest finished queries, until expiredCount have been removed since the log began. */
     record Expire(long expiredCount) implements Command {}

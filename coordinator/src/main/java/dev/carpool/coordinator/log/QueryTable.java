@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -23,6 +24,7 @@ public final class QueryTable {
     private final Map<UserKey, Long> queryIdsByKey = new HashMap<>();
     private final Map<String, Integer> activeSlotsByUser = new HashMap<>();
     private long nextQueryId = 1;
+    private UserState users = UserState.INITIAL;
     private long expiredCount;
     private long latestAnsweredVersion;
     private @Nullable Membership membership;
@@ -36,6 +38,7 @@ public final class QueryTable {
             List<Active> active,
             List<Finished> finished,
             long latestAnsweredVersion,
+            @Nullable UserState users,
             @Nullable Membership membership) {}
 
     /** Applies a command that committed in the given term, and returns the record that it created, if any. */
@@ -43,6 +46,7 @@ public final class QueryTable {
         return switch (command) {
             case Command.Submit(Submission submission) ->
                 findQueryId(submission.userName(), submission.idempotencyKey()).isPresent()
+                                || !users.permits(submission)
                         ? Optional.empty()
                         : Optional.of(addActive(new Active(nextQueryId++, submission)));
             case Command.Finish finish ->
@@ -50,6 +54,10 @@ public final class QueryTable {
                         ? finishQuery(finish.queryId(), finish.outcome())
                         : Optional.empty();
             case Command.Cancel cancel -> finishQuery(cancel.queryId(), new Outcome.Cancelled(cancel.cancelledAtMs()));
+            case Command.ChangeUsers change -> {
+                users = users.apply(change, nextQueryId);
+                yield Optional.empty();
+            }
             case Command.Expire expire -> {
                 expireQueries(expire.expiredCount());
                 yield Optional.empty();
@@ -94,6 +102,10 @@ public final class QueryTable {
         return new HashMap<>(activeSlotsByUser);
     }
 
+    public synchronized UserState getUsers() {
+        return users;
+    }
+
     public synchronized int getActiveCount() {
         return activeQueries.size();
     }
@@ -115,6 +127,7 @@ public final class QueryTable {
                 List.copyOf(activeQueries.values()),
                 List.copyOf(finishedQueries.values()),
                 latestAnsweredVersion,
+                users,
                 membership);
     }
 
@@ -124,6 +137,7 @@ public final class QueryTable {
         queryIdsByKey.clear();
         activeSlotsByUser.clear();
         nextQueryId = snapshot.nextQueryId();
+        users = Objects.requireNonNullElse(snapshot.users(), UserState.INITIAL);
         expiredCount = snapshot.expiredCount();
         latestAnsweredVersion = snapshot.latestAnsweredVersion();
         membership = snapshot.membership();

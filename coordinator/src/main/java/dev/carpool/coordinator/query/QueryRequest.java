@@ -29,6 +29,12 @@ public record QueryRequest(
         }
         checkRange("timeout_ms", timeoutMs, 1, MAX_TIMEOUT_MS);
         checkRange("min_version", minVersion, 0, Long.MAX_VALUE);
+        if (pinnedVersion != 0 && pinnedVersion < minVersion) {
+            throw new CarpoolException(
+                    ErrorCode.SERIALIZATION_FAILURE,
+                    "the transaction reads snapshot version %d, which is below carpool.min_version=%d; start a new transaction"
+                            .formatted(pinnedVersion, minVersion));
+        }
     }
 
     /** Throws PROGRAM_LIMIT_EXCEEDED if sql has more than MAX_SQL_LENGTH characters. */

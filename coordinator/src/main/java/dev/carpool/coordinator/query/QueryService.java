@@ -142,7 +142,9 @@ public final class QueryService implements AutoCloseable {
         ExplainPrefix prefix = ExplainPrefix.parse(sql);
         QueryDescription description = join(compiler.describe(prefix.query(), context));
         return new QueryDescription(
-                ExplainPrefix.getResultColumns(prefix.mode(), description.columns()), description.parameterTypes());
+                ExplainPrefix.getResultColumns(prefix.mode(), description.columns()),
+                description.parameterTypes(),
+                description.selectsSnapshot());
     }
 
     /**
@@ -257,8 +259,12 @@ public final class QueryService implements AutoCloseable {
         Metrics.counter("carpool.queries.admitted").increment();
         return log.getTable()
                 .findQueryId(user.name(), key)
-                .orElseThrow(() -> new CarpoolException(
-                        ErrorCode.CANNOT_CONNECT_NOW, "The query with this idempotency_key has just expired"));
+                .orElseThrow(() -> log.getTable().getUsers().permits(submission)
+                        ? new CarpoolException(
+                                ErrorCode.CANNOT_CONNECT_NOW, "The query with this idempotency_key has just expired")
+                        : new CarpoolException(
+                                ErrorCode.INSUFFICIENT_PRIVILEGE,
+                                "User %s has just been removed or changed".formatted(user.name())));
     }
 
     private void reserveSlots(Submission submission) {
@@ -276,8 +282,9 @@ public final class QueryService implements AutoCloseable {
 
     private QueryRecord getQuery(User user, long queryId) {
         checkQueryPrivilege(user);
-        Predicate<QueryRecord> isVisible =
-                query -> user.role() == UserRole.OPERATOR || query.getUserName().equals(user.name());
+        Predicate<QueryRecord> isVisible = query -> user.role() == UserRole.OPERATOR
+                || (query.getUserName().equals(user.name())
+                        && log.getTable().getUsers().isOwner(user.name(), queryId));
         if (!log.hasCaughtUp() || log.getTable().findQuery(queryId).isEmpty()) {
             synchronizeWithLeader();
         }

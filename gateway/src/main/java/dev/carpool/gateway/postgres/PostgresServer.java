@@ -1,14 +1,13 @@
 package dev.carpool.gateway.postgres;
 
-import dev.carpool.coordinator.CoordinatorPeers;
+import dev.carpool.coordinator.CoordinatorNode;
 import dev.carpool.coordinator.query.QueryService;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.config.NodeConfig;
-import dev.carpool.core.config.User;
 import dev.carpool.gateway.catalog.CatalogDatabase;
 import dev.carpool.gateway.session.Session;
-import dev.carpool.transport.security.Authenticator;
+import dev.carpool.transport.security.LiveUsers;
 import dev.carpool.transport.security.TlsContexts;
 import io.netty.handler.ssl.JdkSslContext;
 import java.io.IOException;
@@ -38,16 +37,19 @@ public final class PostgresServer implements AutoCloseable {
     private final QueryService service;
     private final CatalogDatabase catalog;
     private final CancelRouter cancelRouter;
-    private final Authenticator authenticator;
+    private final LiveUsers users;
+    private final OpenLogins logins;
     private final SSLSocketFactory tlsFactory;
     private final long maxConnectionCount;
     private final ServerSocket listener;
 
-    private PostgresServer(NodeConfig config, QueryService service, CoordinatorPeers peers) throws IOException {
-        this.service = service;
+    private PostgresServer(CoordinatorNode.Services services) throws IOException {
+        NodeConfig config = services.config();
+        service = services.queries();
         catalog = new CatalogDatabase(config.catalog());
-        cancelRouter = new CancelRouter(peers);
-        authenticator = new Authenticator(config.users());
+        cancelRouter = new CancelRouter(services.peers());
+        users = services.users().getLiveUsers();
+        logins = new OpenLogins(users);
         tlsFactory = ((JdkSslContext) TlsContexts.createServerContext(config.tls()))
                 .context()
                 .getSocketFactory();
@@ -56,9 +58,10 @@ public final class PostgresServer implements AutoCloseable {
         listener.bind(new InetSocketAddress(config.listenHost(), config.postgresPort()), 4096);
     }
 
-    public static PostgresServer start(NodeConfig config, QueryService service, CoordinatorPeers peers) {
+    public static PostgresServer start(CoordinatorNode.Services services) {
+        NodeConfig config = services.config();
         try {
-            PostgresServer server = new PostgresServer(config, service, peers);
+            PostgresServer server = new PostgresServer(services);
             Thread.ofVirtual().name("postgres-listener").start(server::acceptConnections);
             return server;
         } catch (IOException e) {
@@ -106,7 +109,7 @@ public final class PostgresServer implements AutoCloseable {
             socket.setSoTimeout(HANDSHAKE_TIMEOUT_MS);
             MessageStream stream = new MessageStream(socket);
             try {
-                negotiateStartup(stream);
+                negotiateStartup(socket, stream);
             } catch (CarpoolException e) {
                 stream.write(BackendMessage.createError(e, true));
                 stream.flush();
@@ -115,10 +118,11 @@ public final class PostgresServer implements AutoCloseable {
             LOG.debug("A PostgreSQL connection ended: {}", e.toString());
         } finally {
             sockets.remove(socket);
+            logins.removeLogin(socket);
         }
     }
 
-    private void negotiateStartup(MessageStream stream) throws IOException {
+    private void negotiateStartup(Socket socket, MessageStream stream) throws IOException {
         FrontendMessage message = stream.readStartupMessage();
         int code = message.readInt();
         if (code == GSS_REQUEST) {
@@ -150,10 +154,10 @@ public final class PostgresServer implements AutoCloseable {
             parameters.extensions().forEach(negotiation::addString);
             stream.write(negotiation);
         }
-        serveSession(stream, parameters);
+        serveSession(socket, stream, parameters);
     }
 
-    private void serveSession(MessageStream stream, StartupParameters parameters) throws IOException {
+    private void serveSession(Socket socket, MessageStream stream, StartupParameters parameters) throws IOException {
         if (!stream.isEncrypted() && !listener.getInetAddress().isLoopbackAddress()) {
             throw new CarpoolException(
                     ErrorCode.INVALID_AUTHORIZATION_SPECIFICATION,
@@ -163,18 +167,22 @@ public final class PostgresServer implements AutoCloseable {
             throw new CarpoolException(
                     ErrorCode.TOO_MANY_CONNECTIONS, "too many clients: postgres.max_connections=" + maxConnectionCount);
         }
-        User user = ScramExchange.authenticate(stream, authenticator, parameters.userName());
+        ScramExchange.Login login = ScramExchange.authenticate(stream, users.getAuthenticator(), parameters.userName());
+        logins.addLogin(socket, login);
         stream.write(new BackendMessage('R').addInt(0));
         CancelRouter.Key key = cancelRouter.createKey();
         Session session = new Session(
                 service,
                 catalog,
-                new Session.Client(user, key.processId(), parameters.settings(), stream::isClosedByPeer));
+                new Session.Client(login.user(), key.processId(), parameters.settings(), stream::isClosedByPeer));
         cancelRouter.addSession(key, session);
         try {
             stream.write(new BackendMessage('K').addInt(key.processId()).addInt(key.secret()));
             stream.finishHandshake();
-            new QueryProtocol(stream, session).serveMessages();
+            new QueryProtocol(stream, session).serveMessages(() -> logins.checkLogin(login));
+        } catch (IOException e) {
+            logins.checkLogin(login);
+            throw e;
         } finally {
             cancelRouter.removeSession(key);
         }

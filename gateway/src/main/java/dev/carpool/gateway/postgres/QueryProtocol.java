@@ -38,11 +38,15 @@ final class QueryProtocol {
         this.session = session;
     }
 
-    /** Serves messages until the client terminates. A thrown CarpoolException is fatal for the connection. */
-    void serveMessages() throws IOException {
+    /**
+     * Serves messages until the client terminates, and runs loginCheck before each. A thrown CarpoolException is fatal
+     * for the connection.
+     */
+    void serveMessages(Runnable loginCheck) throws IOException {
         sendReadyForQuery();
         boolean isIdle = true;
         for (FrontendMessage message = stream.readMessage(); message.getType() != 'X'; message = stream.readMessage()) {
+            loginCheck.run();
             char type = message.getType();
             if ("QPBDECHS".indexOf(type) < 0) {
                 throw new CarpoolException(ErrorCode.PROTOCOL_VIOLATION, "invalid frontend message type " + (int) type);

@@ -31,8 +31,18 @@ final class ScramExchange {
 
     private ScramExchange() {}
 
-    /** Returns the user once the client has proved its password. An unknown user fails as a wrong password does. */
-    static User authenticate(MessageStream stream, Authenticator authenticator, String userName) throws IOException {
+    /** An authenticated user, and the verifier of the password that it has proved. */
+    record Login(User user, String scramVerifier) {
+        /** Returns whether the same password would still give the same rights. */
+        boolean isValid(Authenticator authenticator) {
+            return authenticator.findUser(user.name()).filter(current -> current.role() == user.role()).stream()
+                    .flatMap(current -> current.listVerifiers().stream())
+                    .anyMatch(verifiers -> verifiers.scramVerifier().equals(scramVerifier));
+        }
+    }
+
+    /** Returns once the client has proved its password. An unknown user fails as a wrong password does. */
+    static Login authenticate(MessageStream stream, Authenticator authenticator, String userName) throws IOException {
         Optional<User> user = authenticator.findUser(userName);
         Optional<ScramVerifier> verifier = user.map(known -> ScramVerifier.parse(known.scramVerifier()));
 
@@ -52,18 +62,21 @@ final class ScramExchange {
                 BinaryFormat.decodeText(
                         exchange(stream, SASL_CONTINUE, serverFirst).readRemaining()));
         byte[] authMessage = toBytes(first.group("bare") + "," + serverFirst + "," + last.group("bare"));
-        if (verifier.isEmpty()
-                || !last.group("nonce").equals(nonce)
-                || !last.group("header").equals(encodeBase64(toBytes(first.group("header"))))
-                || !isValidProof(
-                        verifier.get(), authMessage, Base64.getDecoder().decode(last.group("proof")))) {
-            throw new CarpoolException(
-                    ErrorCode.INVALID_PASSWORD, "password authentication failed for user \"%s\"".formatted(userName));
-        }
-        String serverFinal =
-                "v=" + encodeBase64(ScramVerifier.hmac(verifier.get().serverKey(), authMessage));
+        boolean isSameExchange = last.group("nonce").equals(nonce)
+                && last.group("header").equals(encodeBase64(toBytes(first.group("header"))));
+        byte[] proof = Base64.getDecoder().decode(last.group("proof"));
+        String proved = user.stream()
+                .flatMap(known -> known.listVerifiers().stream())
+                .map(User.Verifiers::scramVerifier)
+                .filter(candidate -> isSameExchange && isValidProof(ScramVerifier.parse(candidate), authMessage, proof))
+                .findFirst()
+                .orElseThrow(() -> new CarpoolException(
+                        ErrorCode.INVALID_PASSWORD,
+                        "password authentication failed for user \"%s\"".formatted(userName)));
+        String serverFinal = "v="
+                + encodeBase64(ScramVerifier.hmac(ScramVerifier.parse(proved).serverKey(), authMessage));
         stream.write(new BackendMessage('R').addInt(SASL_FINAL).addBytes(toBytes(serverFinal)));
-        return user.orElseThrow();
+        return new Login(user.orElseThrow(), proved);
     }
 
     private static boolean isValidProof(ScramVerifier verifier, byte[] authMessage, byte[] proof) {

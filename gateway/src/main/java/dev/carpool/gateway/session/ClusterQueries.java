@@ -65,7 +65,9 @@ final class ClusterQueries {
         return switch (awaitOutcome(queryId)) {
             case Outcome.Failed failure -> throw new CarpoolException(failure.code(), failure.message());
             case Outcome.Cancelled _ -> throw createCancellation();
-            case Outcome.Succeeded success -> createResult(queryId, success);
+            case Outcome.Succeeded success ->
+                createResult(
+                        queryId, success, () -> describeQuery(sql, arguments).selectsSnapshot());
         };
     }
 
@@ -86,7 +88,7 @@ final class ClusterQueries {
         return finished.outcome();
     }
 
-    private Result createResult(long queryId, Outcome.Succeeded success) {
+    private Result createResult(long queryId, Outcome.Succeeded success, BooleanSupplier selectsSnapshot) {
         QueryOutcome answer = success.answer();
         String message = "snapshot version %d, query id %d".formatted(answer.snapshotVersion(), queryId);
         if (success.isStale()) {
@@ -95,8 +97,10 @@ final class ClusterQueries {
                             message,
                             answer.stalenessMs(),
                             answer.laggingSites().stream().boxed().toList());
-            if (settings.getValue("carpool.on_stale").equals("error")) {
-                throw new CarpoolException(ErrorCode.SNAPSHOT_TOO_OLD, message);
+            if (settings.getValue("carpool.on_stale").equals("error") && !selectsSnapshot.getAsBoolean()) {
+                throw new CarpoolException(
+                        ErrorCode.SNAPSHOT_TOO_OLD,
+                        message + ". To accept it, select snapshot_time() too, or SET carpool.on_stale = 'warning'");
             }
         }
         transaction.recordSnapshotVersion(answer.snapshotVersion());

@@ -32,6 +32,7 @@ import dev.carpool.gateway.types.WireType;
 import dev.carpool.sql.QueryDescription;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -73,9 +74,16 @@ public final class Session {
         this.service = service;
         this.catalog = catalog;
         this.client = client;
-        settings = new SessionSettings(client.user().name(), client.startupSettings());
+        Map<String, String> initialSettings = new HashMap<>(client.user().settings());
+        initialSettings.putAll(client.startupSettings());
+        settings = new SessionSettings(client.user().name(), initialSettings);
         transaction = new SessionTransaction(settings);
         clusterQueries = new ClusterQueries(service, client.user(), settings, transaction, client.isGone());
+    }
+
+    /** Throws the error of SET unless a session accepts all of the values. */
+    public static void checkSettings(Map<String, String> values) {
+        values.forEach(SessionSettings::normalizeValue);
     }
 
     public NamedObjects<PreparedQuery> getStatements() {

@@ -105,7 +105,7 @@ final class SessionSettings {
         return timeoutMs == 0 ? QueryRequest.MAX_TIMEOUT_MS : Math.min(timeoutMs, QueryRequest.MAX_TIMEOUT_MS);
     }
 
-    private static String normalizeValue(String name, String value) {
+    static String normalizeValue(String name, String value) {
         SettingDefinition definition = getDefinition(name);
         Function<String, Optional<String>> normalizer = definition.normalizer();
         if (normalizer == null) {

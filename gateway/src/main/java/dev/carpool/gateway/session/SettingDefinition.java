@@ -60,7 +60,7 @@ record SettingDefinition(
             defineChoice("client_min_messages", "notice", "debug[1-5]?|log|info|notice|warning|error|fatal|panic"),
             defineChoice("default_transaction_isolation", "read committed", ISOLATION_LEVELS),
             defineChoice("transaction_isolation", "read committed", ISOLATION_LEVELS),
-            defineChoice("carpool.on_stale", "warning", "warning|error"),
+            defineChoice("carpool.on_stale", "error", "warning|error"),
             defineChoice("carpool.min_version", "0", "\\d{1,18}"),
             defineIgnored("search_path", "\"$user\", public"),
             defineIgnored("default_transaction_read_only", "off"),

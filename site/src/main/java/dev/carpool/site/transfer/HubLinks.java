@@ -2,6 +2,7 @@ package dev.carpool.site.transfer;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.IntRanges;
 import dev.carpool.core.SourceHealth;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeAddress;
@@ -27,6 +28,8 @@ import dev.carpool.transport.rpc.RpcClient;
 import dev.carpool.transport.rpc.RpcConnection;
 import dev.carpool.transport.rpc.RpcHandlers;
 import dev.carpool.transport.rpc.RpcOptions;
+import dev.carpool.transport.security.LiveUsers;
+import dev.carpool.transport.security.PublishUsers;
 import io.micrometer.core.instrument.Metrics;
 import io.micrometer.core.instrument.Tags;
 import java.time.Duration;
@@ -59,6 +62,7 @@ public final class HubLinks implements AutoCloseable {
     private final HubDialer dialer;
     private final SourceHealthReporter healthReporter = new SourceHealthReporter();
     private final LiveTopology topology;
+    private final LiveUsers users;
     private final CompletableFuture<Boolean> firstHandshake = new CompletableFuture<>();
     private final Map<RpcConnection, HubSession> sessions = new ConcurrentHashMap<>();
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
@@ -83,7 +87,9 @@ public final class HubLinks implements AutoCloseable {
         maintenance = PreaggregateMaintenance.create(config, database, store);
         producer = new PayloadProducer(config, database, store, maintenance, pools, spool);
         topology = new LiveTopology(config);
+        users = new LiveUsers(config);
         RpcHandlers handlers = createHandlers();
+        PublishUsers.register(handlers, users, _ -> IntRanges.EMPTY);
         RpcOptions options = RpcOptions.of(config).withByteListener(new LedgerListener());
         dialer = new HubDialer(
                 () -> getDialedHubs(config), hub -> RpcClient.start(hub, options, handlers), this::isHubIdle);
@@ -127,6 +133,10 @@ public final class HubLinks implements AutoCloseable {
     /** Polls healthSupplier from now on, and sends its changes to the hubs. */
     public void reportSourceHealth(Supplier<SourceHealth> healthSupplier) {
         healthReporter.setHealthSupplier(healthSupplier);
+    }
+
+    public LiveUsers getUsers() {
+        return users;
     }
 
     public ByteLedger getLedger() {

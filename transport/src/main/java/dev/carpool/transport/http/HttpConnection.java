@@ -4,7 +4,7 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.config.User;
 import dev.carpool.transport.EventLoops;
-import dev.carpool.transport.security.Authenticator;
+import dev.carpool.transport.security.LiveUsers;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelFuture;
@@ -43,8 +43,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private static final int MAX_PIPELINED_REQUESTS = 128;
 
     /** The state that all connections of a server share. */
-    record Shared(
-            Routes routes, Authenticator authenticator, int siteId, int maxBodyBytes, AtomicLong availableBodyBytes) {}
+    record Shared(Routes routes, LiveUsers users, int siteId, int maxBodyBytes, AtomicLong availableBodyBytes) {}
 
     /** One request, from its headers until its response is written. */
     private static final class Exchange {
@@ -150,7 +149,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     private Optional<User> authenticateUser(String authorization) {
         return authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())
-                ? shared.authenticator()
+                ? shared.users()
+                        .getAuthenticator()
                         .authenticateToken(
                                 authorization.substring(BEARER_PREFIX.length()).strip())
                 : Optional.empty();

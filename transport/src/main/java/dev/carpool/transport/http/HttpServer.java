@@ -2,7 +2,7 @@ package dev.carpool.transport.http;
 
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.transport.EventLoops;
-import dev.carpool.transport.security.Authenticator;
+import dev.carpool.transport.security.LiveUsers;
 import dev.carpool.transport.security.TlsContexts;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -32,13 +32,13 @@ public final class HttpServer implements AutoCloseable {
     }
 
     /** Returns once the server listens. An httpPort of 0 selects a free port. */
-    public static HttpServer start(NodeConfig config, Routes routes) {
+    public static HttpServer start(NodeConfig config, LiveUsers users, Routes routes) {
         SslContext tls = isEncrypted(config.listenHost()) ? TlsContexts.createServerContext(config.tls()) : null;
         int maxBodyBytes =
                 Math.clamp(config.settings().getLong("http.max_body_bytes", DEFAULT_MAX_BODY_BYTES), 0, 1 << 30);
         HttpConnection.Shared shared = new HttpConnection.Shared(
                 routes,
-                new Authenticator(config.users()),
+                users,
                 config.siteId(),
                 maxBodyBytes,
                 new AtomicLong((long) MAX_BUFFERED_BODY_COUNT * maxBodyBytes));

@@ -4,6 +4,7 @@ import dev.carpool.core.config.User;
 import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
 import java.util.HexFormat;
+import java.util.Map;
 
 /** Creates secrets and the verifiers that nodes store instead of them. */
 public final class Credentials {
@@ -26,7 +27,18 @@ public final class Credentials {
                 role,
                 siteId,
                 digestToken(token),
-                ScramVerifier.create(password, generateBytes(16)).toText());
+                ScramVerifier.create(password, generateBytes(16)).toText(),
+                null,
+                Map.of());
+    }
+
+    /** Returns the user with new secrets, and with its current ones as the previous ones. */
+    public static User rotateSecrets(User user, String token, String password) {
+        byte[] salt = ScramVerifier.parse(user.scramVerifier()).salt();
+        return user.withVerifiers(
+                new User.Verifiers(
+                        digestToken(token), ScramVerifier.create(password, salt).toText()),
+                user.listVerifiers().getFirst());
     }
 
     private static byte[] generateBytes(int length) {

@@ -46,6 +46,10 @@ public final class ScramVerifier {
         }
     }
 
+    public static boolean isWellFormed(String text) {
+        return FORMAT.matcher(text).matches();
+    }
+
     public static ScramVerifier parse(String text) {
         Matcher matcher = FORMAT.matcher(text);
         if (!matcher.matches()) {

@@ -11,6 +11,7 @@ import dev.carpool.core.config.TlsFiles;
 import dev.carpool.core.config.User;
 import dev.carpool.transport.security.CertificateAuthority;
 import dev.carpool.transport.security.Credentials;
+import dev.carpool.transport.security.LiveUsers;
 import dev.carpool.transport.security.TlsContexts;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -154,11 +155,9 @@ final class HttpServerTest {
     private HttpServer startServer(String host) {
         TlsFiles tls = CertificateAuthority.loadOrCreate(directory).issue("site-7", List.of("127.0.0.1"), directory);
         Settings settings = new Settings(Map.of("http.max_body_bytes", "1000"));
-        return HttpServer.start(
-                new NodeConfig(
-                        "site-7", Role.SITE, 7, host, 0, 0, directory, null, directory, tls, USERS, null, null,
-                        settings),
-                routes);
+        NodeConfig config = new NodeConfig(
+                "site-7", Role.SITE, 7, host, 0, 0, directory, null, directory, tls, USERS, null, null, settings);
+        return HttpServer.start(config, new LiveUsers(config), routes);
     }
 
     private static String exchange(HttpServer server, String target, String token, String body) throws IOException {

@@ -1,0 +1,91 @@
+package dev.carpool.cli;
+
+import dev.carpool.cli.cluster.ClusterDirectory;
+import dev.carpool.cli.cluster.ClusterSpec;
+import dev.carpool.cli.cluster.ClusterUsers;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The subcommands of {@code cluster} that change one user of a running cluster. */
+abstract class UserCommands implements Callable<Integer> {
+    @Option(names = "--directory", required = true, paramLabel = "DIR")
+    Path directory = Path.of("");
+
+    @Parameters(paramLabel = "NAME")
+    String name = "";
+
+    /** Returns the nodes that have not confirmed the change. */
+    abstract List<String> applyChange(ClusterUsers users) throws IOException, InterruptedException;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        List<String> pendingNodes = applyChange(new ClusterUsers(new ClusterDirectory(directory)));
+        if (!pendingNodes.isEmpty()) {
+            System.out.println(
+                    "These nodes apply the change once they are reachable: " + String.join(", ", pendingNodes));
+        }
+        return 0;
+    }
+
+    @Command(
+            name = "set-user",
+            description = "Adds a user to a running cluster on this machine, or replaces its definition.")
+    static final class SetUser extends UserCommands {
+        @Option(names = "--role", paramLabel = "ROLE", description = "analyst (default), source or operator.")
+        String role = "analyst";
+
+        @Option(names = "--site-id", paramLabel = "N", description = "The site that a source writes to.")
+        int siteId;
+
+        @Option(
+                names = "--set",
+                paramLabel = "KEY=VALUE",
+                description = "A default of the user's sessions, such as carpool.on_stale=warning.")
+        Map<String, String> settings = new LinkedHashMap<>();
+
+        @Override
+        List<String> applyChange(ClusterUsers users) throws IOException, InterruptedException {
+            List<String> pendingNodes = users.setUser(new ClusterSpec.Account(name, role, siteId, settings));
+            System.out.printf("The token and password of %s are in %s%n", name, users.getFile());
+            return pendingNodes;
+        }
+    }
+
+    @Command(
+            name = "remove-user",
+            description = "Removes a user from a running cluster on this machine, and ends its connections.")
+    static final class RemoveUser extends UserCommands {
+        @Override
+        List<String> applyChange(ClusterUsers users) throws IOException, InterruptedException {
+            List<String> pendingNodes = users.removeUser(name);
+            System.out.println("Removed " + name);
+            return pendingNodes;
+        }
+    }
+
+    @Command(
+            name = "rotate-secrets",
+            description = "Gives a user a new token and password. The old ones stay valid until --finish.")
+    static final class RotateSecrets extends UserCommands {
+        @Option(names = "--finish", description = "Revokes the old secrets, and ends the connections that use them.")
+        boolean isFinish;
+
+        @Override
+        List<String> applyChange(ClusterUsers users) throws IOException, InterruptedException {
+            List<String> pendingNodes = users.rotateSecrets(name, isFinish);
+            System.out.println(
+                    isFinish
+                            ? "Revoked the old secrets of " + name
+                            : "The new secrets of %s are in %s. Once its clients use them, repeat this command with --finish."
+                                    .formatted(name, users.getFile()));
+            return pendingNodes;
+        }
+    }
+}

@@ -1,0 +1,121 @@
+package dev.carpool.cli.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.carpool.cli.cluster.ClusterSpec.Account;
+import dev.carpool.transport.security.LiveUsers;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Changes of users on a cluster of real processes. */
+class AccessIT {
+    private static final String SUM = "SELECT sum(amount) FROM sales";
+
+    private static TestingCluster testing;
+    private static ClusterUsers users;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path directory) throws Exception {
+        testing = new TestingCluster(directory);
+        testing.start(1, 1, 1, 2);
+        users = new ClusterUsers(testing.clusterDirectory);
+    }
+
+    @AfterAll
+    static void stopCluster() throws IOException {
+        testing.close();
+    }
+
+    @Test
+    void applyAddsAndRemovesAUserOnEveryNode() throws Exception {
+        ClusterSpec spec = ClusterSpec.read(testing.clusterDirectory.getSpecFile());
+        ClusterUpdate update = new ClusterUpdate(testing.clusterDirectory);
+        update.apply(spec.withUsers(List.of(createAnalyst("maria"))));
+        assertThat(users.awaitNodes()).isEmpty();
+        UserFile.Entry maria = getEntry("maria");
+        assertThat(getStatusCodes(maria)).hasSize(5).containsOnly(200);
+        Path nodeFile = testing.clusterDirectory.getNodeFile("site-1");
+        String outdatedConfig = Files.readString(nodeFile);
+
+        try (Connection connection = connect(maria)) {
+            assertThat(TestingCluster.queryLong(connection, SUM)).isEqualTo(3);
+            update.apply(spec);
+            assertThatThrownBy(() -> TestingCluster.queryLong(connection, SUM)).isInstanceOf(SQLException.class);
+            assertThat(connection.isValid(60)).isFalse();
+        }
+        assertThat(users.awaitNodes()).isEmpty();
+        assertThat(getStatusCodes(maria)).containsOnly(401);
+
+        // In a deployment, a node restarts from the node.json that was copied before the removal.
+        Files.writeString(nodeFile, outdatedConfig);
+        assertThat(new LiveUsers(NodeFile.read(nodeFile)).getAuthenticator().findUser("maria"))
+                .isEmpty();
+    }
+
+    @Test
+    void oldSecretsOfTheOperatorWorkUntilTheRotationIsFinished() throws Exception {
+        UserFile.Entry old = getEntry(UserFile.OPERATOR_NAME);
+        assertThat(users.rotateSecrets(UserFile.OPERATOR_NAME, false)).isEmpty();
+        UserFile.Entry rotated = getEntry(UserFile.OPERATOR_NAME);
+        assertThat(getStatusCodes(old)).containsOnly(200);
+
+        try (Connection oldConnection = connect(old);
+                Connection newConnection = testing.connect()) {
+            assertThat(TestingCluster.queryLong(oldConnection, SUM)).isEqualTo(3);
+            assertThat(users.rotateSecrets(UserFile.OPERATOR_NAME, true)).isEmpty();
+            assertThat(oldConnection.isValid(60)).isFalse();
+            assertThat(TestingCluster.queryLong(newConnection, SUM)).isEqualTo(3);
+        }
+        assertThat(getStatusCodes(old)).containsOnly(401);
+        assertThat(getStatusCodes(rotated)).containsOnly(200);
+    }
+
+    private static Account createAnalyst(String name) {
+        return new Account(name, "analyst", 0, Map.of());
+    }
+
+    private static UserFile.Entry getEntry(String name) throws IOException {
+        return UserFile.read(users.getFile()).getEntry(name);
+    }
+
+    private static Connection connect(UserFile.Entry user) throws IOException, SQLException {
+        URI url = URI.create(Objects.requireNonNull(
+                testing.cluster.readClusterFile().getNode("coordinator-1").postgresUrl()));
+        return DriverManager.getConnection(
+                "jdbc:postgresql://%s:%d/carpool".formatted(url.getHost(), url.getPort()),
+                user.account().name(),
+                user.password());
+    }
+
+    /** Returns each node's answer to a request with the user's token. */
+    private static List<Integer> getStatusCodes(UserFile.Entry user) throws IOException, InterruptedException {
+        List<Integer> statusCodes = new ArrayList<>();
+        try (HttpClient client = HttpClient.newHttpClient()) {
+            for (ClusterFile.Node node : testing.cluster.readClusterFile().nodes()) {
+                HttpRequest request = HttpRequest.newBuilder(URI.create(node.httpUrl() + "/metrics"))
+                        .header("Authorization", "Bearer " + user.token())
+                        .build();
+                statusCodes.add(client.send(request, HttpResponse.BodyHandlers.discarding())
+                        .statusCode());
+            }
+        }
+        return statusCodes;
+    }
+}

@@ -1,0 +1,51 @@
+package dev.carpool.coordinator.log;
+
+import dev.carpool.core.config.User;
+import dev.carpool.core.config.UserList;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * The users in the query log.
+ *
+ * @param version 0 until the first change, while each node has the users of its node.json
+ */
+public record UserState(long version, Map<String, Entry> entriesByName) {
+    static final UserState INITIAL = new UserState(0, Map.of());
+
+    /**
+     * A user, and the first query that it may read. Earlier queries under its name were those of a removed user, or
+     * ran with other privileges.
+     */
+    public record Entry(User user, long firstQueryId) {}
+
+    public UserList toUserList() {
+        return new UserList(
+                version, entriesByName.values().stream().map(Entry::user).toList());
+    }
+
+    /** Returns whether a query that was submitted under {@code userName} belongs to the current user of that name. */
+    public boolean isOwner(String userName, long queryId) {
+        Entry entry = entriesByName.get(userName);
+        return version == 0 || (entry != null && queryId >= entry.firstQueryId());
+    }
+
+    /** Returns whether a submission is authorized. The coordinator that accepted it may have had outdated users. */
+    public boolean permits(Submission submission) {
+        Entry entry = entriesByName.get(submission.userName());
+        return version == 0 || (entry != null && entry.user().role() != User.UserRole.SOURCE);
+    }
+
+    UserState apply(Command.ChangeUsers change, long nextQueryId) {
+        if (change.expectedVersion() != version) {
+            return this;
+        }
+        Map<String, Entry> entries = new LinkedHashMap<>();
+        for (User user : change.users()) {
+            Entry old = entriesByName.get(user.name());
+            long firstQueryId = old != null ? old.firstQueryId() : version == 0 ? 0 : nextQueryId;
+            entries.put(user.name(), new Entry(user, firstQueryId));
+        }
+        return new UserState(Math.max(change.minVersion(), version + 1), entries);
+    }
+}

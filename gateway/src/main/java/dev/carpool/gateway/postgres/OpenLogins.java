@@ -1,0 +1,60 @@
+package dev.carpool.gateway.postgres;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.transport.security.LiveUsers;
+import java.io.IOException;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The authenticated connections. It ends each one whose login a change of the users has invalidated. */
+final class OpenLogins {
+    private static final Logger LOG = LoggerFactory.getLogger(OpenLogins.class);
+    private static final Duration CLOSE_DELAY = Duration.ofSeconds(1);
+
+    private final Map<Socket, ScramExchange.Login> loginsBySocket = new ConcurrentHashMap<>();
+    private final LiveUsers users;
+
+    OpenLogins(LiveUsers users) {
+        this.users = users;
+        users.addListener(() -> loginsBySocket.forEach((socket, login) -> {
+            if (!login.isValid(users.getAuthenticator())) {
+                Thread.startVirtualThread(() -> endConnection(socket));
+            }
+        }));
+    }
+
+    /** Checks the login after adding it, so that a change during the authentication is not missed. */
+    void addLogin(Socket socket, ScramExchange.Login login) {
+        loginsBySocket.put(socket, login);
+        checkLogin(login);
+    }
+
+    void removeLogin(Socket socket) {
+        loginsBySocket.remove(socket);
+    }
+
+    /** Throws ADMIN_SHUTDOWN if the login is no longer valid. */
+    void checkLogin(ScramExchange.Login login) {
+        if (!login.isValid(users.getAuthenticator())) {
+            throw new CarpoolException(
+                    ErrorCode.ADMIN_SHUTDOWN,
+                    "terminating connection because user \"%s\" was removed, or its password or privileges were changed"
+                            .formatted(login.user().name()));
+        }
+    }
+
+    /** The end of its input wakes the connection's thread, which sends the reason. Closing ends a blocked write. */
+    private static void endConnection(Socket socket) {
+        try (socket) {
+            socket.shutdownInput();
+            Thread.sleep(CLOSE_DELAY);
+        } catch (IOException | InterruptedException e) {
+            LOG.debug("The connection had already ended: {}", e.toString());
+        }
+    }
+}

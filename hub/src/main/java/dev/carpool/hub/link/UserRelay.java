@@ -1,0 +1,63 @@
+package dev.carpool.hub.link;
+
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.config.LiveTopology;
+import dev.carpool.core.config.SiteLink;
+import dev.carpool.core.config.UserList;
+import dev.carpool.transport.rpc.ConnectionListener;
+import dev.carpool.transport.rpc.RpcConnection;
+import dev.carpool.transport.rpc.RpcHandlers;
+import dev.carpool.transport.security.LiveUsers;
+import dev.carpool.transport.security.PublishUsers;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+
+/** Follows the users that the coordinators publish, and offers each version once to every connected site. */
+public final class UserRelay implements ConnectionListener {
+    private static final Offer NO_OFFER = new Offer(0, CompletableFuture.completedFuture(true));
+
+    private final Map<RpcConnection, Offer> offers = new HashMap<>();
+
+    private record Offer(long version, CompletableFuture<?> reply) {}
+
+    private UserRelay() {}
+
+    /** Call it before the RPC server starts. */
+    public static void register(RpcHandlers handlers, LiveTopology topology, LiveUsers users) {
+        UserRelay relay = new UserRelay();
+        PublishUsers.register(
+                handlers.addListener(relay).restrictTo(topology::isCoordinator), users, relay::relayUsers);
+    }
+
+    @Override
+    public synchronized void onConnected(RpcConnection connection) {
+        if (connection.getPeerName().startsWith(SiteLink.NAME_PREFIX)) {
+            offers.put(connection, NO_OFFER);
+        }
+    }
+
+    @Override
+    public synchronized void onDisconnected(RpcConnection connection) {
+        offers.remove(connection);
+    }
+
+    /** The coordinators call this several times a second, which also reaches new connections and repeats failed offers. */
+    private synchronized IntRanges relayUsers(UserList users) {
+        offers.replaceAll((connection, last) -> last.version() >= users.version()
+                        && !last.reply().isCompletedExceptionally()
+                ? last
+                : new Offer(
+                        users.version(),
+                        PublishUsers.offer(
+                                connection::call, users.version(), () -> users.getSiteView(getSiteId(connection)))));
+        return IntRanges.from(offers.entrySet().stream()
+                .filter(entry -> entry.getValue().reply().state() == Future.State.SUCCESS)
+                .mapToInt(entry -> getSiteId(entry.getKey())));
+    }
+
+    private static int getSiteId(RpcConnection connection) {
+        return Integer.parseInt(connection.getPeerName().substring(SiteLink.NAME_PREFIX.length()));
+    }
+}

@@ -1,0 +1,51 @@
+package dev.carpool.transport.security;
+
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.config.UserList;
+import dev.carpool.transport.rpc.MethodId;
+import dev.carpool.transport.rpc.Priority;
+import dev.carpool.transport.rpc.RpcHandlers;
+import dev.carpool.transport.rpc.RpcMethod;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An offer of the current users, from a coordinator to a hub or a peer, or from a hub to a site.
+ *
+ * @param update null to ask for the node's version only
+ */
+public record PublishUsers(@Nullable UserList update) {
+    private static final RpcMethod<PublishUsers, Reply> METHOD =
+            new RpcMethod<>(MethodId.PUBLISH_USERS, PublishUsers.class, Reply.class, Priority.DELTA);
+    private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+    /** The node's version of the users, and the sites that have confirmed that version to it. */
+    public record Reply(long version, IntRanges confirmedSites) {}
+
+    /** Calls one node. */
+    @FunctionalInterface
+    public interface Caller {
+        CompletableFuture<Reply> call(RpcMethod<PublishUsers, Reply> method, PublishUsers request, Duration timeout);
+    }
+
+    /** Asks for a node's version, and sends it the users only if that is below {@code version}. */
+    public static CompletableFuture<Reply> offer(Caller caller, long version, Supplier<UserList> users) {
+        return caller.call(METHOD, new PublishUsers(null), TIMEOUT)
+                .thenCompose(reply -> reply.version() >= version
+                        ? CompletableFuture.completedFuture(reply)
+                        : caller.call(METHOD, new PublishUsers(users.get()), TIMEOUT));
+    }
+
+    /** Makes a node follow the published users. {@code relay} passes them on, and returns the sites that have them. */
+    public static void register(RpcHandlers handlers, LiveUsers users, Function<UserList, IntRanges> relay) {
+        handlers.register(METHOD, (request, _) -> {
+            Optional.ofNullable(request.update()).ifPresent(users::update);
+            UserList current = users.get();
+            return new Reply(current.version(), relay.apply(current));
+        });
+    }
+}
