@@ -51,6 +51,23 @@ public record Rollup(
         return new CoverMatcher(cover, target, catalog).match();
     }
 
+    /** Combines the cells of a definition that have equal keys. It adds their distinct counts. */
+    public static Rollup fromOwnCells(AggregateDefinition definition) {
+        return new Rollup(
+                definition,
+                List.of(),
+                List.copyOf(Cells.getColumns(definition)
+                        .subList(0, definition.keys().size())),
+                Cells.ROW_COUNT,
+                IntStream.range(0, definition.measures().size())
+                        .mapToObj(index -> new Term(
+                                definition.measures().get(index).kind(),
+                                Cells.getMeasureColumn(definition, index),
+                                List.of(),
+                                List.of()))
+                        .toList());
+    }
+
     /** Returns the predicate, the keys, and the arguments and filters of the terms. */
     public Stream<Expression> streamExpressions() {
         return Stream.concat(

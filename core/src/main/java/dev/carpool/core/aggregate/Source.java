@@ -1,6 +1,7 @@
 package dev.carpool.core.aggregate;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.carpool.core.SqlText;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.expression.Expression.Column;
 import java.util.Collections;
@@ -8,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The rows that a site aggregates. The relation as a whole is the multiset union over the sites. */
@@ -74,6 +77,19 @@ public sealed interface Source {
         public Derived {
             columns = List.copyOf(columns);
             inputs = Collections.unmodifiableMap(new TreeMap<>(inputs));
+        }
+
+        /** Returns a relation with the output columns. {@code tableSql} maps an input to a relation that is valid after FROM. */
+        public String toSql(UnaryOperator<String> tableSql) {
+            String tablesSql = inputs.keySet().stream()
+                    .map(table -> "%s AS NOT MATERIALIZED (FROM %s)"
+                            .formatted(SqlText.quoteIdentifier(table), tableSql.apply(table)))
+                    .collect(Collectors.joining(", "));
+            String columnsSql = columns.stream()
+                    .map(column -> SqlText.quoteIdentifier(column.name()))
+                    .collect(Collectors.joining(", "));
+            return "(WITH %s SELECT * FROM (%s) AS d%s)"
+                    .formatted(tablesSql, sql, columnsSql.isEmpty() ? "" : "(" + columnsSql + ")");
         }
     }
 }

@@ -17,7 +17,6 @@ import dev.carpool.storage.DuckDbErrors;
 import dev.carpool.storage.version.StoreReader;
 import java.sql.SQLException;
 import java.util.Optional;
-import java.util.stream.Collectors;
 import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
 
@@ -131,14 +130,6 @@ record ScanInputs(
     }
 
     private String getDerivedSql(Source.Derived derived, long version, IntRanges dates) {
-        String tablesSql = derived.inputs().keySet().stream()
-                .map(table -> "%s AS NOT MATERIALIZED %s"
-                        .formatted(quoteIdentifier(table), getInputSql(derived, table, version, dates)))
-                .collect(Collectors.joining(", "));
-        String columnsSql = derived.columns().stream()
-                .map(column -> quoteIdentifier(column.name()))
-                .collect(Collectors.joining(", "));
-        return "(WITH %s SELECT * FROM (%s) AS d%s)"
-                .formatted(tablesSql, derived.sql(), columnsSql.isEmpty() ? "" : "(" + columnsSql + ")");
+        return derived.toSql(table -> getInputSql(derived, table, version, dates));
     }
 }

@@ -3,6 +3,7 @@ package dev.carpool.storage.segment;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.Checksums;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.transport.codec.ChunkCodec;
@@ -94,6 +95,29 @@ public final class Segment {
                                 .columns()
                                 .getFirst())
                         .toList());
+    }
+
+    /** Returns the dates from the first to the last of a block; all dates if the segment has no date column. */
+    public IntRanges getDateSpan(int blockIndex) {
+        SegmentHeader.Block block = header.blocks().get(blockIndex);
+        return header.dateIndex() < 0 ? IntRanges.ALL : IntRanges.range(block.minDate(), block.maxDate() + 1);
+    }
+
+    public int getRowCount(int blockIndex) {
+        return header.blocks().get(blockIndex).rowCount();
+    }
+
+    /** Returns a new segment with the same rows of some columns, which must include the date column. */
+    public Segment selectColumns(List<String> names) {
+        SegmentWriter writer = new SegmentWriter(
+                names.stream()
+                        .map(name -> getColumns().get(getColumnIndex(name)))
+                        .toList(),
+                getDateName());
+        for (int index = 0; index < getBlockCount(); index++) {
+            writer.add(readBlock(index, names));
+        }
+        return writer.finish();
     }
 
     private int getColumnIndex(String name) {

@@ -1,0 +1,170 @@
+package dev.carpool.hub.compute;
+
+import static dev.carpool.core.SqlText.quoteIdentifier;
+
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.Rollup;
+import dev.carpool.core.aggregate.Source;
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.ColumnSchema;
+import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.core.expression.Expressions;
+import dev.carpool.hub.compute.FragmentEvaluator.CellInput;
+import dev.carpool.hub.compute.FragmentEvaluator.RowInput;
+import dev.carpool.storage.ChunkIo;
+import dev.carpool.storage.ChunkScan;
+import dev.carpool.storage.ChunkScan.LazyBatch;
+import dev.carpool.storage.Database;
+import dev.carpool.storage.columnar.LookupTables;
+import dev.carpool.storage.segment.PatchedRows;
+import dev.carpool.storage.segment.Segment;
+import dev.carpool.transport.codec.ColumnBatch;
+import io.micrometer.core.instrument.Metrics;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes cells in DuckDB, which supports every fragment and spills. It streams the segments one block at a time. Each
+ * method runs one statement on the calling thread, and omits the cells whose counts and sums are all 0.
+ */
+record SqlEvaluator(
+        Database database, Catalog catalog, @Nullable LookupTables references) {
+    /** Aggregates one site's rows. */
+    void aggregateRows(AggregateDefinition fragment, RowInput input, Consumer<ColumnBatch> output) {
+        try (OpenScans scans = new OpenScans()) {
+            Map<String, String> siteTables = new HashMap<>();
+            fragment.getReadColumns().forEach((name, columns) -> {
+                TableSchema table = catalog.getTable(name);
+                if (!table.isReference()) {
+                    boolean isLookedUp = fragment.streamExpressions()
+                            .flatMap(Expressions::streamLookups)
+                            .anyMatch(lookup -> lookup.table().equals(name));
+                    Set<String> names = new TreeSet<>(columns);
+                    names.addAll(isLookedUp ? table.primaryKey() : List.of());
+                    siteTables.put(name, openTable(scans, table, names, input));
+                }
+            });
+            String sourceSql = switch (fragment.source()) {
+                case Source.Table table -> getTableSql(siteTables, table.name());
+                case Source.Derived derived -> derived.toSql(table -> getTableSql(siteTables, table));
+            };
+            String inputSql = "(SELECT *, CAST(%d AS INTEGER) AS %s FROM %s AS r)"
+                    .formatted(input.siteId(), quoteIdentifier(Cells.SITE.name()), sourceSql);
+            exportCells(Rollup.fromRows(fragment, null), inputSql, siteTables, output);
+        }
+    }
+
+    /** Rolls up one site's cells of a cover. */
+    void aggregateCells(AggregateDefinition cover, Rollup rollup, CellInput input, Consumer<ColumnBatch> output) {
+        SiteRows cells = input.cells();
+        try (OpenScans scans = new OpenScans()) {
+            List<Segment> segments = Stream.concat(cells.segments().stream(), Stream.ofNullable(cells.changes()))
+                    .toList();
+            String inputSql = openSegments(scans, input.siteId(), segments, Cells.getColumns(cover), cells.dates());
+            if (cells.changes() != null && !rollup.target().isAdditive()) {
+                // A key that the changes remove must not reach a minimum or a distinct count.
+                inputSql = "(SELECT *, CAST(%d AS INTEGER) AS %s FROM (%s) WHERE row_count > 0)"
+                        .formatted(
+                                input.siteId(),
+                                quoteIdentifier(Cells.SITE.name()),
+                                Rollup.fromOwnCells(cover).toSql(inputSql, catalog, table -> table));
+            }
+            exportCells(rollup, inputSql, Map.of(), output);
+        }
+    }
+
+    /** Computes a roll-up of some columns of segments, which include their date column. */
+    void aggregateSegments(
+            Rollup rollup,
+            int siteId,
+            List<Segment> segments,
+            List<Column> columns,
+            IntRanges dates,
+            Consumer<ColumnBatch> output) {
+        try (OpenScans scans = new OpenScans()) {
+            exportCells(rollup, openSegments(scans, siteId, segments, columns, dates), Map.of(), output);
+        }
+    }
+
+    private static String openSegments(
+            OpenScans scans, int siteId, List<Segment> segments, List<Column> columns, IntRanges dates) {
+        return scans.open(
+                Cells.SITE,
+                siteId,
+                columns,
+                segments.stream()
+                        .flatMap(segment ->
+                                PatchedRows.getBatches(List.of(segment), null, columns, segment.getDateName(), dates)
+                                        .stream())
+                        .toList());
+    }
+
+    private static String openTable(OpenScans scans, TableSchema table, Set<String> names, RowInput input) {
+        SiteRows rows =
+                Objects.requireNonNull(input.tables().get(table.name()), () -> "The input lacks table=" + table.name());
+        String siteName = Objects.requireNonNull(table.siteColumn());
+        String dateName = table.findDateColumn().map(ColumnSchema::name).orElse(null);
+        List<Column> columns = Stream.concat(names.stream(), Stream.ofNullable(dateName))
+                .distinct()
+                .filter(name -> !name.equals(siteName))
+                .map(name -> new Column(name, table.getColumn(name).type()))
+                .toList();
+        return scans.open(
+                new Column(siteName, table.getColumn(siteName).type()),
+                input.siteId(),
+                columns,
+                PatchedRows.getBatches(rows.segments(), rows.changes(), columns, dateName, rows.dates()));
+    }
+
+    private String getTableSql(Map<String, String> siteTables, String table) {
+        String sql = siteTables.get(table);
+        return sql != null
+                ? sql
+                : Objects.requireNonNull(references, "references is null").getRelationSql(table);
+    }
+
+    private void exportCells(
+            Rollup rollup, String inputSql, Map<String, String> siteTables, Consumer<ColumnBatch> output) {
+        Metrics.counter("carpool.compute.sql.scans").increment();
+        AggregateDefinition target = rollup.target();
+        StringBuilder sql = new StringBuilder("FROM (%s) WHERE row_count <> 0"
+                .formatted(rollup.toSql(inputSql, catalog, table -> getTableSql(siteTables, table))));
+        for (int index = 0; index < target.measures().size(); index++) {
+            if (target.measures().get(index).isAdditive()) {
+                sql.append(" OR %s <> 0"
+                        .formatted(Cells.getMeasureColumn(target, index).name()));
+            }
+        }
+        database.run(connection -> ChunkIo.exportBatches(connection, sql.toString(), Cells.getTypes(target), output));
+    }
+
+    /** The relations of one statement. */
+    private static final class OpenScans implements AutoCloseable {
+        private final List<ChunkScan> scans = new ArrayList<>();
+
+        String open(Column siteColumn, long siteId, List<Column> columns, List<LazyBatch> batches) {
+            scans.add(ChunkScan.openBatches(
+                    Stream.concat(Stream.of(siteColumn), columns.stream()).toList(),
+                    batches.stream()
+                            .map(batch -> new LazyBatch(List.of(siteId), batch.estimatedRowCount(), batch.supplier()))
+                            .toList()));
+            return scans.getLast().getRelationSql();
+        }
+
+        @Override
+        public void close() {
+            scans.forEach(ChunkScan::close);
+        }
+    }
+}

@@ -1,0 +1,326 @@
+package dev.carpool.hub.compute;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.Fragment;
+import dev.carpool.core.aggregate.Rollup;
+import dev.carpool.core.config.Settings;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.core.query.QueryContext;
+import dev.carpool.hub.compute.FragmentEvaluator.CellInput;
+import dev.carpool.hub.compute.FragmentEvaluator.Request;
+import dev.carpool.hub.compute.FragmentEvaluator.RowInput;
+import dev.carpool.hub.compute.TestingSites.SiteTable;
+import dev.carpool.hub.compute.TestingSites.Snapshot;
+import dev.carpool.hub.memory.MemoryPool;
+import dev.carpool.sql.SqlCompiler;
+import dev.carpool.storage.ChunkScan;
+import dev.carpool.storage.Database;
+import dev.carpool.storage.segment.Segment;
+import dev.carpool.transport.codec.ChunkCodec;
+import dev.carpool.transport.codec.ColumnBatch;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Compares the evaluator with plain SQL. The properties carpool.seed and carpool.queryCount select another run. */
+class FragmentEvaluatorTest {
+    private static final List<String> KEYS = List.of(
+            "s.day",
+            "s.site_id",
+            "t.region",
+            "s.product",
+            "p.category",
+            "u.country",
+            "s.channel",
+            "s.promotion",
+            "s.customer",
+            "date_trunc('week', s.day)",
+            "extract(month FROM s.day)",
+            "extract(hour FROM s.sold_at)",
+            "s.quantity < 0",
+            "s.amount",
+            "s.ratio",
+            "s.wide",
+            "s.receipt",
+            "s.sold_at",
+            "s.customer IS NULL",
+            "s.amount > 10 * s.quantity",
+            "CASE WHEN s.promotion IS NULL THEN s.channel ELSE p.category END",
+            "date_trunc('hour', s.sold_at)",
+            "CASE WHEN s.amount < 5 THEN 'low' WHEN s.amount < 20 THEN 'medium' END");
+    private static final List<String> CONDITIONS = List.of(
+            "p.category = 'k1'",
+            "p.supplier IN (1, 2)",
+            "u.country <> 'c0'",
+            "s.product = 7",
+            "s.channel = 'ch1'",
+            "s.promotion IS NOT NULL",
+            "s.quantity < 0",
+            "s.amount BETWEEN 5 AND 20.5",
+            "s.customer IS NOT NULL",
+            "(s.channel = 'ch0' OR p.category = 'k2')",
+            "s.amount > p.list_price * 3",
+            "extract(hour FROM s.sold_at) >= 18",
+            "NOT (s.discount > 1 AND s.channel = 'ch2')",
+            "extract(dow FROM s.day) IN (0, 6)",
+            "(t.region = 'r1' OR s.product < 5)",
+            "s.sold_at >= timestamp '2024-11-01 12:00'",
+            "s.customer = 5000000035");
+    private static final List<String> MEASURES = List.of(
+            "sum(s.amount)",
+            "sum(s.amount)",
+            "sum(s.quantity)",
+            "count(*)",
+            "sum(s.discount)",
+            "count(s.customer)",
+            "sum(s.wide)",
+            "sum(s.quantity * p.list_price)",
+            "sum(s.amount * s.quantity)",
+            "min(s.amount)",
+            "max(s.sold_at)",
+            "max(s.discount)",
+            "min(s.channel)",
+            "max(s.ratio)",
+            "max(p.list_price)",
+            "count(DISTINCT (s.site_id, s.receipt))",
+            "count(DISTINCT (s.site_id, s.receipt))",
+            "count(DISTINCT s.customer)",
+            "count(DISTINCT (s.site_id, s.product))",
+            "count(DISTINCT (s.site_id, s.day, s.product))",
+            "sum(abs(s.amount))");
+    private static final String JOINS =
+            " FROM sales s JOIN sites t USING (site_id) LEFT JOIN products p USING (product) LEFT JOIN suppliers u USING (supplier)";
+    private static final List<String> QUERIES = List.of(
+            "SELECT sum(amount) FROM sales",
+            "SELECT category, sum(amount) FROM sales JOIN products USING (product) GROUP BY 1",
+            "SELECT region, category, sum(amount), sum(quantity)" + JOINS + " GROUP BY 1, 2",
+            "SELECT day, sum(amount)" + JOINS + " WHERE supplier = 1 GROUP BY 1",
+            "SELECT category, count(DISTINCT customer), count(DISTINCT (site_id, receipt))" + JOINS + " GROUP BY 1",
+            "SELECT site_id, count(DISTINCT customer), count(DISTINCT receipt), min(amount) FROM sales GROUP BY 1",
+            "SELECT count(*) FROM stock",
+            "SELECT category, sum(on_hand * list_price), max(on_hand) FROM stock JOIN products USING (product) GROUP BY 1",
+            "SELECT product, sum(amount) FROM sales JOIN stock USING (site_id, product) WHERE on_hand <= 0 GROUP BY 1",
+            "SELECT lines, count(*), max(total) FROM (SELECT count(*) AS lines, sum(amount) AS total FROM sales GROUP BY site_id, receipt) b GROUP BY 1",
+            "SELECT region, total, count(*) FROM (SELECT region, sum(amount) AS total" + JOINS
+                    + " GROUP BY region, site_id, receipt HAVING bool_or(category = 'k1')) b GROUP BY 1, 2",
+            "SELECT visits, count(*) FROM (SELECT count(DISTINCT receipt) AS visits FROM sales GROUP BY site_id, customer) b GROUP BY 1",
+            "SELECT b.product, count(*) FROM sales a JOIN sales b USING (site_id, receipt) WHERE a.product = 3 GROUP BY 1",
+            "SELECT count(*) FROM stock k WHERE NOT EXISTS (SELECT FROM sales s WHERE s.site_id = k.site_id AND s.product = k.product AND quantity < 0)");
+    private static final String COVER =
+            "SELECT day, product, channel, promotion, sum(amount), sum(quantity), sum(discount) FROM sales GROUP BY 1, 2, 3, 4";
+
+    private final Random random = new Random(Long.getLong("carpool.seed", 1));
+    private final TestingSites sites = new TestingSites(random);
+    private final WorkerPool workers = new WorkerPool(2);
+    private final FragmentEvaluator evaluator = new FragmentEvaluator(
+            () -> sites.catalog, sites.database, workers, new MemoryPool(256 << 20), Settings.EMPTY);
+
+    private record Read(String sql, AggregateDefinition fragment, IntRanges siteIds, IntRanges dates) {}
+
+    @AfterEach
+    void close() {
+        evaluator.close();
+        workers.close();
+        sites.close();
+    }
+
+    @Test
+    void repeatedFragmentsMatchSqlWhileRowsAndReferencesChange() {
+        List<Read> reads = Stream.concat(
+                        QUERIES.stream(),
+                        Stream.generate(this::createQuery).limit(Integer.getInteger("carpool.queryCount", 25)))
+                .flatMap(sql -> compile(sql).map(fragment -> createRead(sql, fragment)))
+                .toList();
+        List<Snapshot> snapshots = new ArrayList<>();
+        for (int round = 0; round < 5; round++) {
+            snapshots.add(sites.advance());
+            for (Read repeated : reads) {
+                Read read = random.nextInt(4) == 0 ? createRead(repeated.sql(), repeated.fragment()) : repeated;
+                Snapshot snapshot = random.nextInt(5) == 0 ? choose(snapshots) : snapshots.getLast();
+                List<RowInput> rows = read.siteIds().stream()
+                        .mapToObj(siteId -> getRows(snapshot, siteId, read.dates()))
+                        .toList();
+                assertMatchesSql(
+                        read,
+                        snapshot,
+                        new Request(read.fragment(), rows, read.fragment(), List.of(), snapshot.version(), snapshot));
+            }
+        }
+    }
+
+    @Test
+    void cellsWithSignedChangesMatchSql() {
+        AggregateDefinition wideCover = compile(COVER).findFirst().orElseThrow();
+        Snapshot snapshot = sites.advance();
+        Stream.concat(
+                        Stream.of(
+                                "SELECT day, min(product), count(DISTINCT (site_id, product)) FROM sales GROUP BY 1",
+                                "SELECT day, max(amount), count(DISTINCT (site_id, receipt)) FROM sales GROUP BY 1"),
+                        QUERIES.stream().limit(6))
+                .forEach(sql -> compile(sql).forEach(fragment -> {
+                    boolean isCovered =
+                            Rollup.fromCells(wideCover, fragment, sites.catalog).isPresent();
+                    AggregateDefinition cover = isCovered ? wideCover : fragment;
+                    Read read = new Read(
+                            sql,
+                            fragment,
+                            IntRanges.range(1, 4),
+                            findDateKey(cover) == null ? IntRanges.ALL : chooseDates());
+                    List<CellInput> cells = IntStream.of(1, 2)
+                            .mapToObj(siteId -> getCells(snapshot, siteId, cover, read.dates()))
+                            .toList();
+                    assertMatchesSql(
+                            read,
+                            snapshot,
+                            new Request(
+                                    fragment,
+                                    List.of(getRows(snapshot, 3, read.dates())),
+                                    cover,
+                                    cells,
+                                    snapshot.version(),
+                                    snapshot));
+                }));
+    }
+
+    @Test
+    void mergedCellsEqualTheCurrentCells() {
+        Snapshot snapshot = sites.advance();
+        AggregateDefinition sums = compile(COVER).findFirst().orElseThrow();
+        SiteRows cells = getCells(snapshot, 1, sums, IntRanges.ALL).cells();
+        assertThat(readRows(
+                        sums,
+                        evaluator.mergeCells(sums, List.of(cells.segments().getFirst(), cells.changes())),
+                        "FROM %s"))
+                .isEqualTo(readRows(sites.getCellsSql(sums, 1, IntRanges.ALL, snapshot, "")));
+
+        AggregateDefinition maxima = compile("SELECT channel, max(product) FROM sales GROUP BY 1")
+                .findFirst()
+                .orElseThrow();
+        List<Segment> segments = Stream.of(
+                        "VALUES ('a', 1, 5), ('b', 2, 6), (NULL, 3, 7)",
+                        "VALUES ('a', 0, NULL), (NULL, 1, 2), ('c', 1, 1)")
+                .map(sql -> sites.readSegment(sql, Cells.getColumns(maxima), null))
+                .toList();
+        assertThat(readRows(maxima, evaluator.mergeCells(maxima, segments), "FROM %s"))
+                .containsExactly("[b, 2, 6]", "[c, 1, 1]", "[null, 1, 2]");
+    }
+
+    private void assertMatchesSql(Read read, Snapshot snapshot, Request request) {
+        AggregateDefinition fragment = read.fragment();
+        List<ColumnBatch> cells = ChunkCodec.decodeAll(evaluator.evaluate(request, () -> false));
+        String mergeSql = "FROM (%s) WHERE row_count > 0"
+                .formatted(Rollup.fromOwnCells(fragment).toSql("%s", sites.catalog, table -> table));
+        String expectedSql = read.siteIds().stream()
+                .mapToObj(siteId -> sites.getCellsSql(fragment, siteId, read.dates(), snapshot, ""))
+                .collect(Collectors.joining(" UNION ALL ", "(", ")"));
+        assertThat(readRows(fragment, cells, mergeSql))
+                .as("%s, sites=%s, dates=%s, version=%d", read.sql(), read.siteIds(), read.dates(), snapshot.version())
+                .isEqualTo(readRows(mergeSql.formatted(expectedSql)));
+        assertThat(readRows(fragment, cells, "FROM %s WHERE row_count <= 0"))
+                .as(read.sql())
+                .isEmpty();
+    }
+
+    private List<String> readRows(AggregateDefinition definition, List<ColumnBatch> cells, String sqlFormat) {
+        try (ChunkScan scan = ChunkScan.openDecoded(Cells.getColumns(definition), cells)) {
+            return readRows(sqlFormat.formatted(scan.getRelationSql()));
+        }
+    }
+
+    private List<String> readRows(String sql) {
+        return sites.database.query(sql, row -> Database.getTexts(row, 1).toString()).stream()
+                .sorted()
+                .toList();
+    }
+
+    private static RowInput getRows(Snapshot snapshot, int siteId, IntRanges dates) {
+        Map<String, SiteRows> tables = new HashMap<>();
+        SiteRows sales = snapshot.rows().get(new SiteTable(siteId, "sales"));
+        tables.put("sales", new SiteRows(sales.segments(), sales.changes(), dates));
+        tables.put("stock", snapshot.rows().get(new SiteTable(siteId, "stock")));
+        return new RowInput(siteId, tables);
+    }
+
+    private CellInput getCells(Snapshot snapshot, int siteId, AggregateDefinition cover, IntRanges dates) {
+        List<Column> columns = Cells.getColumns(cover);
+        Segment base = sites.readSegment(
+                sites.getCellsSql(cover, siteId, IntRanges.ALL, snapshot, cover.isAdditive() ? "held_" : ""),
+                columns,
+                findDateKey(cover));
+        Segment changedRows =
+                snapshot.rows().get(new SiteTable(siteId, "sales")).changes();
+        Segment changes = cover.isAdditive() && changedRows != null
+                ? Segment.of(
+                        columns,
+                        findDateKey(cover),
+                        evaluator.aggregateChanges(cover, siteId, changedRows, IntRanges.ALL, snapshot))
+                : null;
+        return new CellInput(siteId, new SiteRows(List.of(base), changes, dates));
+    }
+
+    private String findDateKey(AggregateDefinition cover) {
+        int index = cover.keys()
+                .indexOf(cover.source().findDateColumn(sites.catalog).orElseThrow());
+        return index < 0 ? null : Cells.getKeyColumn(cover, index).name();
+    }
+
+    private Stream<AggregateDefinition> compile(String sql) {
+        return new SqlCompiler(sites.catalog)
+                .compile(sql, new QueryContext(0, "UTC", List.of())).fragments().stream()
+                        .map(Fragment::definition);
+    }
+
+    private Read createRead(String sql, AggregateDefinition fragment) {
+        IntRanges siteIds = random.nextBoolean()
+                ? IntRanges.range(1, TestingSites.SITE_COUNT + 1)
+                : IntRanges.from(random.ints(3, 1, TestingSites.SITE_COUNT + 1));
+        boolean isDated =
+                fragment.source().findDatedTable().filter("sales"::equals).isPresent();
+        return new Read(sql, fragment, siteIds, isDated ? chooseDates() : IntRanges.ALL);
+    }
+
+    private IntRanges chooseDates() {
+        int start = TestingSites.FIRST_DATE + random.nextInt(TestingSites.DATE_COUNT);
+        return switch (random.nextInt(5)) {
+            case 0 -> IntRanges.ALL;
+            case 1 -> IntRanges.range(start, Integer.MAX_VALUE);
+            case 2 ->
+                IntRanges.from(
+                        random.ints(30, TestingSites.FIRST_DATE, TestingSites.FIRST_DATE + TestingSites.DATE_COUNT));
+            default -> IntRanges.range(start - random.nextInt(50), start + 1);
+        };
+    }
+
+    private String createQuery() {
+        List<String> keys = Stream.generate(() -> choose(KEYS.subList(0, random.nextBoolean() ? 8 : KEYS.size())))
+                .limit(random.nextInt(4))
+                .distinct()
+                .toList();
+        List<String> outputs = new ArrayList<>(keys);
+        List<String> measures = MEASURES.subList(0, random.nextBoolean() ? 6 : MEASURES.size());
+        for (int remaining = 1 + random.nextInt(3); remaining > 0; remaining--) {
+            outputs.add(choose(measures)
+                    + (random.nextInt(5) == 0 ? " FILTER (WHERE %s)".formatted(choose(CONDITIONS)) : ""));
+        }
+        return "SELECT " + String.join(", ", outputs) + JOINS
+                + Stream.generate(() -> " AND " + choose(CONDITIONS))
+                        .limit(random.nextInt(3))
+                        .collect(Collectors.joining("", " WHERE true", ""))
+                + (keys.isEmpty() ? "" : " GROUP BY " + String.join(", ", keys));
+    }
+
+    private <T> T choose(List<T> values) {
+        return values.get(random.nextInt(values.size()));
+    }
+}

@@ -1,0 +1,253 @@
+package dev.carpool.hub.compute;
+
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.SqlText;
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.DateRanges;
+import dev.carpool.core.aggregate.Rollup;
+import dev.carpool.core.aggregate.Source;
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.config.Settings;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.hub.link.Freshness;
+import dev.carpool.hub.link.ReferenceStore.ReferenceSnapshot;
+import dev.carpool.sql.function.PostgresFunctions;
+import dev.carpool.storage.ChunkIo;
+import dev.carpool.storage.Database;
+import dev.carpool.storage.schema.SchemaParser;
+import dev.carpool.storage.segment.Segment;
+import dev.carpool.storage.segment.SegmentWriter;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Sites with random commits. The table {@code sales} has their current rows, and {@code held_sales} has the rows of their
+ * segments. The same holds for {@code stock}.
+ */
+final class TestingSites implements AutoCloseable {
+    static final int SITE_COUNT = 4;
+    static final int FIRST_DATE = 20_000;
+    static final int DATE_COUNT = 70;
+    private static final int SEGMENT_DATE_COUNT = 9;
+    private static final int SEGMENT_COUNT = 7;
+    private static final List<String> SITE_TABLES = List.of("sales", "stock");
+    private static final String SCHEMA = """
+            CREATE TABLE sites (site_id integer PRIMARY KEY, region text);
+            CREATE TABLE suppliers (supplier integer PRIMARY KEY, country text);
+            CREATE TABLE products (product integer PRIMARY KEY, category text, supplier integer, list_price numeric(8, 2));
+            CREATE TABLE stock (site_id integer NOT NULL, product integer NOT NULL, on_hand numeric(12, 3), PRIMARY KEY (site_id, product));
+            CREATE TABLE sales (site_id integer NOT NULL, receipt bigint NOT NULL, day date NOT NULL, sold_at timestamp NOT NULL,
+                customer bigint, channel text, product integer NOT NULL, promotion integer, quantity numeric(9, 3) NOT NULL,
+                amount numeric(10, 2) NOT NULL, discount numeric(10, 2), ratio double precision, wide numeric(30, 2));""";
+
+    final Database database = Database.open(new Database.Options(null, 1, 1024, null));
+    final Catalog catalog = SchemaParser.parse(SCHEMA, Set.of("sites", "suppliers", "products"), Settings.EMPTY);
+    private final Random random;
+    private final Map<SiteTable, List<Segment>> segments = new HashMap<>();
+    private final Map<String, Long> changeVersions = new HashMap<>();
+    private long version;
+    private int receiptCount;
+
+    record SiteTable(int siteId, String table) {}
+
+    /** One version, which stays readable. */
+    record Snapshot(long version, Map<SiteTable, SiteRows> rows, Map<String, Long> changeVersions)
+            implements ReferenceSnapshot {
+        @Override
+        public String getRelationSql(String table) {
+            return table + "_" + version;
+        }
+
+        @Override
+        public long getLastChangeVersion(String table, String column) {
+            return Math.max(
+                    changeVersions.getOrDefault(table, 1L), changeVersions.getOrDefault(table + "." + column, 1L));
+        }
+
+        @Override
+        public Freshness getFreshness() {
+            throw new UnsupportedOperationException();
+        }
+    }
+
+    TestingSites(Random random) {
+        this.random = random;
+        database.run(PostgresFunctions::install);
+        database.execute(SCHEMA + """
+                INSERT INTO sites SELECT range, 'r' || range % 2 FROM range(1, 5);
+                INSERT INTO suppliers SELECT range, nullif('c' || range % 3, 'c2') FROM range(5);
+                INSERT INTO products SELECT range, nullif('k' || range % 7, 'k0'), range % 6, range * 0.37 FROM range(38);
+                INSERT INTO stock SELECT a.range, b.range, hash(a.range, b.range) % 4 FROM range(1, 5) a, range(35) b;""");
+        insertReceipts(1600, 0, SEGMENT_COUNT * SEGMENT_DATE_COUNT);
+        for (String table : SITE_TABLES) {
+            database.execute("CREATE TABLE held_%1$s AS FROM %1$s".formatted(table));
+            for (int siteId = 1; siteId <= SITE_COUNT; siteId++) {
+                SiteTable key = new SiteTable(siteId, table);
+                segments.put(key, new ArrayList<>());
+                for (int index = 0; index < (table.equals("sales") ? SEGMENT_COUNT : 1); index++) {
+                    segments.get(key).add(readRange(key, index));
+                }
+            }
+        }
+    }
+
+    /** Commits random changes, and replaces some segments. */
+    Snapshot advance() {
+        version++;
+        insertReceipts(8, DATE_COUNT - 10, 10);
+        insertReceipts(2, 0, DATE_COUNT);
+        database.execute("""
+                DELETE FROM sales WHERE hash(receipt, %1$d) %% 150 = 0 OR hash(receipt, product, %1$d) %% 500 = 0;
+                UPDATE sales SET amount = amount - 7.5 WHERE hash(receipt, product, %1$d) %% 500 = 1;
+                UPDATE sales SET customer = 3, product = 2 WHERE hash(receipt, product, %1$d) %% 900 = 2;
+                UPDATE sales SET day = day + 10 WHERE hash(receipt, product, %1$d) %% 4000 = 3;
+                UPDATE stock SET on_hand = 3 - on_hand WHERE hash(site_id, product, %1$d) %% 40 = 0""".formatted(random.nextInt()));
+        int product = random.nextInt(40);
+        switch (random.nextInt(6)) {
+            case 0 ->
+                changeReference(
+                        "products.category",
+                        "UPDATE products SET category = 'k%d' WHERE product = %d"
+                                .formatted(random.nextInt(9), product));
+            case 1 ->
+                changeReference(
+                        "products.supplier",
+                        "UPDATE products SET supplier = %d WHERE product = %d".formatted(random.nextInt(6), product));
+            case 2 ->
+                changeReference(
+                        "products",
+                        "DELETE FROM products WHERE product = %d; INSERT OR REPLACE INTO products VALUES (39, 'k1', 1, %d)"
+                                .formatted(product, product));
+            case 3 ->
+                changeReference(
+                        "sites.region",
+                        "UPDATE sites SET region = 'r%d' WHERE site_id = %d"
+                                .formatted(random.nextInt(3), 1 + random.nextInt(SITE_COUNT)));
+            case 4 ->
+                changeReference(
+                        "suppliers.country",
+                        "UPDATE suppliers SET country = 'c%d' WHERE supplier = 1".formatted(random.nextInt(4)));
+            default -> {}
+        }
+        for (String table : SITE_TABLES) {
+            SiteTable key = new SiteTable(1 + random.nextInt(SITE_COUNT), table);
+            int index = random.nextInt(segments.get(key).size());
+            database.execute("DELETE FROM held_%1$s WHERE %2$s; INSERT INTO held_%1$s FROM %1$s WHERE %2$s"
+                    .formatted(table, getRangeSql(key, index)));
+            segments.get(key).set(index, readRange(key, index));
+        }
+        Stream.concat(
+                        Stream.of("held_sales", "held_stock"),
+                        catalog.tables().stream().map(table -> table.name()))
+                .forEach(table -> database.execute("CREATE TABLE %1$s_%2$d AS FROM %1$s".formatted(table, version)));
+        Map<SiteTable, SiteRows> rows = new HashMap<>();
+        segments.forEach(
+                (key, held) -> rows.put(key, new SiteRows(List.copyOf(held), readChanges(key), IntRanges.ALL)));
+        return new Snapshot(version, rows, Map.copyOf(changeVersions));
+    }
+
+    /** Returns a SELECT of one site's cells, from the site tables whose names have a prefix. */
+    String getCellsSql(AggregateDefinition definition, int siteId, IntRanges dates, Snapshot snapshot, String prefix) {
+        UnaryOperator<String> tableSql = table -> !SITE_TABLES.contains(table)
+                ? snapshot.getRelationSql(table)
+                : "(FROM %s WHERE site_id = %d AND %s)"
+                        .formatted(
+                                snapshot.getRelationSql(prefix + table),
+                                siteId,
+                                table.equals("sales") ? DateRanges.toPredicateSql("day", dates) : "true");
+        String sourceSql = switch (definition.source()) {
+            case Source.Table table -> tableSql.apply(table.name());
+            case Source.Derived derived -> derived.toSql(tableSql);
+        };
+        return "FROM (%s) WHERE row_count > 0"
+                .formatted(Rollup.fromRows(definition, null)
+                        .toSql(
+                                "(SELECT *, %d AS \"%s\" FROM %s)".formatted(siteId, Cells.SITE.name(), sourceSql),
+                                catalog,
+                                tableSql));
+    }
+
+    Segment readSegment(String sql, List<Column> columns, String dateName) {
+        SegmentWriter writer = new SegmentWriter(columns, dateName);
+        database.run(connection -> ChunkIo.exportBatches(
+                connection, sql, columns.stream().map(Column::type).toList(), writer::add));
+        return writer.finish();
+    }
+
+    private void changeReference(String unit, String sql) {
+        database.execute(sql);
+        changeVersions.put(unit, version);
+    }
+
+    /** Receipt numbers grow with the date at the sites with odd ids only. */
+    private void insertReceipts(int count, int firstDay, int dayCount) {
+        database.execute("""
+                INSERT INTO sales
+                SELECT site_id, receipt // 4, day, day + to_minutes(CAST(h %% 1400 AS INTEGER)),
+                    CASE WHEN h %% 3 > 0 THEN (h %% 83) * 1000000007 END, nullif('ch' || h %% 4, 'ch3'), product,
+                    CASE WHEN product %% 5 = 0 THEN product + week(day) END, quantity, quantity * (product + 1) * 1.25,
+                    CASE WHEN g %% 7 > 0 THEN g %% 3 END, (g %% 5) / 4,
+                    CASE WHEN g %% 997 = 0 THEN 100000000000000000000 ELSE g %% 9 * 10000000000000000 END
+                FROM (
+                    SELECT *, 1 + receipt %% 4 AS site_id, hash(receipt, %1$d) AS h, hash(h + line) AS g, g %% 40 AS product,
+                        CASE WHEN g %% 31 = 0 THEN -1 WHEN g %% 11 = 0 THEN g %% 1000 / 1000 ELSE 1 END AS quantity,
+                        DATE '1970-01-01' + CAST(%4$d + CASE WHEN site_id %% 2 = 1 THEN (receipt - %2$d) * %5$d // %3$d ELSE h %% %5$d END AS INTEGER) AS day
+                    FROM range(%2$d, %2$d + %3$d) r(receipt), range(9) l(line) WHERE line <= h %% 9)""".formatted(random.nextInt(), receiptCount, count, FIRST_DATE + firstDay, dayCount));
+        receiptCount += count;
+    }
+
+    private Segment readRange(SiteTable key, int index) {
+        return readSegment(
+                "SELECT * EXCLUDE (site_id) FROM %s WHERE %s".formatted(key.table(), getRangeSql(key, index)),
+                getColumns(key),
+                getDateName(key));
+    }
+
+    private Segment readChanges(SiteTable key) {
+        String namesSql = getColumns(key).stream()
+                .map(column -> SqlText.quoteIdentifier(column.name()))
+                .collect(Collectors.joining(", "));
+        Segment changes = readSegment(
+                """
+                SELECT sum(weight), %1$s FROM (SELECT 1 AS weight, * FROM %2$s UNION ALL SELECT -1, * FROM held_%2$s)
+                WHERE site_id = %3$d GROUP BY %1$s HAVING sum(weight) <> 0""".formatted(namesSql, key.table(), key.siteId()),
+                Stream.concat(Stream.of(Segment.WEIGHT), getColumns(key).stream())
+                        .toList(),
+                getDateName(key));
+        return changes.getRowCount() == 0 ? null : changes;
+    }
+
+    private static String getRangeSql(SiteTable key, int index) {
+        int start = FIRST_DATE + index * SEGMENT_DATE_COUNT;
+        return "site_id = %d AND %s"
+                .formatted(
+                        key.siteId(),
+                        getDateName(key) == null
+                                ? "true"
+                                : DateRanges.toPredicateSql("day", IntRanges.range(start, start + SEGMENT_DATE_COUNT)));
+    }
+
+    private List<Column> getColumns(SiteTable key) {
+        return catalog.getTable(key.table()).columns().stream()
+                .skip(1)
+                .map(column -> new Column(column.name(), column.type()))
+                .toList();
+    }
+
+    private static String getDateName(SiteTable key) {
+        return key.table().equals("sales") ? "day" : null;
+    }
+
+    @Override
+    public void close() {
+        database.close();
+    }
+}
