@@ -8,7 +8,8 @@ final class CheckOptions {
     @Option(
             names = "--sample",
             paramLabel = "FRACTION",
-            description = "The share of answers to compare with the oracle. The other checks cover every answer.")
+            description =
+                    "The share of answers to compare with the oracle, besides one of each template. The other checks cover every answer.")
     private double sampleFraction = 1;
 
     @Option(

@@ -27,7 +27,7 @@ import java.util.function.ToLongFunction;
 final class Demo {
     private static final int TRACE_SECONDS = 3600;
     private static final int SPEED = 180;
-    private static final int WRITE_MULTIPLIER = 3;
+    private static final double WRITE_MULTIPLIER = 0.08;
     private static final int SNAPSHOT_INTERVAL_MS = 2000;
     /** With fewer cores, the demo has fewer nodes and queries, since every node is a JVM of its own. */
     private static final int FULL_SIZE_CORE_COUNT = 8;

@@ -1,13 +1,16 @@
 package dev.carpool.cli;
 
+import dev.carpool.bench.Arguments;
 import dev.carpool.bench.data.ChainSpec;
 import dev.carpool.bench.data.DataGenerator;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.HashSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -35,6 +38,19 @@ final class GenerateCommand implements Callable<Integer> {
     @Option(names = "--lines-per-day", paramLabel = "N", description = "Mean receipt lines per store and day.")
     private int linesPerDay = 300;
 
+    @Option(
+            names = "--largest-store",
+            paramLabel = "FACTOR",
+            description =
+                    "The largest store's sales relative to the mean; 0 keeps the log-normal size. Default: the square root of --stores, at most 5.")
+    private @Nullable Double largestStoreSize;
+
+    @Option(
+            names = "--shipment-days",
+            paramLabel = "N",
+            description = "The number of last days that have shipments and deliveries.")
+    private int shipmentDayCount = 182;
+
     @Option(names = "--end-date", paramLabel = "DATE", description = "The last generated day.")
     private LocalDate endDate = LocalDate.parse(ChainSpec.DEFAULT_END_DATE);
 
@@ -50,8 +66,17 @@ final class GenerateCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        Arguments.checkRange("--shipment-days", shipmentDayCount, 1, 10_000);
         ChainSpec spec = new ChainSpec(
-                storeCount, warehouseCount, dayCount, productCount, linesPerDay, endDate.toString(), seed);
+                storeCount,
+                warehouseCount,
+                dayCount,
+                productCount,
+                linesPerDay,
+                endDate.toString(),
+                seed,
+                Objects.requireNonNullElse(largestStoreSize, Math.min(5, Math.sqrt(storeCount))),
+                shipmentDayCount);
         long rowCount = new DataGenerator(spec, directory).generateSites(siteIds, System.err::println);
         System.out.printf("Wrote %,d rows to %s%n", rowCount, directory);
         return 0;

@@ -4,6 +4,7 @@ import dev.carpool.bench.check.CheckResult;
 import dev.carpool.bench.check.HistoryChecker;
 import dev.carpool.bench.data.Chain;
 import dev.carpool.bench.data.ChainSpec;
+import dev.carpool.bench.data.SourceRows;
 import dev.carpool.bench.replay.ReplayOptions;
 import dev.carpool.bench.replay.ReplayReport;
 import dev.carpool.bench.replay.Replayer;
@@ -13,6 +14,7 @@ import dev.carpool.bench.workload.WorkloadSpec;
 import dev.carpool.cli.cluster.JsonFiles;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -91,7 +93,7 @@ final class ReplayCommand implements Callable<Integer> {
     private CheckOptions check = new CheckOptions();
 
     @Override
-    public Integer call() throws IOException, InterruptedException {
+    public Integer call() throws IOException, InterruptedException, SQLException {
         Chain chain = new Chain(ChainSpec.read(dataDirectory));
         WorkloadSpec spec = workload.toSpec();
         ReplayOptions options = new ReplayOptions(
@@ -104,9 +106,11 @@ final class ReplayCommand implements Callable<Integer> {
         HistoryChecker.Options checkerOptions = check.toCheckerOptions(true);
         List<TraceQuery> trace =
                 traceFile == null ? WorkloadGenerator.generate(chain, spec) : TraceQuery.FILE_FORMAT.read(traceFile);
+        SourceRows sourceRows = SourceRows.countRows(chain.getSpec(), dataDirectory);
         Path history = Objects.requireNonNullElse(historyFile, clusterFile.resolveSibling("history.jsonl"));
         ReplayReport report = new Replayer(ClusterFiles.readEndpoints(clusterFile), chain, options, System.err::println)
-                .replayTrace(trace, history);
+                .replayTrace(trace, history)
+                .withSourceRows(sourceRows);
         System.out.println(report.toText() + "\n");
         if (reportFile != null) {
             JsonFiles.write(reportFile, report);

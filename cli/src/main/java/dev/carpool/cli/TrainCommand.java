@@ -30,7 +30,7 @@ final class TrainCommand implements Callable<Integer> {
     private static final ChainSpec CHAIN = new ChainSpec(1, 1, 400, 200, 50, ChainSpec.DEFAULT_END_DATE, 1);
     private static final WorkloadSpec WORKLOAD =
             new WorkloadSpec(WorkloadSpec.Kind.MIXED, QueryTemplate.Group.STANDARD, 3600, 400, 1, 1);
-    private static final ReplayOptions REPLAY = new ReplayOptions(600, 20, 0, 0.01, Duration.ofMinutes(1), 1);
+    private static final ReplayOptions REPLAY = new ReplayOptions(600, 0.1, 0, 0.01, Duration.ofMinutes(1), 1);
 
     @Override
     public Integer call() throws IOException, InterruptedException {

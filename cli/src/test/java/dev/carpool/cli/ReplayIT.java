@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.carpool.bench.check.CheckResult;
 import dev.carpool.bench.check.HistoryChecker;
+import dev.carpool.bench.data.BodegaSchema;
 import dev.carpool.bench.data.Chain;
 import dev.carpool.bench.data.ChainSpec;
 import dev.carpool.bench.data.DataGenerator;
@@ -84,15 +85,17 @@ class ReplayIT {
         assertThat(result.versionCount()).isGreaterThan(1);
     }
 
-    /** The first query of each template in a mixed hour, and a thin sample of the others. */
+    /** The first query of each template in a mixed day and a thin sample of the others, moved into one hour. */
     private static List<TraceQuery> createTrace(Chain chain) {
         Set<String> templateNames = new HashSet<>();
         List<TraceQuery> trace = WorkloadGenerator.generate(
-                        chain, new WorkloadSpec(WorkloadSpec.Kind.MIXED, QueryTemplate.Group.ALL, 3600, 10_000, 1, 7))
+                        chain,
+                        new WorkloadSpec(WorkloadSpec.Kind.MIXED, QueryTemplate.Group.ALL, 8 * 3600, 10_000, 1, 7))
                 .stream()
-                .filter(query -> templateNames.add(query.template()) || query.timeMs() % 400 == 0)
+                .filter(query -> templateNames.add(query.template()) || query.timeMs() % 3200 == 7)
+                .map(query -> query.withTime(query.timeMs() % 3_600_000))
                 .toList();
-        assertThat(templateNames).hasSameSizeAs(QueryTemplate.Group.ALL.readTemplates());
+        assertThat(templateNames).hasSameSizeAs(QueryTemplate.Group.ALL.readTemplates(BodegaSchema.NAME));
         return trace;
     }
 }

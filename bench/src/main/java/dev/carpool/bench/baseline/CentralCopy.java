@@ -162,11 +162,8 @@ final class CentralCopy {
         Map<BatchKey, Map<List<@Nullable String>, RecordedChange>> batches = new LinkedHashMap<>();
         SplittableRandom random = new SplittableRandom(spec.replay().seed());
         for (WriteSource source : WriteSource.createAll(spec.chain(), System.currentTimeMillis())) {
-            double meanGapMs =
-                    3_600_000 / (source.getStepsPerHour() * spec.replay().writeMultiplier());
-            for (double timeMs = meanGapMs * random.nextExponential();
-                    timeMs < spec.durationMs();
-                    timeMs += meanGapMs * random.nextExponential()) {
+            double intervalMs = source.getIntervalMs(spec.replay().writeMultiplier());
+            for (double timeMs = intervalMs * random.nextDouble(); timeMs < spec.durationMs(); timeMs += intervalMs) {
                 long endTimeMs =
                         Math.ceilDiv((long) timeMs, BenchSpec.SNAPSHOT_INTERVAL_MS) * BenchSpec.SNAPSHOT_INTERVAL_MS;
                 source.commitNext((long) timeMs, random, (siteId, _, changes) -> {

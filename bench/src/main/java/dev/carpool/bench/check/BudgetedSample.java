@@ -15,12 +15,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /** Chooses the answers to compare when the whole chain exceeds the oracle's row budget, and the rows that they read. */
 final class BudgetedSample {
     /** How many queries of each class are searched for one that reads the whole chain. */
     private static final int SEARCHED_QUERY_COUNT = 200;
 
+    /** How many queries of each template and class are searched for the one that reads the fewest rows. */
+    private static final int SEARCHED_SHAPE_QUERY_COUNT = 40;
     /** Cheap queries come first: in each pass, a query may take this share of the remaining budget. */
     private static final List<Double> BUDGET_SHARES = List.of(1 / 16.0, 1 / 4.0, 1.0, 0.0);
 
@@ -30,6 +35,7 @@ final class BudgetedSample {
     private final Map<String, List<Slice>> slicesBySql = new HashMap<>();
     private final DataSubset subset = new DataSubset();
     private final Set<Submission> selected = new LinkedHashSet<>();
+    private final Set<String> uncoveredShapes = new TreeSet<>();
     private long rowCount;
 
     BudgetedSample(TableExtents extents, ReadSetAnalyzer analyzer, long maxRowCount) {
@@ -38,7 +44,8 @@ final class BudgetedSample {
         this.maxRowCount = maxRowCount;
     }
 
-    /** Selects each class's cheapest chain-wide query among shuffledQueries, and then the candidates that fit. */
+    /** Selects among shuffledQueries each class's cheapest chain-wide query and each template's cheapest query, and then the
+     * candidates that fit. */
     List<Submission> selectQueries(List<Submission> shuffledQueries, List<Submission> candidates) throws SQLException {
         for (QueryClass queryClass : QueryClass.values()) {
             List<Submission> queries = shuffledQueries.stream()
@@ -51,10 +58,12 @@ final class BudgetedSample {
                     .min(Comparator.comparingLong(this::estimateMissingRows))
                     .ifPresent(query -> selectIfAffordable(query, 1));
         }
+        selectEachShape(shuffledQueries);
         analyzeQueries(candidates);
         for (double share : BUDGET_SHARES) {
             candidates.forEach(query -> selectIfAffordable(query, share));
         }
+        selected.forEach(query -> uncoveredShapes.remove(query.query().getShape()));
         return List.copyOf(selected);
     }
 
@@ -82,7 +91,29 @@ final class BudgetedSample {
                             chainWide.size(),
                             chainWide.stream().filter(this::readsGeneratedRows).count()));
         }
+        lines.add(
+                uncoveredShapes.isEmpty()
+                        ? "  Every template is covered."
+                        : "  NOT COVERED within --max-rows: " + String.join(", ", uncoveredShapes));
         return lines;
+    }
+
+    private void selectEachShape(List<Submission> shuffledQueries) throws SQLException {
+        Map<String, List<Submission>> queriesByShape = shuffledQueries.stream()
+                .collect(Collectors.groupingBy(query -> query.query().getShape(), TreeMap::new, Collectors.toList()));
+        uncoveredShapes.addAll(queriesByShape.keySet());
+        List<Submission> cheapestQueries = new ArrayList<>();
+        for (List<Submission> allQueries : queriesByShape.values()) {
+            List<Submission> queries =
+                    allQueries.stream().limit(SEARCHED_SHAPE_QUERY_COUNT).toList();
+            analyzeQueries(queries);
+            cheapestQueries.add(queries.stream()
+                    .filter(this::readsGeneratedRows)
+                    .min(Comparator.comparingLong(this::estimateMissingRows))
+                    .orElse(queries.getFirst()));
+        }
+        cheapestQueries.sort(Comparator.comparingLong(this::estimateMissingRows));
+        cheapestQueries.forEach(query -> selectIfAffordable(query, 1));
     }
 
     private void analyzeQueries(List<Submission> queries) throws SQLException {

@@ -30,14 +30,14 @@ public final class HistoryChecker {
     /**
      * What to check.
      *
-     * @param sampleFraction the share of answers to compare with the oracle
+     * @param sampleFraction the share of answers to compare with the oracle; unless it is 0, one answer of each template is added
      * @param clockToleranceMs the largest difference between the clocks of the client and the coordinators
      * @param isLastRunOnly whether to skip the queries of earlier replays; their commits always count
      * @param maxRowCount the most generated rows that the oracle holds, by estimate
      */
     public record Options(
             double sampleFraction, long clockToleranceMs, boolean isLastRunOnly, long sampleSeed, long maxRowCount) {
-        public static final long DEFAULT_MAX_ROW_COUNT = 250_000_000;
+        public static final long DEFAULT_MAX_ROW_COUNT = 400_000_000;
         public static final int DEFAULT_CLOCK_TOLERANCE_MS = 100;
 
         public Options {

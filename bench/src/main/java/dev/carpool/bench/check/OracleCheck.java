@@ -16,6 +16,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -52,7 +53,14 @@ final class OracleCheck {
         DataGenerator generator = new DataGenerator(chain, dataDirectory);
         if (generator.getExtents().estimateRowCount() <= options.maxRowCount()) {
             generator.generateMissingSites();
-            return compareAnswers(candidates, dataDirectory);
+            Set<String> shapes = new HashSet<>();
+            List<Submission> selected = new ArrayList<>();
+            for (Submission query : shuffled) {
+                if (shapes.add(query.query().getShape()) || selected.size() < candidates.size()) {
+                    selected.add(query);
+                }
+            }
+            return compareAnswers(selected, dataDirectory);
         }
         Path subsetDirectory = Files.createTempDirectory(scratchDirectory, "subset");
         try {

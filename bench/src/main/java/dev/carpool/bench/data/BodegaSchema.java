@@ -10,6 +10,7 @@ import java.util.Objects;
 
 /** The tables of the synthetic chain. */
 public final class BodegaSchema {
+    public static final String NAME = "bodega";
     public static final String SQL = Resources.readText("/bodega/schema.sql");
     private static final Map<String, TableDefinition> TABLES = TableDefinition.parseAll(SQL);
 

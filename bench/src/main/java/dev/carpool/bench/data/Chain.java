@@ -6,6 +6,7 @@ import java.time.MonthDay;
 import java.time.temporal.IsoFields;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -125,6 +126,9 @@ public final class Chain {
         double[] sizes = IntStream.rangeClosed(1, spec.storeCount())
                 .mapToDouble(id -> Randomness.nextLogNormal(siteRandomness.createRandom(id, 0), 0.6))
                 .toArray();
+        if (spec.largestStoreSize() != 0 && sizes.length > 1) {
+            resizeLargestStore(sizes);
+        }
         double meanSize = Arrays.stream(sizes).average().orElseThrow();
         for (int id = 1; id <= spec.getLastSiteId(); id++) {
             SplittableRandom random = siteRandomness.createRandom(id, 1);
@@ -152,6 +156,15 @@ public final class Chain {
                     size,
                     openedOn));
         }
+    }
+
+    /** Sets the largest size to largestStoreSize times the resulting mean, and caps the other sizes there. */
+    private void resizeLargestStore(double[] sizes) {
+        DoubleSummaryStatistics drawn = Arrays.stream(sizes).summaryStatistics();
+        double largestSize =
+                (drawn.getSum() - drawn.getMax()) * spec.largestStoreSize() / (sizes.length - spec.largestStoreSize());
+        Arrays.setAll(
+                sizes, index -> sizes[index] < drawn.getMax() ? Math.min(sizes[index], largestSize) : largestSize);
     }
 
     /** Chooses a warehouse of the region, or a shared one when there are fewer warehouses than regions. */

@@ -13,6 +13,8 @@ import java.time.LocalDate;
  *
  * @param linesPerDay the mean number of receipt lines per store and day
  * @param endDate the last generated day, in ISO format
+ * @param largestStoreSize the sales of the largest store relative to the mean, or 0 to keep the size that was drawn
+ * @param shipmentDayCount the number of last days that have shipments and deliveries
  */
 public record ChainSpec(
         int storeCount,
@@ -21,11 +23,15 @@ public record ChainSpec(
         int productCount,
         int linesPerDay,
         String endDate,
-        long seed) {
+        long seed,
+        double largestStoreSize,
+        int shipmentDayCount) {
     public static final String DEFAULT_END_DATE = "2026-12-30";
     private static final String FILE_NAME = "chain.json";
     /** Changes whenever the same parameters generate different rows. */
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
+    /** Version 1 has neither largestStoreSize nor shipmentDayCount, so both are read as 0. */
+    private static final int VERSION_1_SHIPMENT_DAY_COUNT = 91;
 
     private record StoredSpec(int formatVersion, ChainSpec chain) {}
 
@@ -36,6 +42,32 @@ public record ChainSpec(
         Arguments.checkRange("--products", productCount, 1, 1_000_000);
         Arguments.checkRange("--lines-per-day", linesPerDay, 1, 10_000_000);
         Arguments.checkRange("The year of --end-date", LocalDate.parse(endDate).getYear(), 1900, 9000);
+        if (largestStoreSize != 0) {
+            Arguments.checkRange("--largest-store", largestStoreSize, 1, (storeCount + 1) / 2.0);
+        }
+        Arguments.checkRange("--shipment-days", shipmentDayCount, 0, 10_000);
+        shipmentDayCount = shipmentDayCount == 0 ? VERSION_1_SHIPMENT_DAY_COUNT : shipmentDayCount;
+    }
+
+    /** Creates a spec with the store sizes and the shipment history of format version 1. */
+    public ChainSpec(
+            int storeCount,
+            int warehouseCount,
+            int dayCount,
+            int productCount,
+            int linesPerDay,
+            String endDate,
+            long seed) {
+        this(
+                storeCount,
+                warehouseCount,
+                dayCount,
+                productCount,
+                linesPerDay,
+                endDate,
+                seed,
+                0,
+                VERSION_1_SHIPMENT_DAY_COUNT);
     }
 
     /** Reads the parameters that {@code carpool generate} stored in dataDirectory. */
@@ -46,8 +78,8 @@ public record ChainSpec(
         }
         try {
             StoredSpec stored = Json.MAPPER.readValue(file.toFile(), StoredSpec.class);
-            if (stored.formatVersion() != FORMAT_VERSION) {
-                throw Arguments.createError("%s has format_version=%d; this release reads %d"
+            if (stored.formatVersion() < 1 || stored.formatVersion() > FORMAT_VERSION) {
+                throw Arguments.createError("%s has format_version=%d; this release reads 1 to %d"
                         .formatted(file, stored.formatVersion(), FORMAT_VERSION));
             }
             return stored.chain();

@@ -28,7 +28,7 @@ import java.util.stream.Stream;
 /** Writes a chain's data directory. A site's files depend only on the spec and its id. */
 public final class DataGenerator {
     public static final int STOCK_HISTORY_DAYS = 28;
-    public static final int SHIPMENT_HISTORY_DAYS = 91;
+
     public static final String SCHEMA_FILE_NAME = "schema.sql";
 
     /** Fills most of the last row group of a part, whose row count is only estimated. */
@@ -90,14 +90,18 @@ public final class DataGenerator {
     /** Completes a directory that is new or holds only some sites. */
     public void generateMissingSites() throws IOException, InterruptedException {
         spec.write(Files.createDirectories(directory));
-        Set<Integer> siteIds = IntStream.rangeClosed(0, spec.getLastSiteId())
+        Set<Integer> siteIds = findMissingSiteIds();
+        if (!siteIds.isEmpty()) {
+            generateSites(siteIds, _ -> {});
+        }
+    }
+
+    Set<Integer> findMissingSiteIds() {
+        return IntStream.rangeClosed(0, spec.getLastSiteId())
                 .filter(siteId ->
                         getTableFiles(siteId, new DataSubset()).stream().anyMatch(file -> !file.exists()))
                 .boxed()
                 .collect(Collectors.toSet());
-        if (!siteIds.isEmpty()) {
-            generateSites(siteIds, _ -> {});
-        }
     }
 
     private static String getSiteName(int siteId) {

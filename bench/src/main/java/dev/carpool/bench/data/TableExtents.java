@@ -63,7 +63,7 @@ public final class TableExtents {
             case "sales" -> spec.dayCount();
             case "stock" -> 1;
             case "stock_daily" -> DataGenerator.STOCK_HISTORY_DAYS;
-            default -> DataGenerator.SHIPMENT_HISTORY_DAYS;
+            default -> spec.shipmentDayCount();
         };
         return Math.max(0, spec.dayCount() - dayCount);
     }

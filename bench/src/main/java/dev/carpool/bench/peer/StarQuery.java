@@ -35,7 +35,7 @@ public record StarQuery(
     private static final Pattern QUERY = Pattern.compile(
             "SELECT (?<outputs>.+?) FROM sales s(?<joins>.*?) WHERE (?<filter>.+?)(?: GROUP BY (?<keys>.+?))?(?<rest> (?:HAVING|ORDER BY) .+)?");
     private static final Pattern UNSUPPORTED = Pattern.compile(
-            ".SELECT|CASE|ROLLUP|percentile_|max\\(|min\\(|DISTINCT s\\.(customer|product)_id|[0-9]\\.[0-9]");
+            ".SELECT|CASE|ROLLUP|percentile_|max\\(|min\\(|DISTINCT s\\.(?!receipt_id)|list_price|[0-9]\\.[0-9]");
     private static final Pattern SITE_FILTER =
             Pattern.compile(" AND (t\\.\\w+ = '[^']*'|s\\.site_id (= \\d+|IN \\([^)]*\\)))");
     private static final Pattern AGGREGATE = Pattern.compile(
@@ -78,6 +78,10 @@ public record StarQuery(
         if (!otherJoins.isEmpty()) {
             return Optional.empty();
         }
+        List<String> keys = parseKeys(query.group("keys"), query.group("outputs"));
+        if (!keys.stream().allMatch(COLUMN.asMatchPredicate())) {
+            return Optional.empty();
+        }
         Matcher siteFilter = SITE_FILTER.matcher(query.group("filter"));
         return Optional.of(new StarQuery(
                 joinSql,
@@ -87,7 +91,7 @@ public record StarQuery(
                         .toList(),
                 siteFilter.replaceAll(""),
                 siteFilter.reset().results().map(MatchResult::group).collect(Collectors.joining()),
-                parseKeys(query.group("keys"), query.group("outputs")),
+                keys,
                 parseMeasures(query.group("outputs") + Objects.requireNonNullElse(query.group("rest"), ""))));
     }
 

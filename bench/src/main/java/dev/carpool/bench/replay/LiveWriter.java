@@ -53,8 +53,7 @@ final class LiveWriter implements AutoCloseable {
         Randomness randomness = new Randomness(seed).derive("writer");
         for (WriteSource source : sources) {
             SplittableRandom random = randomness.createRandom(tasks.size(), 0);
-            tasks.add(threads.submit(
-                    () -> runSource(source, 3_600_000 / (source.getStepsPerHour() * rateMultiplier), random)));
+            tasks.add(threads.submit(() -> runSource(source, source.getIntervalMs(rateMultiplier), random)));
         }
     }
 
@@ -86,12 +85,12 @@ final class LiveWriter implements AutoCloseable {
         threads.close();
     }
 
-    private void runSource(WriteSource source, double meanGapMs, SplittableRandom random) {
+    private void runSource(WriteSource source, double intervalMs, SplittableRandom random) {
         try {
-            double timeMs = meanGapMs * random.nextExponential();
+            double timeMs = intervalMs * random.nextDouble();
             while (!stopSignal.await(clock.getDelay(timeMs).toNanos(), TimeUnit.NANOSECONDS)) {
                 source.commitNext((long) timeMs, random, this::commitChanges);
-                timeMs += meanGapMs * random.nextExponential();
+                timeMs += intervalMs;
             }
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();

@@ -13,17 +13,23 @@ import dev.carpool.bench.replay.ReplayReport.ByteSample;
 import dev.carpool.bench.replay.ReplayReport.Failures;
 import dev.carpool.bench.replay.ReplayReport.Percentiles;
 import dev.carpool.bench.replay.ReplayReport.TemplateUsage;
+import dev.carpool.bench.workload.TracePhase;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.HdrHistogram.Histogram;
 
 /** Derives a replay's figures from its events and ledger samples. */
 final class ReplayStatistics {
+    private static final long HOUR_MS = 3_600_000;
+
     private static final class TemplateStatistics {
         final Histogram waitsMs = createHistogram();
         final List<String> queryIds = new ArrayList<>();
@@ -31,11 +37,13 @@ final class ReplayStatistics {
 
     private final Map<String, Submission> pendingQueries = new HashMap<>();
     private final Map<String, Histogram> waitsMs = new TreeMap<>(Map.of(ReplayReport.ALL_CLASSES, createHistogram()));
+    private final Map<TracePhase, Map<String, Histogram>> waitsMsByPhase = new EnumMap<>(TracePhase.class);
     private final Histogram snapshotAgesMs = createHistogram();
     private final Map<String, TemplateStatistics> templates = new TreeMap<>();
     private final Map<String, Failures> failures = new TreeMap<>();
     private final List<ByteSample> byteSamples = new ArrayList<>(List.of(new ByteSample(0, LedgerTotals.ZERO)));
     private final LedgerTotals bytesBeforeStart;
+    private long lastDueTimeMs;
     private int queryCount;
     private int answerCount;
     private int refusedCount;
@@ -50,6 +58,7 @@ final class ReplayStatistics {
         switch (event) {
             case Submission submission -> {
                 queryCount++;
+                lastDueTimeMs = Math.max(lastDueTimeMs, submission.query().timeMs());
                 pendingQueries.put(submission.key(), submission);
             }
             case Acknowledgement acknowledgement ->
@@ -85,8 +94,8 @@ final class ReplayStatistics {
     }
 
     synchronized ReplayReport createReport(Map<String, Long> bytesByQueryId, List<Integer> unreadSiteIds) {
-        Map<String, Percentiles> waits = new TreeMap<>();
-        waitsMs.forEach((label, histogram) -> waits.put(label, toPercentiles(histogram)));
+        Map<TracePhase, Map<String, Percentiles>> waitsByPhase = new EnumMap<>(TracePhase.class);
+        waitsMsByPhase.forEach((phase, histograms) -> waitsByPhase.put(phase, toPercentiles(histograms)));
         List<TemplateUsage> usages = templates.entrySet().stream()
                 .map(entry -> new TemplateUsage(
                         entry.getKey(),
@@ -103,14 +112,25 @@ final class ReplayStatistics {
                 refusedCount,
                 staleCount,
                 commitCount,
-                waits,
+                toPercentiles(waitsMs),
+                waitsByPhase,
                 toPercentiles(snapshotAgesMs),
                 new TreeMap<>(failures),
                 byteSamples.getLast().bytes(),
                 bytesBeforeStart,
                 List.copyOf(byteSamples),
+                findHourlySamples(),
                 usages,
-                unreadSiteIds);
+                unreadSiteIds,
+                null);
+    }
+
+    private List<ByteSample> findHourlySamples() {
+        return LongStream.rangeClosed(1, lastDueTimeMs / HOUR_MS)
+                .mapToObj(hour -> Collections.min(
+                        byteSamples,
+                        Comparator.comparingLong(sample -> Math.abs(sample.traceTimeMs() - hour * HOUR_MS))))
+                .toList();
     }
 
     /** Only a query's first outcome counts; a second one comes from a repeated read. */
@@ -126,6 +146,10 @@ final class ReplayStatistics {
         for (String label : List.of(
                 ReplayReport.ALL_CLASSES, submission.query().queryClass().getLabel())) {
             waitsMs.computeIfAbsent(label, _ -> createHistogram()).recordValue(waitMs);
+            waitsMsByPhase
+                    .computeIfAbsent(submission.query().phase(), _ -> new TreeMap<>())
+                    .computeIfAbsent(label, _ -> createHistogram())
+                    .recordValue(waitMs);
         }
         getTemplate(submission).waitsMs.recordValue(waitMs);
     }
@@ -147,6 +171,12 @@ final class ReplayStatistics {
 
     private static Histogram createHistogram() {
         return new Histogram(3);
+    }
+
+    private static Map<String, Percentiles> toPercentiles(Map<String, Histogram> histograms) {
+        Map<String, Percentiles> percentiles = new TreeMap<>();
+        histograms.forEach((label, histogram) -> percentiles.put(label, toPercentiles(histogram)));
+        return percentiles;
     }
 
     private static Percentiles toPercentiles(Histogram histogram) {

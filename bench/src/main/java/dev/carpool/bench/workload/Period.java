@@ -4,15 +4,25 @@ import dev.carpool.bench.data.Randomness;
 import dev.carpool.bench.data.WeightedSampler;
 import java.time.DayOfWeek;
 import java.time.LocalDate;
+import java.time.temporal.ChronoUnit;
 import java.util.SplittableRandom;
 
 /** An inclusive date range. The factories draw the ranges that people ask for, recent ones more often. */
 record Period(LocalDate first, LocalDate last) {
+    static final int MAX_SHORT_DAYS = 31;
+
+    private static final WeightedSampler LENGTH_KINDS = new WeightedSampler(8, 22, 28, 18, 15, 6, 3);
+    private static final WeightedSampler EDIT_KINDS = new WeightedSampler(35, 20, 15, 15, 15);
     private static final WeightedSampler SHORT_KINDS = new WeightedSampler(14, 14, 20, 8, 14, 12, 8, 4, 6);
     private static final WeightedSampler LONG_KINDS = new WeightedSampler(30, 30, 15, 12, 8, 5);
 
-    /** Draws a range of at most 31 days. */
-    static Period drawShort(LocalDate today, SplittableRandom random) {
+    /** Draws a range that a dashboard shows. */
+    static Period drawRecent(LocalDate today, SplittableRandom random) {
+        return random.nextDouble() < 0.8 ? drawShort(today, random) : drawLong(today, random);
+    }
+
+    /** Draws a range of at most MAX_SHORT_DAYS. */
+    private static Period drawShort(LocalDate today, SplittableRandom random) {
         LocalDate yesterday = today.minusDays(1);
         LocalDate monday = today.with(DayOfWeek.MONDAY);
         return switch (SHORT_KINDS.sampleIndex(random)) {
@@ -47,6 +57,55 @@ record Period(LocalDate first, LocalDate last) {
 
     static Period endOn(LocalDate last, int dayCount) {
         return new Period(last.minusDays(dayCount - 1), last);
+    }
+
+    /** Draws a range of a day to a year, anywhere within this one. */
+    Period drawAnyPart(SplittableRandom random) {
+        return switch (LENGTH_KINDS.sampleIndex(random)) {
+            case 0 -> drawPart(1, random);
+            case 1 -> drawPart(7, random);
+            case 2 -> drawPart(random.nextInt(2, 43), random);
+            case 3 -> {
+                LocalDate monthStart = drawPart(1, random).first.withDayOfMonth(1);
+                yield new Period(monthStart, monthStart.plusMonths(1).minusDays(1));
+            }
+            case 4 -> drawPart(random.nextInt(56, 93), random);
+            case 5 -> drawPart(random.nextInt(93, 200), random);
+            default -> drawPart(365, random);
+        };
+    }
+
+    /** Draws a range of dayCount days within this one, or returns this one if it is shorter. */
+    Period drawPart(int dayCount, SplittableRandom random) {
+        return dayCount >= getDayCount()
+                ? this
+                : endOn(last.minusDays(random.nextInt(getDayCount() - dayCount + 1)), dayCount);
+    }
+
+    /** Draws the range that an analyst looks at after this one. */
+    Period drawNext(Period history, SplittableRandom random) {
+        Period next = switch (EDIT_KINDS.sampleIndex(random)) {
+            case 0 -> history.drawAnyPart(random);
+            case 1 -> getPrevious();
+            case 2 -> getLastYear();
+            case 3 -> endOn(last, 2 * getDayCount());
+            default -> drawPart(Math.ceilDiv(getDayCount(), 3), random);
+        };
+        return next.first.isBefore(history.first) ? history.drawAnyPart(random) : next;
+    }
+
+    int getDayCount() {
+        return (int) ChronoUnit.DAYS.between(first, last) + 1;
+    }
+
+    /** Returns the last maxDayCount days. */
+    Period limitDays(int maxDayCount) {
+        return endOn(last, Math.min(maxDayCount, getDayCount()));
+    }
+
+    /** The range of the same length that ends the day before this one starts. */
+    Period getPrevious() {
+        return endOn(first.minusDays(1), getDayCount());
     }
 
     /** The same weekdays one year earlier. */

@@ -1,40 +1,37 @@
 package dev.carpool.bench.workload;
 
 import dev.carpool.bench.Resources;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import java.util.regex.Matcher;
+import java.util.Map;
+import java.util.Objects;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
-/** SQL with placeholders in braces, and its relative frequency. */
-public record QueryTemplate(String name, QueryClass queryClass, double weight, String sql) {
-    private static final Pattern DEFINITION = Pattern.compile("-- template: (\\w+), ([\\w-]+), ([\\d.]+)\n([^;]+);");
-    private static final Pattern PLACEHOLDER = Pattern.compile("\\{(\\w+)}");
+/**
+ * SQL with placeholders in braces, and its relative frequency. A template that lists fields is composable: each query
+ * chooses its keys, measures and filters among them.
+ */
+public final class QueryTemplate {
+    private static final Pattern DEFINITION =
+            Pattern.compile("-- template: (\\w+), ([\\w-]+), ([\\d.]+)\n((?:-- fields: .*\n)*)([^;]+);");
+    private static final Pattern WORD = Pattern.compile("\\w+");
 
     /** A selectable group of templates. */
     public enum Group {
-        STANDARD("standard"),
-        HELD_OUT("held-out"),
-        ALL("standard", "held-out");
+        STANDARD,
+        HELD_OUT,
+        ALL;
 
-        private final String fileNames;
-
-        Group(String... fileNames) {
-            this.fileNames = String.join(" ", fileNames);
-        }
-
-        public List<QueryTemplate> readTemplates() {
-            return Arrays.stream(fileNames.split(" "))
-                    .flatMap(fileName -> DEFINITION
-                            .matcher(Resources.readText("/bodega/templates/" + fileName + ".sql"))
+        /** Reads the templates under a resource directory, such as "bodega". */
+        public List<QueryTemplate> readTemplates(String schemaName) {
+            Map<String, Field> fields = Field.readAll("/" + schemaName + "/templates/fields.txt");
+            return (this == ALL ? Stream.of(STANDARD, HELD_OUT) : Stream.of(this))
+                    .flatMap(group -> DEFINITION
+                            .matcher(Resources.readText("/" + schemaName + "/templates/" + group + ".sql"))
                             .results())
-                    .map(match -> new QueryTemplate(
-                            match.group(1),
-                            QueryClass.valueOf(
-                                    match.group(2).toUpperCase(Locale.ROOT).replace('-', '_')),
-                            Double.parseDouble(match.group(3)),
-                            match.group(4)))
+                    .map(match -> new QueryTemplate(match, fields))
                     .toList();
         }
 
@@ -44,16 +41,34 @@ public record QueryTemplate(String name, QueryClass queryClass, double weight, S
         }
     }
 
-    /** Fills in the placeholders. A placeholder that occurs twice gets the same value. */
-    TraceQuery createQuery(long timeMs, QueryParameters parameters) {
-        String text = PLACEHOLDER
-                .matcher(sql)
-                .replaceAll(match -> Matcher.quoteReplacement(parameters.getValue(match.group(1))));
-        return new TraceQuery(
-                timeMs, name, queryClass, text.replaceAll("\\s+", " ").strip());
+    final String name;
+    final QueryClass queryClass;
+    final double weight;
+    final String sql;
+    final List<Field> fields;
+    final List<Field> joins;
+
+    private QueryTemplate(MatchResult definition, Map<String, Field> fieldsByName) {
+        name = definition.group(1);
+        queryClass = QueryClass.parseLabel(definition.group(2));
+        weight = Double.parseDouble(definition.group(3));
+        fields = WORD.matcher(definition.group(4).replace("-- fields:", ""))
+                .results()
+                .map(word -> Objects.requireNonNull(fieldsByName.get(word.group()), word.group()))
+                .toList();
+        joins = fieldsByName.values().stream()
+                .filter(field -> field.kind() == Field.Kind.JOIN)
+                .toList();
+        sql = definition.group(5);
     }
 
+    boolean isComposable() {
+        return !fields.isEmpty();
+    }
+
+    /** Whether the only site table is sales, and each use of it has the alias that {stores} filters. */
     boolean readsOnlySales() {
-        return sql.contains("FROM sales s") && !sql.contains(" stock ");
+        return sql.contains("FROM sales s")
+                && !sql.replace("FROM sales s", "").matches("(?s).* (sales|stock|deliveries) .*");
     }
 }

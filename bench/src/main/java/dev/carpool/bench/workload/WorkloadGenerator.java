@@ -1,175 +1,250 @@
 package dev.carpool.bench.workload;
 
+import dev.carpool.bench.data.BodegaSchema;
 import dev.carpool.bench.data.Chain;
 import dev.carpool.bench.data.Randomness;
 import dev.carpool.bench.data.WeightedSampler;
 import java.time.LocalDate;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.BiFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Generates a trace from a chain and a workload spec. The same inputs give the same trace. */
+/**
+ * Generates a trace in intervals of 15 minutes. The same inputs give the same trace, and a longer trace starts with
+ * every shorter one, so that runs of different lengths can be compared.
+ */
 public final class WorkloadGenerator {
-    private static final int PEAK_DASHBOARD_COUNT = 3000;
-    private static final int PEAK_ANALYST_COUNT = 900;
     private static final long MINUTE_MS = 60_000;
     private static final long HOUR_MS = 60 * MINUTE_MS;
-    private static final long DRIFT_PHASE_MS = 15 * MINUTE_MS;
-    private static final int HOT_TEMPLATE_COUNT = 10;
-    /** The first full hour, when all aligned dashboards refresh together. */
-    private static final long FIRST_HOUR_MS = 7 * MINUTE_MS + 30_000;
-
+    private static final long INTERVAL_MS = 15 * MINUTE_MS;
     private static final int BURST_JITTER_MS = 1000;
+    private static final int HOT_TEMPLATE_COUNT = 10;
+    /** Without this cap, the most frequent template would be hot in almost every interval. */
+    private static final double MAX_HOT_WEIGHT = 8;
 
-    /** A refresh interval, the share of dashboards that have it, and the share of those that follow the clock. */
-    private record Schedule(long intervalMs, double share, double alignedShare) {}
+    // The shares of all queries. At the peak rate a burst has 2,000.
+    private static final double BURST_SHARE = 0.32;
+    private static final double UNALIGNED_SHARE = 0.38;
+    private static final double ANALYST_SHARE = 0.30;
 
-    private static final List<Schedule> SCHEDULES = List.of(
-            new Schedule(2 * MINUTE_MS, 0.02, 0),
-            new Schedule(5 * MINUTE_MS, 0.11, 0.3),
-            new Schedule(15 * MINUTE_MS, 0.31, 0.6),
-            new Schedule(30 * MINUTE_MS, 0.26, 0.75),
-            new Schedule(HOUR_MS, 0.30, 0.85));
+    private static final double COMPOSED_PANEL_SHARE = 0.3;
+    private static final double COMPOSED_SESSION_SHARE = 0.85;
+    /** The refresh intervals of the panels that are not aligned to the clock. */
+    private static final List<Integer> REFRESH_MINUTES = List.of(2, 5, 15, 30, 60);
 
-    /** The popularity of the templates and the date that "recent" refers to, during one part of the trace. */
-    private record Phase(long startMs, long endMs, WeightedSampler templates, LocalDate anchorDate) {}
+    private static final WeightedSampler REFRESH_SHARES = new WeightedSampler(5, 20, 35, 20, 20);
+    private static final double MEAN_SESSION_QUERY_COUNT = 8;
+    private static final double MEAN_THINK_TIME_MS = 40_000;
+    private static final int MAX_EDIT_ATTEMPTS = 30;
 
-    private record Analyst(String storeFilter, List<QueryTemplate> favoriteTemplates) {}
+    /** The popularity of the templates, and the date that "recent" refers to. */
+    private record Popularity(WeightedSampler panelTemplates, WeightedSampler sessionTemplates, LocalDate anchorDate) {}
 
-    private final Chain chain;
+    /** A panel that refreshes at query.timeMs() plus each multiple of refreshMs. */
+    private record UnalignedPanel(TraceQuery query, long refreshMs) {}
+
     private final WorkloadSpec spec;
     private final List<QueryTemplate> templates;
+    private final Period history;
+    private final BiFunction<Period, SplittableRandom, QueryParameters> parameterFactory;
     private final SplittableRandom random;
     private final List<TraceQuery> queries = new ArrayList<>();
+    private final List<UnalignedPanel> unalignedPanels = new ArrayList<>();
+    /** The panels of all bursts so far, oldest first. */
+    private final List<TraceQuery> burstPanels = new ArrayList<>();
 
-    private WorkloadGenerator(Chain chain, WorkloadSpec spec) {
-        this.chain = chain;
+    private final Set<String> burstTexts = new HashSet<>();
+
+    private WorkloadGenerator(
+            WorkloadSpec spec,
+            String schemaName,
+            Period history,
+            BiFunction<Period, SplittableRandom, QueryParameters> parameterFactory) {
         this.spec = spec;
-        templates = spec.templates().readTemplates();
+        this.history = history;
+        this.parameterFactory = parameterFactory;
+        templates = spec.templates().readTemplates(schemaName);
         random = new Randomness(spec.seed()).derive(spec.kind().name()).createRandom(0, 0);
     }
 
     /** Returns the queries in the order of their times. */
     public static List<TraceQuery> generate(Chain chain, WorkloadSpec spec) {
-        return new WorkloadGenerator(chain, spec).generateQueries();
+        return new WorkloadGenerator(
+                        spec,
+                        BodegaSchema.NAME,
+                        new Period(
+                                chain.getSpec().getFirstDate(), chain.getSpec().getLiveDate()),
+                        (period, random) -> spec.kind() == WorkloadSpec.Kind.LOW_OVERLAP
+                                ? ChainParameters.drawUnique(chain, random)
+                                : new ChainParameters(chain, period, random))
+                .generateQueries();
     }
 
     private List<TraceQuery> generateQueries() {
-        long durationMs = spec.durationSeconds() * 1000L;
-        Phase steady = new Phase(
-                0,
-                durationMs,
-                new WeightedSampler(
-                        templates.stream().mapToDouble(QueryTemplate::weight).toArray()),
-                chain.getSpec().getLiveDate());
-        switch (spec.kind()) {
-            case MIXED -> addMixedQueries(steady);
-            case COLD_BURST -> addColdBurst(steady);
-            case DRIFT -> {
-                for (long startMs = 0; startMs < durationMs; startMs += DRIFT_PHASE_MS) {
-                    addMixedQueries(drawDriftPhase(startMs, Math.min(durationMs, startMs + DRIFT_PHASE_MS)));
-                }
-            }
-            case LOW_OVERLAP -> addLowOverlapQueries(steady);
+        Popularity popularity = createPopularity(Set.of(), history.last());
+        if (spec.kind() == WorkloadSpec.Kind.COLD_BURST) {
+            return Stream.generate(() -> drawNewPanel(popularity).withArrival(0, TracePhase.COLD_BURST))
+                    .limit(spec.burstSize())
+                    .toList();
         }
+        long durationMs = spec.durationSeconds() * 1000L;
+        for (long startMs = 0; startMs < durationMs; startMs += INTERVAL_MS) {
+            switch (spec.kind()) {
+                case LOW_OVERLAP -> addLowOverlapQueries(startMs);
+                case DRIFT -> {
+                    burstPanels.clear();
+                    burstTexts.clear();
+                    unalignedPanels.clear();
+                    addMixedQueries(startMs, drawDriftPopularity());
+                }
+                default -> addMixedQueries(startMs, popularity);
+            }
+        }
+        queries.removeIf(query -> query.timeMs() >= durationMs);
         queries.sort(Comparator.comparingLong(TraceQuery::timeMs));
         return queries;
     }
 
-    private void addMixedQueries(Phase phase) {
-        double scale = (double) spec.queriesPerHour() / WorkloadSpec.PEAK_QUERIES_PER_HOUR;
-        double dashboardQueriesPerHour = 0;
-        for (Schedule schedule : SCHEDULES) {
-            for (int index = 0; index < Math.round(PEAK_DASHBOARD_COUNT * scale * schedule.share()); index++) {
-                addDashboard(phase, schedule);
-                dashboardQueriesPerHour += (double) HOUR_MS / schedule.intervalMs();
+    private void addMixedQueries(long startMs, Popularity popularity) {
+        addBurst(startMs, popularity);
+        addUnalignedPanels(startMs, popularity);
+        for (int remainingCount = drawQueryCount(ANALYST_SHARE); remainingCount > 0; ) {
+            remainingCount -= addSession(startMs + random.nextLong(INTERVAL_MS), remainingCount, popularity);
+        }
+    }
+
+    /** Half of the first burst is in every burst. Of a later burst, 25% to 50% is new, and the rest was in some earlier one. */
+    private void addBurst(long startMs, Popularity popularity) {
+        int panelCount = (int) Math.round(getMeanQueryCount(BURST_SHARE));
+        Set<TraceQuery> panels = new LinkedHashSet<>();
+        if (!burstPanels.isEmpty()) {
+            panels.addAll(burstPanels.subList(0, panelCount / 2));
+            double repeatedCount = panelCount * random.nextDouble(0.5, 0.75);
+            while (panels.size() < repeatedCount) {
+                panels.add(Randomness.choose(random, burstPanels));
             }
         }
-        List<Analyst> analysts = Stream.generate(() -> new Analyst(
-                        QueryParameters.drawStoreFilter(chain, random),
-                        Stream.generate(() -> drawTemplate(phase)).limit(6).toList()))
-                .limit((long) Math.ceil(PEAK_ANALYST_COUNT * scale))
-                .toList();
-        WeightedSampler activity = new WeightedSampler(analysts.stream()
-                .mapToDouble(_ -> Randomness.nextLogNormal(random, 1))
-                .toArray());
-        for (long timeMs : drawArrivalTimes(phase, spec.queriesPerHour() - dashboardQueriesPerHour)) {
-            Analyst analyst = analysts.get(activity.sampleIndex(random));
-            QueryTemplate template =
-                    random.nextBoolean() ? Randomness.choose(random, analyst.favoriteTemplates()) : drawTemplate(phase);
-            String storeFilter =
-                    random.nextBoolean() ? analyst.storeFilter() : QueryParameters.drawStoreFilter(chain, random);
-            queries.add(template.createQuery(
-                    timeMs, QueryParameters.drawSkewed(chain, phase.anchorDate(), storeFilter, random)));
+        while (panels.size() < panelCount) {
+            panels.add(drawNewPanel(popularity));
+        }
+        TracePhase phase = startMs == 0 ? TracePhase.COLD_BURST : TracePhase.LATER_BURST;
+        panels.forEach(panel -> queries.add(panel.withArrival(startMs + random.nextInt(BURST_JITTER_MS), phase)));
+    }
+
+    private void addUnalignedPanels(long startMs, Popularity popularity) {
+        double missingQueriesPerHour = unalignedPanels.isEmpty() ? UNALIGNED_SHARE * spec.queriesPerHour() : 0;
+        while (missingQueriesPerHour > 0) {
+            long refreshMs = MINUTE_MS * REFRESH_MINUTES.get(REFRESH_SHARES.sampleIndex(random));
+            unalignedPanels.add(
+                    new UnalignedPanel(drawPanel(popularity).withTime(random.nextLong(refreshMs)), refreshMs));
+            missingQueriesPerHour -= (double) HOUR_MS / refreshMs;
+        }
+        for (UnalignedPanel panel : unalignedPanels) {
+            long firstMs = startMs + Math.floorMod(panel.query().timeMs() - startMs, panel.refreshMs());
+            for (long timeMs = firstMs; timeMs < startMs + INTERVAL_MS; timeMs += panel.refreshMs()) {
+                queries.add(panel.query().withTime(timeMs));
+            }
         }
     }
 
-    private void addDashboard(Phase phase, Schedule schedule) {
-        TraceQuery query = drawQuery(phase);
-        long offsetMs = random.nextDouble() < schedule.alignedShare()
-                ? FIRST_HOUR_MS + random.nextInt(BURST_JITTER_MS)
-                : random.nextLong(schedule.intervalMs());
-        long firstMs = phase.startMs() + Math.floorMod(offsetMs - phase.startMs(), schedule.intervalMs());
-        for (long timeMs = firstMs; timeMs < phase.endMs(); timeMs += schedule.intervalMs()) {
-            queries.add(query.withTime(timeMs));
-        }
-    }
-
-    private void addColdBurst(Phase phase) {
+    /** Adds one analyst's consecutive queries, each an edit of the one before, and returns their number. */
+    private int addSession(long startMs, int maxQueryCount, Popularity popularity) {
+        Period period = random.nextDouble() < 0.35
+                ? Period.drawRecent(popularity.anchorDate(), random)
+                : history.drawAnyPart(random);
+        QuerySession session = new QuerySession(
+                templates.get(popularity.sessionTemplates().sampleIndex(random)),
+                parameterFactory.apply(period, random));
+        int queryCount =
+                Math.min(maxQueryCount, 1 + (int) (MEAN_SESSION_QUERY_COUNT * Randomness.nextLogNormal(random, 0.6)));
         Set<String> texts = new HashSet<>();
-        while (texts.size() < spec.burstSize()) {
-            TraceQuery query = drawQuery(phase);
+        long timeMs = startMs;
+        for (int attemptCount = 0; texts.size() < queryCount && attemptCount < MAX_EDIT_ATTEMPTS; attemptCount++) {
+            TraceQuery query = session.createQuery(timeMs);
             if (texts.add(query.sql())) {
                 queries.add(query);
+                timeMs += (long) (MEAN_THINK_TIME_MS * Randomness.nextLogNormal(random, 0.8));
+                attemptCount = 0;
+            }
+            session.editQuery();
+        }
+        return texts.size();
+    }
+
+    private void addLowOverlapQueries(long startMs) {
+        List<QueryTemplate> candidates =
+                templates.stream().filter(QueryTemplate::readsOnlySales).toList();
+        for (int remainingCount = drawQueryCount(1); remainingCount > 0; remainingCount--) {
+            queries.add(new QuerySession(Randomness.choose(random, candidates), parameterFactory.apply(history, random))
+                    .createQuery(startMs + random.nextLong(INTERVAL_MS)));
+        }
+    }
+
+    /** Chooses the hot templates of an interval. Half of the intervals look at an older part of the history. */
+    private Popularity drawDriftPopularity() {
+        WeightedSampler sampler = new WeightedSampler(templates.stream()
+                .mapToDouble(template -> Math.min(template.weight, MAX_HOT_WEIGHT))
+                .toArray());
+        Set<QueryTemplate> hotTemplates = Stream.generate(() -> templates.get(sampler.sampleIndex(random)))
+                .limit(HOT_TEMPLATE_COUNT)
+                .collect(Collectors.toSet());
+        int ageDays = random.nextBoolean() ? 0 : random.nextInt(history.getDayCount());
+        return createPopularity(hotTemplates, history.last().minusDays(ageDays));
+    }
+
+    private Popularity createPopularity(Set<QueryTemplate> hotTemplates, LocalDate anchorDate) {
+        return new Popularity(
+                createSampler(COMPOSED_PANEL_SHARE, hotTemplates),
+                createSampler(COMPOSED_SESSION_SHARE, hotTemplates),
+                anchorDate);
+    }
+
+    /** The hotTemplates, if there are any, get 90% of the draws, and composable templates get composedShare of the rest. */
+    private WeightedSampler createSampler(double composedShare, Set<QueryTemplate> hotTemplates) {
+        Map<Boolean, Double> totalWeights = templates.stream()
+                .collect(Collectors.partitioningBy(
+                        QueryTemplate::isComposable, Collectors.summingDouble(template -> template.weight)));
+        return new WeightedSampler(templates.stream()
+                .mapToDouble(template -> (template.isComposable() ? composedShare : 1 - composedShare)
+                                * template.weight
+                                / Objects.requireNonNull(totalWeights.get(template.isComposable()))
+                        + (hotTemplates.contains(template) ? 9.0 / hotTemplates.size() : 0))
+                .toArray());
+    }
+
+    private TraceQuery drawPanel(Popularity popularity) {
+        return new QuerySession(
+                        templates.get(popularity.panelTemplates().sampleIndex(random)),
+                        parameterFactory.apply(Period.drawRecent(popularity.anchorDate(), random), random))
+                .createQuery(0);
+    }
+
+    /** Draws a panel that no burst had, and records it for later bursts. */
+    private TraceQuery drawNewPanel(Popularity popularity) {
+        while (true) {
+            TraceQuery panel = drawPanel(popularity);
+            if (burstTexts.add(panel.sql())) {
+                burstPanels.add(panel);
+                return panel;
             }
         }
     }
 
-    private void addLowOverlapQueries(Phase phase) {
-        List<QueryTemplate> candidates =
-                templates.stream().filter(QueryTemplate::readsOnlySales).toList();
-        for (long timeMs : drawArrivalTimes(phase, spec.queriesPerHour())) {
-            queries.add(Randomness.choose(random, candidates)
-                    .createQuery(timeMs, QueryParameters.drawUnique(chain, random)));
-        }
+    private double getMeanQueryCount(double share) {
+        return share * spec.queriesPerHour() * INTERVAL_MS / HOUR_MS;
     }
 
-    /** A few templates get about 90% of the traffic, and half of the phases look at an older part of the history. */
-    private Phase drawDriftPhase(long startMs, long endMs) {
-        double[] weights = templates.stream().mapToDouble(QueryTemplate::weight).toArray();
-        double hotWeight = 9 * Arrays.stream(weights).sum() / HOT_TEMPLATE_COUNT;
-        WeightedSampler baseline = new WeightedSampler(weights);
-        for (int index = 0; index < HOT_TEMPLATE_COUNT; index++) {
-            weights[baseline.sampleIndex(random)] += hotWeight;
-        }
-        int ageDays = random.nextBoolean() ? 0 : random.nextInt(chain.getSpec().dayCount());
-        return new Phase(
-                startMs,
-                endMs,
-                new WeightedSampler(weights),
-                chain.getSpec().getLiveDate().minusDays(ageDays));
-    }
-
-    private QueryTemplate drawTemplate(Phase phase) {
-        return templates.get(phase.templates().sampleIndex(random));
-    }
-
-    private TraceQuery drawQuery(Phase phase) {
-        return drawTemplate(phase)
-                .createQuery(
-                        0,
-                        QueryParameters.drawSkewed(
-                                chain, phase.anchorDate(), QueryParameters.drawStoreFilter(chain, random), random));
-    }
-
-    /** A Poisson process, conditioned on its expected number of arrivals. */
-    private long[] drawArrivalTimes(Phase phase, double queriesPerHour) {
-        long count = Math.max(0, Math.round(queriesPerHour * (phase.endMs() - phase.startMs()) / HOUR_MS));
-        return random.longs(count, phase.startMs(), phase.endMs()).toArray();
+    /** Rounds an interval's share of the rate at random, so that low rates keep their mean. */
+    private int drawQueryCount(double share) {
+        return (int) (getMeanQueryCount(share) + random.nextDouble());
     }
 }

@@ -16,7 +16,7 @@ public record WorkloadSpec(
 
     /** The shapes of traffic. */
     public enum Kind {
-        /** Scheduled dashboards, many of them aligned to the clock, and analysts. */
+        /** Dashboards, with a burst every 15 minutes, and analysts' sessions. */
         MIXED,
         /** Distinct queries that all arrive at once. */
         COLD_BURST,

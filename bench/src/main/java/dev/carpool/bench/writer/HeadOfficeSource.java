@@ -4,40 +4,43 @@ import dev.carpool.bench.data.Chain;
 import dev.carpool.bench.data.Product;
 import dev.carpool.bench.data.ProductCatalog;
 import dev.carpool.bench.data.Randomness;
-import dev.carpool.bench.data.Row;
 import dev.carpool.bench.data.Site;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 
-/** Moves products to other suppliers and subcategories, and stores to other clusters. */
+/** Moves products to other suppliers and subcategories, and stores to other clusters: one of each in every transaction. */
 final class HeadOfficeSource implements WriteSource {
     private final Chain chain;
-    private final double productMovesPerHour;
-    private final double storeMovesPerHour;
+
     private final Map<Integer, Product> movedProducts = new HashMap<>();
 
     HeadOfficeSource(Chain chain) {
         this.chain = chain;
-        productMovesPerHour = Math.max(1, chain.getSpec().productCount() / 5000.0);
-        storeMovesPerHour = Math.max(0.5, chain.getSpec().storeCount() / 300.0);
     }
 
     @Override
     public double getStepsPerHour() {
-        return productMovesPerHour + storeMovesPerHour;
+        return Math.max(1.5, chain.getSpec().productCount() / 5000.0);
+    }
+
+    @Override
+    public double getMaxIntervalMs() {
+        return 15_000;
     }
 
     @Override
     public void commitNext(long traceTimeMs, SplittableRandom random, TransactionSink sink)
             throws InterruptedException {
-        Row row = random.nextDouble(getStepsPerHour()) < storeMovesPerHour
-                ? Randomness.choose(random, chain.getStores())
-                        .withCluster(Randomness.chooseZipf(random, Site.CLUSTERS))
-                        .toRow()
-                : moveProduct(random).toRow();
-        sink.commitChanges(0, 0, List.of(Changes.toUpsert(row)));
+        Site store =
+                Randomness.choose(random, chain.getStores()).withCluster(Randomness.chooseZipf(random, Site.CLUSTERS));
+        sink.commitChanges(
+                0,
+                0,
+                List.of(
+                        Changes.toUpsert(store.toRow()),
+                        Changes.toUpsert(moveProduct(random).toRow())));
     }
 
     private Product moveProduct(SplittableRandom random) {

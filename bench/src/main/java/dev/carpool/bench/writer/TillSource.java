@@ -48,6 +48,11 @@ final class TillSource implements WriteSource {
     }
 
     @Override
+    public double getMaxIntervalMs() {
+        return 8000;
+    }
+
+    @Override
     public void commitNext(long traceTimeMs, SplittableRandom random, TransactionSink sink)
             throws InterruptedException {
         double choice = random.nextDouble();

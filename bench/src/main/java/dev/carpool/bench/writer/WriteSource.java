@@ -6,9 +6,21 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 
-/** One endless sequence of transactions, whose steps arrive as a Poisson process. One thread drives it. */
+/** One endless sequence of transactions. One thread drives it. */
 public interface WriteSource {
+    /** Returns the rate that the volume of a peak hour requires. */
     double getStepsPerHour();
+
+    /** Returns the longest time between two commits, which applies when the volume is low. */
+    default double getMaxIntervalMs() {
+        return Double.POSITIVE_INFINITY;
+    }
+
+    /** Returns the time between two commits. A rateMultiplier below 1 also lengthens the maximum interval. */
+    default double getIntervalMs(double rateMultiplier) {
+        return Math.min(
+                3_600_000 / (getStepsPerHour() * rateMultiplier), getMaxIntervalMs() / Math.min(1, rateMultiplier));
+    }
 
     /** Commits the next transaction, which is due traceTimeMs after the start. */
     void commitNext(long traceTimeMs, SplittableRandom random, TransactionSink sink) throws InterruptedException;

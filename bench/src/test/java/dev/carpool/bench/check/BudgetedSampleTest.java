@@ -59,8 +59,20 @@ class BudgetedSampleTest {
 
         assertThat(result.violations()).isEmpty();
         assertThat(result.comparedCount()).isBetween(100, 350);
-        assertThat(result.sampleDescription()).hasSize(5).noneMatch(line -> line.contains("and 0 of those"));
+        assertThat(result.sampleDescription()).hasSize(6).noneMatch(line -> line.contains("and 0 of those"));
+
         assertThat(directory.resolve("absent")).doesNotExist();
+        assertThat(result.sampleDescription().getLast()).contains("NOT COVERED");
+
+        long shapeCount = events.stream()
+                .filter(HistoryEvent.Submission.class::isInstance)
+                .map(event -> ((HistoryEvent.Submission) event).query().getShape())
+                .distinct()
+                .count();
+        for (long maxRowCount : List.of(22_000L, 1_000_000L)) {
+            assertThat((long) checkHistory(events, 1e-9, maxRowCount).comparedCount())
+                    .isBetween(shapeCount, shapeCount + 5);
+        }
 
         events.replaceAll(event -> event instanceof HistoryEvent.Answer answer
                 ? new HistoryEvent.Answer(answer.key(), 1, 0, 0, false, List.of(), 1, List.of(List.of("wrong")), 0)
@@ -103,10 +115,17 @@ class BudgetedSampleTest {
     }
 
     private static CheckResult checkHistory(List<HistoryEvent> events) throws Exception {
+        return checkHistory(events, 1, 6000);
+    }
+
+    private static CheckResult checkHistory(List<HistoryEvent> events, double sampleFraction, long maxRowCount)
+            throws Exception {
         Path file = directory.resolve("history.jsonl");
         HistoryEvent.FILE_FORMAT.write(file, events);
         return HistoryChecker.checkHistory(
-                file, directory.resolve("absent"), new HistoryChecker.Options(1, 0, false, 1, 6000));
+                file,
+                directory.resolve("absent"),
+                new HistoryChecker.Options(sampleFraction, 0, false, 1, maxRowCount));
     }
 
     private static String describeSlice(Slice slice) {

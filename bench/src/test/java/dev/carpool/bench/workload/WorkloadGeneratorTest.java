@@ -2,11 +2,13 @@ package dev.carpool.bench.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.carpool.bench.data.BodegaSchema;
 import dev.carpool.bench.data.Chain;
 import dev.carpool.bench.data.ChainSpec;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -18,17 +20,44 @@ class WorkloadGeneratorTest {
     private final Chain chain = new Chain(new ChainSpec(16, 2, 400, 2000, 100, ChainSpec.DEFAULT_END_DATE, 1));
 
     @Test
-    void peakHourRepeatsAboutHalfOfItsTextAndHasABurst() {
+    void peakHourHasFourBurstsWithNewPanels() {
         List<TraceQuery> trace = generate(WorkloadSpec.Kind.MIXED, QueryTemplate.Group.STANDARD);
 
-        assertThat(trace.size()).isBetween(24_900, 25_100);
-        assertThat(trace.stream().map(TraceQuery::sql).distinct().count()).isBetween(10_000L, 13_000L);
-        assertThat(getTemplateNames(trace)).hasSizeGreaterThanOrEqualTo(60);
-        assertThat(Collections.max(trace.stream()
-                        .collect(Collectors.groupingBy(query -> query.timeMs() / 1000, Collectors.counting()))
-                        .values()))
-                .isBetween(1800L, 2200L);
-        assertThat(trace).isEqualTo(generate(WorkloadSpec.Kind.MIXED, QueryTemplate.Group.STANDARD));
+        assertThat(trace.size()).isBetween(24_400, 25_100);
+        assertThat(getTemplateNames(trace))
+                .hasSameSizeAs(QueryTemplate.Group.STANDARD.readTemplates(BodegaSchema.NAME));
+        Set<String> earlierTexts = new HashSet<>();
+        for (long second : List.of(0L, 900L, 1800L, 2700L)) {
+            TracePhase phase = second == 0 ? TracePhase.COLD_BURST : TracePhase.LATER_BURST;
+            List<String> texts = trace.stream()
+                    .filter(query -> query.timeMs() / 1000 == second && query.phase() == phase)
+                    .map(TraceQuery::sql)
+                    .toList();
+            assertThat(texts).hasSize(2000).doesNotHaveDuplicates();
+            long newCount = texts.stream().filter(earlierTexts::add).count();
+            assertThat(newCount).isBetween(second == 0 ? 2000L : 500L, second == 0 ? 2000L : 1000L);
+        }
+    }
+
+    @Test
+    void longerTraceStartsWithTheShorterOneAndHasNewQueriesInEveryHour() {
+        List<TraceQuery> trace = WorkloadGenerator.generate(
+                chain,
+                new WorkloadSpec(
+                        WorkloadSpec.Kind.MIXED,
+                        QueryTemplate.Group.STANDARD,
+                        4 * 3600,
+                        WorkloadSpec.PEAK_QUERIES_PER_HOUR,
+                        2000,
+                        1));
+
+        assertThat(trace.stream().filter(query -> query.timeMs() < 3_600_000).toList())
+                .isEqualTo(generate(WorkloadSpec.Kind.MIXED, QueryTemplate.Group.STANDARD));
+        Set<String> texts = new HashSet<>();
+        assertThat(trace.stream()
+                        .filter(query -> texts.add(query.sql()) && query.timeMs() >= 3 * 3_600_000)
+                        .count())
+                .isBetween(8500L, 11_500L);
     }
 
     @Test
