@@ -51,11 +51,6 @@ final class SimulateCommand implements Callable<Integer> {
             description = "Leaves out some of: ${COMPLETION-CANDIDATES}.")
     private List<Mechanism> omittedMechanisms = List.of();
 
-    @Option(
-            names = "--hindsight",
-            description = "Also plans with wide aggregates chosen in knowledge of the whole trace.")
-    private boolean includesHindsight;
-
     @Mixin
     private WorkloadOptions workload = new WorkloadOptions();
 
@@ -83,15 +78,6 @@ final class SimulateCommand implements Callable<Integer> {
                                     .map(bytes -> bytes / 1000)
                                     .toList());
                 }
-            }
-            if (includesHindsight) {
-                PlanningSimulation.Hindsight hindsight =
-                        createSimulation(chain, trace, budgetsMs.getLast()).runWithHindsight();
-                System.out.printf(
-                        "hindsight: estimated kB %d, of which %d for %d aggregates fetched at the start%n",
-                        (hindsight.prefetchedBytes() + hindsight.remainingBytes()) / 1000,
-                        hindsight.prefetchedBytes() / 1000,
-                        hindsight.aggregateCount());
             }
         }
         return 0;

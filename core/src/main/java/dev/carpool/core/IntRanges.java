@@ -90,6 +90,21 @@ public record IntRanges(@JsonValue List<Integer> bounds) {
         return true;
     }
 
+    public boolean intersects(IntRanges other) {
+        int index = 0;
+        int otherIndex = 0;
+        while (index < getRangeCount() && otherIndex < other.getRangeCount()) {
+            if (getEnd(index) <= other.getStart(otherIndex)) {
+                index++;
+            } else if (other.getEnd(otherIndex) <= getStart(index)) {
+                otherIndex++;
+            } else {
+                return true;
+            }
+        }
+        return false;
+    }
+
     public IntRanges union(IntRanges other) {
         return combine(other, (left, right) -> left || right);
     }

@@ -1,8 +1,10 @@
 package dev.carpool.planner;
 
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.HeldColumns;
 import dev.carpool.core.config.Topology;
 import dev.carpool.core.statistics.TableStatistics;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -11,8 +13,17 @@ import java.util.Map;
  * @param connectedSites for each live hub, the sites that are connected to it. It has at least one entry.
  * @param statistics by site id, then by table name; site 0 has the reference tables. Any entry may be missing. The
  *     planner caches its estimates while it receives the same map instance.
+ * @param heldColumns the columns that the live hubs hold
  */
 public record ClusterView(
         Topology topology,
         Map<String, IntRanges> connectedSites,
-        Map<Integer, Map<String, TableStatistics>> statistics) {}
+        Map<Integer, Map<String, TableStatistics>> statistics,
+        List<HeldColumns> heldColumns) {
+    public ClusterView(
+            Topology topology,
+            Map<String, IntRanges> connectedSites,
+            Map<Integer, Map<String, TableStatistics>> statistics) {
+        this(topology, connectedSites, statistics, List.of());
+    }
+}

@@ -11,6 +11,7 @@ import dev.carpool.core.query.WindowPlan.QueryPlan;
 import dev.carpool.planner.cost.CostModel;
 import dev.carpool.planner.share.Group;
 import dev.carpool.planner.share.GroupMerger;
+import dev.carpool.planner.share.HeldColumnIndex;
 import dev.carpool.planner.share.Mechanism;
 import dev.carpool.planner.share.Request;
 import dev.carpool.planner.share.SharingSearch;
@@ -25,6 +26,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Turns the fragments of a window into one placed plan. It does no I/O. Its memory of earlier windows affects only the
@@ -36,6 +38,7 @@ public final class Planner {
     private final SharingMode mode;
     private final CostModel costModel;
     private final SharingSearch search;
+    private final HeldColumnIndex heldColumns;
 
     /** The calibration factor with which each transfer in flight was estimated. */
     private final SequencedMap<Slice, Double> plannedFactors = new LinkedHashMap<>();
@@ -47,7 +50,8 @@ public final class Planner {
     public Planner(Catalog catalog, SharingMode mode, Set<Mechanism> mechanisms) {
         this.mode = mode;
         costModel = new CostModel(catalog);
-        search = new SharingSearch(catalog, mode, mechanisms, costModel);
+        heldColumns = new HeldColumnIndex(catalog, costModel);
+        search = new SharingSearch(catalog, mode, mechanisms, costModel, heldColumns);
     }
 
     /**
@@ -56,7 +60,7 @@ public final class Planner {
      * @param budget the time for the search for shared covers, which starts once every fragment has its own
      */
     public WindowPlan plan(List<QueryDemand> queries, ClusterView view, Duration budget) {
-        updateStatistics(view);
+        applyView(view);
         List<Request> requests = new ArrayList<>();
         Map<Slice, Request> requestsByFragment = new HashMap<>();
         List<List<Request>> queryRequests = new ArrayList<>();
@@ -77,13 +81,17 @@ public final class Planner {
 
         long deadlineNanos = System.nanoTime() + budget.toNanos();
         List<Group> groups = search.search(requests, view, () -> System.nanoTime() - deadlineNanos > 0);
+        Set<Long> reducibleIds = queries.stream()
+                .filter(QueryDemand::isReducible)
+                .map(QueryDemand::queryId)
+                .collect(Collectors.toSet());
         List<Cover> covers = new ArrayList<>();
         List<FragmentPlan> fragments = new ArrayList<>();
         Map<Request, Integer> fragmentIndexes = new HashMap<>();
         for (Group group : mode == SharingMode.NONE ? groups : GroupMerger.mergeContained(groups, costModel)) {
             for (Request part : group.requests()) {
                 fragmentIndexes.put(part, fragments.size());
-                fragments.add(new FragmentPlan(part.getFragment(), covers.size()));
+                fragments.add(createFragment(part, covers.size(), reducibleIds));
             }
             covers.add(createCover(group));
         }
@@ -118,7 +126,7 @@ public final class Planner {
 
     /** Returns the bytes that a fragment would transfer if it shared nothing, if they exceed minBytes. */
     public OptionalLong findEstimateAbove(Slice fragment, ClusterView view, long minBytes) {
-        updateStatistics(view);
+        applyView(view);
         // Most fragments are far below, and need no choice of where their lookups run.
         long bytes = costModel.getBytes(fragment) > minBytes
                 ? Math.round(search.createRequest(fragment).getOwnBytes())
@@ -128,13 +136,13 @@ public final class Planner {
 
     /** Returns the estimated size of a fragment's own cells on the site links. */
     public double getUnsharedBytes(Slice fragment, ClusterView view) {
-        updateStatistics(view);
+        applyView(view);
         return costModel.getBytes(fragment);
     }
 
     /** Returns the bytes that the cheapest cover of a fragment lacks. */
     public double getMissingBytes(Slice fragment, ClusterView view) {
-        updateStatistics(view);
+        applyView(view);
         return search.getMissingBytes(fragment);
     }
 
@@ -142,7 +150,8 @@ public final class Planner {
     public void observeTransfer(Cover cover, long actualBytes) {
         search.completeTransfer(cover.slice());
         Double plannedFactor = cover.estimatedBytes() > 0 ? plannedFactors.remove(cover.slice()) : null;
-        if (plannedFactor != null) {
+        // Hubs fetch a cover only where they lack the columns, so its bytes say nothing once they hold some.
+        if (plannedFactor != null && !heldColumns.hasAnyColumn(cover.slice())) {
             int siteCount = (int) cover.slice().sites().getSize();
             costModel
                     .getEstimate(cover.slice().definition())
@@ -165,13 +174,32 @@ public final class Planner {
         search.rejectDeterminedKeys(cover.source());
     }
 
-    private void updateStatistics(ClusterView view) {
+    private void applyView(ClusterView view) {
+        heldColumns.replaceColumns(view.heldColumns());
         if (costModel.updateStatistics(view.statistics())) {
             search.invalidateStatistics();
         }
     }
 
+    /** Without sharing, a key query might have made the fragment almost free, so it counts as no saving. */
+    private static FragmentPlan createFragment(Request part, int coverIndex, Set<Long> reducibleIds) {
+        double siteBytes = part.getOwnBytes()
+                / (double) Math.max(1, part.getFragment().sites().getSize());
+        boolean isReducible = part.getQueryIds().stream().anyMatch(reducibleIds::contains);
+        return new FragmentPlan(
+                part.getFragment(),
+                coverIndex,
+                part.getQueryIds().size(),
+                Math.round(isReducible ? Math.min(siteBytes, ReductionAdvisor.ROUND_BYTES) : siteBytes));
+    }
+
     private Cover createCover(Group group) {
+        double missingShare = group.bytes() == 0
+                ? 0
+                : group.requests().stream()
+                        .mapToDouble(request -> heldColumns.getMissingShare(request.getFragment()))
+                        .max()
+                        .orElseThrow();
         Cover cover = new Cover(
                 group.cover(),
                 group.requests().stream()
@@ -179,7 +207,7 @@ public final class Planner {
                         .distinct()
                         .sorted()
                         .toList(),
-                Math.round(group.bytes()));
+                Math.round(missingShare * group.bytes()));
         // A cover is released when its readers are done, so the bytes of sites that none reads may be incomplete.
         if (cover.estimatedBytes() > 0 && group.isReadAtAllSites()) {
             plannedFactors.put(

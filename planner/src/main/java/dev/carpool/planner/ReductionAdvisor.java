@@ -1,7 +1,6 @@
 package dev.carpool.planner;
 
 import dev.carpool.core.IntRanges;
-import dev.carpool.core.SharingMode;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Fragment;
 import dev.carpool.core.aggregate.Slice;
@@ -27,7 +26,7 @@ import java.util.stream.Stream;
  */
 public final class ReductionAdvisor {
     /** The requests and replies of a further round, for each site. */
-    private static final double ROUND_BYTES = 400;
+    static final double ROUND_BYTES = 400;
 
     /** A reported group of a top N, and a key's share of the second round's request and reply. */
     private static final double REPORTED_GROUP_BYTES = 5;
@@ -49,24 +48,15 @@ public final class ReductionAdvisor {
     /** Where a site cannot rank its groups from its pre-aggregates, it takes about a second for this many rows. */
     private static final double MAX_RANKED_ROW_COUNT = 16e6;
 
-    /** The least share of the unreduced transfer that a run is charged. A repeat costs at most a few small diffs. */
-    private static final double MIN_RENT_SHARE = 0.01;
-
-    /**
-     * On dates that still get commits, each repeat makes the sites rank again, while the hubs would maintain unreduced
-     * cells from the change log. Ranking this many rows at one site counts as the whole unreduced transfer.
-     */
-    private static final double RENTED_ROW_COUNT = 32e6;
-
     /** A key query that bounds nothing costs a small part of what one that succeeds saves. */
     private static final int MAX_FAILURES_PER_SUCCESS = 3;
 
     private static final int MAX_ENTRY_COUNT = 20_000;
 
     private final Planner planner;
-    private final SharingMode sharing;
+
     private final long minSavedBytes;
-    private final Map<RentKey, Double> rentShares = new HashMap<>();
+
     private final Map<Shape, Integer> failureBalances = new HashMap<>();
 
     /**
@@ -81,12 +71,10 @@ public final class ReductionAdvisor {
     /** The reductions that are expected to succeed or fail alike. */
     public record Shape(Reduction.Basis basis, Source source, Expression key, boolean isOneSite) {}
 
-    private record RentKey(AggregateDefinition definition, IntRanges dates) {}
-
     /** A reduction must save {@code minSavedBytes} for each site. If that is negative, every reduction is chosen. */
-    public ReductionAdvisor(Planner planner, SharingMode sharing, long minSavedBytes) {
+    public ReductionAdvisor(Planner planner, long minSavedBytes) {
         this.planner = planner;
-        this.sharing = sharing;
+
         this.minSavedBytes = minSavedBytes;
     }
 
@@ -102,30 +90,6 @@ public final class ReductionAdvisor {
                 .min(Comparator.comparing((Choice choice) -> !choice.reduction().isDateColumn())
                         .thenComparingDouble(
                                 choice -> (choice.estimatedBytes() + 1.0) / (choice.unreducedBytes() + 1)));
-    }
-
-    /** Charges a top N that runs as rent towards the unreduced fragments, which the hubs would retain. */
-    public void recordChoice(Choice choice, List<Slice> slices, ClusterView view) {
-        // The fragments of a semi-join's rounds are ordinary ones, whose rent the planner charges.
-        if (sharing != SharingMode.FULL || choice.reduction().basis() instanceof Reduction.SemiJoin) {
-            return;
-        }
-        Slice target = slices.get(choice.reduction().fragmentIndexes().getFirst());
-        RentKey key = toRentKey(choice.reduction(), slices);
-        double share = choice.estimatedBytes() / (choice.unreducedBytes() + 1.0);
-        if (rentShares.containsKey(key)) {
-            share = streamStatistics(target, view).anyMatch(statistics -> includesLastDate(target.dates(), statistics))
-                    ? estimateMaxRowCount(target, view) / RENTED_ROW_COUNT
-                    : 0;
-        }
-        clearIfFull(rentShares);
-        rentShares.merge(key, Math.max(MIN_RENT_SHARE, share), Double::sum);
-    }
-
-    private static boolean includesLastDate(IntRanges dates, TableStatistics statistics) {
-        return !statistics.dates().isEmpty()
-                && !dates.isEmpty()
-                && dates.bounds().getLast() >= statistics.dates().bounds().getLast();
     }
 
     /** Returns the rows on the slice's dates at its largest site. */
@@ -163,11 +127,6 @@ public final class ReductionAdvisor {
         if (entries.size() >= MAX_ENTRY_COUNT) {
             entries.clear();
         }
-    }
-
-    private static RentKey toRentKey(Reduction reduction, List<Slice> slices) {
-        Slice target = slices.get(reduction.fragmentIndexes().getFirst());
-        return new RentKey(target.definition(), target.dates());
     }
 
     private Optional<Choice> evaluateReduction(
@@ -208,8 +167,7 @@ public final class ReductionAdvisor {
             }
         }
         boolean savesBytes = missingBytes >= (reduction.isDateColumn() ? MIN_DATE_GAIN : MIN_GAIN) * reducedBytes
-                && (missingBytes - reducedBytes) / siteCount >= minSavedBytes
-                && rentShares.getOrDefault(toRentKey(reduction, slices), 0.0) < 1;
+                && (missingBytes - reducedBytes) / siteCount >= minSavedBytes;
         int maxListSize = (int) Math.min(KeySet.MAX_SIZE, ownBytes / siteCount / 2 / LISTED_KEY_BYTES);
         boolean isTooSlow = savesBytes
                 && reduction.basis() instanceof Reduction.TopN

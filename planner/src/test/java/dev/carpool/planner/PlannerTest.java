@@ -20,6 +20,8 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.SharingMode;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.ColumnDemand;
+import dev.carpool.core.aggregate.HeldColumns;
 import dev.carpool.core.aggregate.Measure;
 import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.aggregate.Slice;
@@ -28,7 +30,6 @@ import dev.carpool.core.query.WindowPlan;
 import dev.carpool.core.query.WindowPlan.Cover;
 import dev.carpool.core.query.WindowPlan.FragmentPlan;
 import dev.carpool.core.query.WindowPlan.QueryPlan;
-import dev.carpool.planner.share.HindsightSearch;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -111,7 +112,7 @@ class PlannerTest {
     }
 
     @Test
-    void coverThatHoldsAnOfflineSiteIsExtendedAtAnyPrice() {
+    void coverThatHoldsAnOfflineSiteIsExtendedAtAnyCost() {
         Planner planner = new Planner(CATALOG, SharingMode.FULL);
         planner.replaceRetained(List.of(sumBy(IntRanges.of(1), 28, List.of(), ITEM, DAY)));
         Slice total = sumBy(SITES, 28, List.of());
@@ -133,7 +134,7 @@ class PlannerTest {
     }
 
     @Test
-    void repeatedBurstWithOneNewFragmentMakesNoPurchase() {
+    void repeatedBurstWithOneNewFragmentTransfersOnlyThatFragment() {
         List<Slice> fragments = new ArrayList<>(createFragments(new Random(4), 300));
         Planner planner = new Planner(CATALOG, SharingMode.FULL);
         planner.plan(toQueries(fragments), VIEW, UNLIMITED);
@@ -283,43 +284,30 @@ class PlannerTest {
     }
 
     @Test
-    void recurringDemandIsBoughtOnce() {
-        ClusterView smallStores = createView(16, 2, 500, 20, 10_000);
-        long noneBytes = 0;
-        long fullBytes = 0;
-        Planner none = new Planner(CATALOG, SharingMode.NONE);
-        Planner full = new Planner(CATALOG, SharingMode.FULL);
-        Random random = new Random(2);
-        List<Slice> dashboards = createFragments(random, 100);
-        for (int index = 0; index < 12_000; index++) {
-            Slice fragment = index % 2 == 0 ? dashboards.get(random.nextInt(100)) : createRandomFragment(random, 16);
-            if (!fragment.definition().isAdditive()) {
-                continue;
-            }
-            noneBytes += getBytes(plan(none, smallStores, fragment));
-            fullBytes += getBytes(plan(full, smallStores, fragment));
-            assertThat((double) fullBytes).isLessThan(noneBytes * 1.05);
-        }
-        assertThat(fullBytes).isLessThan(noneBytes / 2);
-    }
+    void heldColumnsMakeAnyGroupingFreeOnTheirDates() {
+        Planner planner = new Planner(CATALOG, SharingMode.FULL);
+        Slice fragment = sumBy(SITES, 28, List.of(), ITEM, DAY);
+        ColumnDemand.TableDemand demand =
+                ColumnDemand.of(fragment.definition(), CATALOG).tables().getFirst();
+        ClusterView view = new ClusterView(
+                VIEW.topology(),
+                VIEW.connectedSites(),
+                VIEW.statistics(),
+                List.of(
+                        new HeldColumns(demand.table(), demand.columns(), IntRanges.range(1, 9), IntRanges.ALL),
+                        new HeldColumns(demand.table(), demand.columns(), IntRanges.range(9, 17), fragment.dates())));
 
-    @Test
-    void hindsightFetchesTheDatesThatManyGroupingsRead() {
-        Planner planner = new Planner(CATALOG, SharingMode.FULL, Set.of());
-        HindsightSearch search = new HindsightSearch(CATALOG, VIEW);
-        long rentBytes = 0;
-        for (int dayCount = 1; dayCount <= 28; dayCount++) {
-            WindowPlan plan = plan(planner, VIEW, sumBy(SITES, dayCount, List.of(), ITEM));
-            rentBytes += getBytes(plan);
-            search.addRents(plan);
-        }
-        search.addRents(plan(planner, VIEW, sumBy(SITES, 364, List.of(), ITEM)));
+        WindowPlan held =
+                plan(planner, view, fragment, fragment, sumBy(SITES, 7, List.of(isEqual(CATEGORY, 1)), BRAND));
+        assertThat(getBytes(held)).isZero();
+        assertThat(held.fragments()).extracting(FragmentPlan::queryCount).containsExactlyInAnyOrder(2, 1);
+        assertThat(held.fragments()).allMatch(part -> part.unsharedBytesPerSite() > 0);
+        assertThat(getBytes(plan(planner, view, sumBy(SITES, 7, List.of(), CHANNEL))))
+                .isPositive();
 
-        assertThat(search.findCover().entrySet()).singleElement().satisfies(purchase -> {
-            assertThat(purchase.getKey().definition().keys()).containsExactlyInAnyOrder(ITEM, DAY);
-            assertThat(purchase.getKey().dates().getStart(0)).isBetween(372, 386);
-        });
-        assertThat(search.findCover().values().iterator().next()).isLessThan(rentBytes / 2.0);
+        WindowPlan halfHeld = plan(planner, view, sumBy(SITES, 56, List.of(), ITEM, DAY));
+        assertThat((double) getBytes(halfHeld) / halfHeld.queries().getFirst().unsharedBytes())
+                .isBetween(0.49, 0.51);
     }
 
     @Test

@@ -1,6 +1,7 @@
 package dev.carpool.protocol;
 
 import dev.carpool.core.SourceHealth;
+import dev.carpool.core.aggregate.HeldColumns;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.statistics.TableStatistics;
 import java.time.Duration;
@@ -31,6 +32,7 @@ public record GetInventory(long statisticsTag, long retainedTag) {
             @Nullable Map<Integer, Map<String, TableStatistics>> statistics,
             long retainedTag,
             @Nullable Retained retained,
+            List<HeldColumns> heldColumns,
             Map<Integer, Long> confirmationAgesMs,
             Map<Integer, SourceHealth> sourceHealth,
             LinkTraffic traffic) {}

@@ -2,24 +2,20 @@ package dev.carpool.bench.planning;
 
 import dev.carpool.bench.workload.TraceQuery;
 import dev.carpool.core.SharingMode;
-import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.core.query.QueryContext;
 import dev.carpool.core.query.WindowPlan;
 import dev.carpool.planner.Planner;
 import dev.carpool.planner.QueryDemand;
-import dev.carpool.planner.share.HindsightSearch;
 import dev.carpool.planner.share.Mechanism;
 import dev.carpool.sql.SqlCompiler;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -44,9 +40,6 @@ public final class PlanningSimulation {
         }
     }
 
-    /** The bytes of a plan that knows the trace: wide aggregates fetched at the start, and the transfers that remain. */
-    public record Hindsight(int aggregateCount, long prefetchedBytes, long remainingBytes) {}
-
     public PlanningSimulation(SimulatedChain chain, List<TraceQuery> trace, long windowMs, Duration budget) {
         this.chain = chain;
         this.budget = budget;
@@ -56,25 +49,7 @@ public final class PlanningSimulation {
     }
 
     public Report run(SharingMode mode, Set<Mechanism> mechanisms) {
-        return run(new Planner(chain.getCatalog(), mode, mechanisms), _ -> {});
-    }
-
-    /** Records the rent of one pass without investment, chooses a cover for it, and plans the trace again on top of that. */
-    public Hindsight runWithHindsight() {
-        Set<Mechanism> mechanisms = EnumSet.complementOf(EnumSet.of(Mechanism.INVESTMENT));
-        HindsightSearch search = new HindsightSearch(chain.getCatalog(), chain.getView());
-        run(new Planner(chain.getCatalog(), SharingMode.FULL, mechanisms), search::addRents);
-        Map<Slice, Double> cover = search.findCover();
-        Planner planner = new Planner(chain.getCatalog(), SharingMode.FULL, mechanisms);
-        planner.replaceRetained(List.copyOf(cover.keySet()));
-        return new Hindsight(
-                cover.size(),
-                Math.round(
-                        cover.values().stream().mapToDouble(Double::doubleValue).sum()),
-                run(planner, _ -> {}).getTotalBytes());
-    }
-
-    private Report run(Planner planner, Consumer<WindowPlan> observer) {
+        Planner planner = new Planner(chain.getCatalog(), mode, mechanisms);
         SqlCompiler compiler = new SqlCompiler(chain.getCatalog());
         QueryContext context = new QueryContext(0, "UTC", List.of());
         Map<Long, Long> hourlyBytes = new TreeMap<>();
@@ -103,7 +78,6 @@ public final class PlanningSimulation {
                 // The transfer completes, and its size of 0 does not calibrate the model.
                 planner.observeTransfer(cover, 0);
             }
-            observer.accept(plan);
         }
         return new Report(
                 List.copyOf(hourlyBytes.values()), transferCount, maxCompilationMs, maxPlanningMs, maxWindowMs);

@@ -56,7 +56,9 @@ final class Attempt {
     /** Returns what the planner must provide. A fragment without a site or a date reads nothing. */
     QueryDemand toDemand() {
         return new QueryDemand(
-                queryId, slices.stream().filter(Attempt::readsData).toList());
+                queryId,
+                slices.stream().filter(Attempt::readsData).toList(),
+                !key.compiled().reductions().isEmpty());
     }
 
     static boolean readsData(Slice slice) {

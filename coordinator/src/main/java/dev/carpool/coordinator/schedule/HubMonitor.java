@@ -3,6 +3,7 @@ package dev.carpool.coordinator.schedule;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.SourceHealth;
+import dev.carpool.core.aggregate.HeldColumns;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.config.Topology;
 import dev.carpool.core.statistics.TableStatistics;
@@ -111,7 +112,11 @@ final class HubMonitor {
     ClusterView getView() {
         Map<String, IntRanges> connectedSites = new LinkedHashMap<>();
         streamLiveHubs().forEach(hub -> connectedSites.put(hub.name, hub.connectedSites));
-        return new ClusterView(topology, connectedSites, statistics);
+        return new ClusterView(
+                topology,
+                connectedSites,
+                statistics,
+                streamLiveHubs().flatMap(hub -> hub.heldColumns.stream()).toList());
     }
 
     /** Returns the slices that live hubs retain. The instance changes only when the slices do. */
@@ -290,6 +295,7 @@ final class HubMonitor {
         hub.retainedTag = reply.retainedTag();
         hub.confirmationAgesMs = reply.confirmationAgesMs();
         hub.sourceHealth = reply.sourceHealth();
+        hub.heldColumns = reply.heldColumns();
         traffic.addReport(hub.name, reply.traffic(), loop.getNanos());
         if (reply.retained() != null) {
             retained.applyReport(hub.name, reply.retained());
@@ -335,6 +341,7 @@ final class HubMonitor {
 
         Map<Integer, Long> confirmationAgesMs = Map.of();
         Map<Integer, SourceHealth> sourceHealth = Map.of();
+        List<HeldColumns> heldColumns = List.of();
 
         HubState(String name) {
             this.name = name;

@@ -122,10 +122,7 @@ final class PlacedWindow {
             FragmentPlan fragment = plan.fragments().get(index);
             for (var part : assignSites(fragment.slice()).entrySet()) {
                 Slice restricted = restrictSites(fragment.slice(), part.getValue());
-                getRequest
-                        .apply(part.getKey())
-                        .fragments()
-                        .put(index, new FragmentPlan(restricted, fragment.coverIndex()));
+                getRequest.apply(part.getKey()).fragments().put(index, fragment.withSlice(restricted));
             }
         }
         return requests;

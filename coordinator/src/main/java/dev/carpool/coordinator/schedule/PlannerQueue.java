@@ -32,7 +32,7 @@ final class PlannerQueue {
         this.executor = executor;
         this.planner = planner;
         this.options = options;
-        advisor = new ReductionAdvisor(planner, options.sharing(), options.minReductionBytes());
+        advisor = new ReductionAdvisor(planner, options.minReductionBytes());
     }
 
     boolean isBusy() {
@@ -88,7 +88,7 @@ final class PlannerQueue {
         List<QueryDemand> queries = List.copyOf(demands.values());
         boolean isPlanOnly = demands.keySet().iterator().next().key.explainMode() == ExplainMode.PLAN;
         Map<Attempt, TransferLimit.Verdict> verdicts = new LinkedHashMap<>();
-        demands.forEach((attempt, demand) -> findReduction(attempt, view, isPlanOnly)
+        demands.forEach((attempt, demand) -> findReduction(attempt, view)
                 .or(() -> isPlanOnly
                         ? Optional.empty()
                         : options.transferLimit()
@@ -103,11 +103,7 @@ final class PlannerQueue {
         return () -> onPlan.accept(plan);
     }
 
-    private Optional<TransferLimit.Verdict> findReduction(Attempt attempt, ClusterView view, boolean isPlanOnly) {
-        Optional<ReductionAdvisor.Choice> choice = advisor.findChoice(attempt.key.compiled(), attempt.slices, view);
-        if (choice.isPresent() && !isPlanOnly) {
-            advisor.recordChoice(choice.get(), attempt.slices, view);
-        }
-        return choice.map(TransferLimit.KeysFirst::new);
+    private Optional<TransferLimit.Verdict> findReduction(Attempt attempt, ClusterView view) {
+        return advisor.findChoice(attempt.key.compiled(), attempt.slices, view).map(TransferLimit.KeysFirst::new);
     }
 }

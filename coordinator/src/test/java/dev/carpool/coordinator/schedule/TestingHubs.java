@@ -213,7 +213,7 @@ final class TestingHubs implements HubCaller {
                 });
             case GetInventory _ ->
                 reply.accept(new GetInventory.Reply(
-                        1, STATISTICS, 1, null, Map.of(), sourceHealth, new LinkTraffic(1, Map.of())));
+                        1, STATISTICS, 1, null, List.of(), Map.of(), sourceHealth, new LinkTraffic(1, Map.of())));
             case ResultPage.Key key -> {
                 // The only key that a key query finds is the version that it read.
                 String version = Long.toString(answers.get(key.resultId()).version());

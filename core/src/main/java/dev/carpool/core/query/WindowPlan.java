@@ -29,8 +29,20 @@ public record WindowPlan(
     /**
      * A distinct fragment, or those of its sites and dates that one cover serves. Lookups that are not keys of the cover
      * are joined at the hubs.
+     *
+     * @param queryCount the number of queries that read it
+     * @param unsharedBytesPerSite the estimated bytes that one of them would transfer from a site without sharing
      */
-    public record FragmentPlan(Slice slice, int coverIndex) {}
+    public record FragmentPlan(Slice slice, int coverIndex, int queryCount, long unsharedBytesPerSite) {
+        public FragmentPlan(Slice slice, int coverIndex) {
+            this(slice, coverIndex, 1, 0);
+        }
+
+        /** Returns this fragment on other sites or dates. */
+        public FragmentPlan withSlice(Slice newSlice) {
+            return new FragmentPlan(newSlice, coverIndex, queryCount, unsharedBytesPerSite);
+        }
+    }
 
     /**
      * A query's fragments, and the hub that runs its residual.

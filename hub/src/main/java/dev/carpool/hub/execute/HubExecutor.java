@@ -54,6 +54,7 @@ public final class HubExecutor implements AutoCloseable {
     private final FilterEvaluator filters;
     private final SiteTrafficCounter traffic = new SiteTrafficCounter();
     private final HubInventory inventory;
+    private final AggregateStore store;
     /** It has a second thread because a repair blocks. */
     private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(
             2, Thread.ofPlatform().daemon().name("hub-executor-timer").factory());
@@ -117,6 +118,7 @@ public final class HubExecutor implements AutoCloseable {
         // A window's queries all wait for its filters, so they overtake the queued residuals.
         filters = new FilterEvaluator(
                 config.catalog(), databases.serial, sources.references, pool.getExecutor(Duration.ofMinutes(-1)));
+        store = sources.store;
         inventory = new HubInventory(gateway, sources.store, traffic);
         Metrics.gauge("carpool.hub.connected_sites", gateway, sites ->
                 (double) sites.getConnectedSites().getSize());
@@ -171,7 +173,7 @@ public final class HubExecutor implements AutoCloseable {
     private Heartbeat.Reply handleHeartbeat(Heartbeat request, RpcCall call) {
         windows.applyHeartbeat(request);
         return new Heartbeat.Reply(
-                gateway.getConnectedSites(),
+                gateway.getConnectedSites().subtract(store.getUnfilledSites()),
                 gateway.getLatestCommitVersion(),
                 peers.getUnreachableHubs(),
                 call.getElapsedNanos());

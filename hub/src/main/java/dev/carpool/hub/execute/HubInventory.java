@@ -43,6 +43,7 @@ final class HubInventory {
                 request.statisticsTag() == statisticsTag ? null : statistics,
                 retainedTag,
                 retainedReport,
+                store.getHeldColumns(),
                 gateway.getConfirmationAgesMs(),
                 gateway.getSourceHealth(),
                 traffic.getTraffic());

@@ -2,6 +2,7 @@ package dev.carpool.hub.execute;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.query.WindowPlan;
 import dev.carpool.hub.store.AggregateStore;
 import dev.carpool.hub.store.AggregateStore.CoverLease;
@@ -21,6 +22,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -87,8 +89,16 @@ final class HubWindow {
         this.services = services;
         List<Integer> coverIndexes = List.copyOf(request.covers().keySet());
         if (!coverIndexes.isEmpty()) {
-            List<CoverLease> acquired =
-                    services.store.acquire(List.copyOf(request.covers().values()), request.version());
+            Map<Integer, List<Slice>> slicesByCover = request.fragments().values().stream()
+                    .collect(Collectors.groupingBy(
+                            WindowPlan.FragmentPlan::coverIndex,
+                            Collectors.mapping(WindowPlan.FragmentPlan::slice, Collectors.toList())));
+            List<CoverLease> acquired = services.store.acquire(
+                    request.covers().entrySet().stream()
+                            .map(cover -> new AggregateStore.CoverDemand(
+                                    cover.getValue(), slicesByCover.getOrDefault(cover.getKey(), List.of())))
+                            .toList(),
+                    request.version());
             for (int index = 0; index < coverIndexes.size(); index++) {
                 leases.put(coverIndexes.get(index), acquired.get(index));
             }
@@ -228,7 +238,7 @@ final class HubWindow {
             part.releaseCells();
             return;
         }
-        part.completeFrom(lease.read(fragment.slice()), cells -> {
+        part.completeFrom(lease.read(fragment), cells -> {
             part.memory.addChunks(cells.chunks());
             return new FragmentInput(
                     cells.chunks(),

@@ -15,5 +15,10 @@ public interface ReferenceStore {
     interface ReferenceSnapshot extends LookupTables {
         /** Returns site 0's confirmation of this version. */
         Freshness getFreshness();
+
+        /** Returns the incarnation of site 0 that the tables belong to. */
+        default long getIncarnation() {
+            return 0;
+        }
     }
 }

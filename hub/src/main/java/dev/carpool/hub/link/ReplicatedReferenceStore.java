@@ -13,6 +13,7 @@ import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.hub.link.ReferenceProtocol.PeerRequest;
 import dev.carpool.hub.link.ReferenceProtocol.PeerResponse;
+import dev.carpool.hub.link.ReferenceStore.ReferenceSnapshot;
 import dev.carpool.hub.link.SiteConnections.Confirmation;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.replica.HistorySchema;
@@ -409,6 +410,11 @@ final class ReplicatedReferenceStore implements ReferenceStore {
         @Override
         public long getLastChangeVersion(String table, String column) {
             return source.getLastChangeVersion(table, column, version);
+        }
+
+        @Override
+        public long getIncarnation() {
+            return source.getIncarnation();
         }
 
         @Override

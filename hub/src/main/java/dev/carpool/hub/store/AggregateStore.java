@@ -1,21 +1,33 @@
 package dev.carpool.hub.store;
 
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.HeldColumns;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.query.WindowPlan.Cover;
+import dev.carpool.core.query.WindowPlan.FragmentPlan;
 import dev.carpool.hub.link.Freshness;
+import dev.carpool.hub.link.SitesUnavailableException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** The aggregates that a hub has received from its sites. */
+/** The aggregates and columns that a hub has received from its sites. */
 public interface AggregateStore {
     /**
-     * Starts to make covers readable at a version, and returns one lease for each, at once. With sharing=full it
-     * fetches only what is neither retained nor in flight, and keeps it. In the other modes every cover is fetched
-     * anew, and dropped when its lease closes.
-     *
-     * @param covers restricted to the sites that this hub reads
+     * Returns a lease for each cover at a version, at once. With sharing=full a read fetches only what is neither
+     * retained nor in flight, and the hub keeps it. In the other modes every cover is fetched anew, and dropped when its
+     * lease closes.
      */
-    List<CoverLease> acquire(List<Cover> covers, long version);
+    List<CoverLease> acquire(List<CoverDemand> covers, long version);
+
+    /** Returns the retained columns, for the planner. */
+    List<HeldColumns> getHeldColumns();
+
+    /** Returns the sites whose data this hub is still copying from another after its start. It should not read them yet. */
+    IntRanges getUnfilledSites();
+
+    /** A cover and the fragments that will read it, all restricted to the sites that this hub reads. */
+    record CoverDemand(Cover cover, List<Slice> fragments) {}
 
     /** Returns what is retained, for the planner. Slices of one definition may overlap. */
     List<Slice> getRetained();
@@ -23,13 +35,13 @@ public interface AggregateStore {
     /** Pins a cover at a version. */
     interface CoverLease extends AutoCloseable {
         /**
-         * Rolls the cover up into a fragment as soon as the fragment's own sites and dates are readable. It fails with
+         * Computes a fragment as soon as the fragment's own sites and dates are readable. It fails with
          * {@link SitesUnavailableException} if one of those sites is unreachable and its data is not held at the
          * version, and with CHECK_VIOLATION if a site's rows contradict the cover's determinedKeys.
          *
          * @param fragment restricted to the sites that this hub reads; it has at least one
          */
-        CompletableFuture<FragmentCells> read(Slice fragment);
+        CompletableFuture<FragmentCells> read(FragmentPlan fragment);
 
         /** Returns the bytes that have crossed site links for this lease so far. */
         long getTransferredBytes();

@@ -2,6 +2,7 @@ package dev.carpool.hub.store;
 
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.HeldColumns;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeConfig;
@@ -10,6 +11,7 @@ import dev.carpool.core.config.Topology;
 import dev.carpool.core.query.WindowPlan.Cover;
 import dev.carpool.hub.link.ReferenceStore;
 import dev.carpool.hub.link.SiteGateway;
+import dev.carpool.hub.store.AggregateStore.CoverLease;
 import dev.carpool.storage.Database;
 import dev.carpool.transport.rpc.RpcCaller;
 import dev.carpool.transport.rpc.RpcHandlers;
@@ -87,9 +89,10 @@ public final class HubAggregateStore implements AggregateStore, AutoCloseable {
     }
 
     @Override
-    public List<CoverLease> acquire(List<Cover> covers, long version) {
+    public List<CoverLease> acquire(List<CoverDemand> covers, long version) {
         List<CoverLease> leases = new ArrayList<>();
-        for (Cover cover : covers) {
+        for (CoverDemand demand : covers) {
+            Cover cover = demand.cover();
             AggregateRegistry.Handle handle =
                     registry.open(cover.slice().definition(), cover.queryIds().size());
             Lease lease = new Lease(store, updates, reader, handle, cover, version);
@@ -97,6 +100,16 @@ public final class HubAggregateStore implements AggregateStore, AutoCloseable {
             leases.add(lease);
         }
         return leases;
+    }
+
+    @Override
+    public List<HeldColumns> getHeldColumns() {
+        return List.of();
+    }
+
+    @Override
+    public IntRanges getUnfilledSites() {
+        return IntRanges.EMPTY;
     }
 
     @Override

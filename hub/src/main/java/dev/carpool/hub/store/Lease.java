@@ -5,6 +5,7 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.aggregate.Slice;
+import dev.carpool.core.query.WindowPlan;
 import dev.carpool.core.query.WindowPlan.Cover;
 import dev.carpool.hub.link.Freshness;
 import dev.carpool.hub.link.ReferenceStore.ReferenceSnapshot;
@@ -87,7 +88,8 @@ final class Lease implements AggregateStore.CoverLease {
     }
 
     @Override
-    public synchronized CompletableFuture<FragmentCells> read(Slice fragment) {
+    public synchronized CompletableFuture<FragmentCells> read(WindowPlan.FragmentPlan plan) {
+        Slice fragment = plan.slice();
         if (closed.isDone()) {
             return CompletableFuture.failedFuture(createClosedException());
         }

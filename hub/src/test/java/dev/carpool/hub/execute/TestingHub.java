@@ -2,6 +2,7 @@ package dev.carpool.hub.execute;
 
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.HeldColumns;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.config.LiveTopology;
@@ -10,9 +11,14 @@ import dev.carpool.core.query.WindowPlan;
 import dev.carpool.core.statistics.TableStatistics;
 import dev.carpool.hub.link.Freshness;
 import dev.carpool.hub.link.ReferenceStore;
+import dev.carpool.hub.link.ReferenceStore.ReferenceSnapshot;
 import dev.carpool.hub.link.SiteGateway;
+import dev.carpool.hub.link.SiteGateway.SiteAdvance;
+import dev.carpool.hub.link.SiteGateway.Transfer;
 import dev.carpool.hub.link.SitesUnavailableException;
 import dev.carpool.hub.store.AggregateStore;
+import dev.carpool.hub.store.AggregateStore.CoverLease;
+import dev.carpool.hub.store.AggregateStore.FragmentCells;
 import dev.carpool.protocol.HubCaller;
 import dev.carpool.storage.ChunkIo;
 import dev.carpool.storage.Database;
@@ -57,9 +63,19 @@ final class TestingHub implements AggregateStore, ReferenceStore, SiteGateway, A
     }
 
     @Override
-    public List<CoverLease> acquire(List<WindowPlan.Cover> covers, long version) {
+    public List<CoverLease> acquire(List<CoverDemand> covers, long version) {
         openLeaseCount.addAndGet(covers.size());
         return covers.stream().<CoverLease>map(_ -> new Lease()).toList();
+    }
+
+    @Override
+    public List<HeldColumns> getHeldColumns() {
+        return List.of();
+    }
+
+    @Override
+    public IntRanges getUnfilledSites() {
+        return IntRanges.EMPTY;
     }
 
     @Override
@@ -140,7 +156,8 @@ final class TestingHub implements AggregateStore, ReferenceStore, SiteGateway, A
 
     private final class Lease implements CoverLease {
         @Override
-        public CompletableFuture<FragmentCells> read(Slice fragment) {
+        public CompletableFuture<FragmentCells> read(WindowPlan.FragmentPlan plan) {
+            Slice fragment = plan.slice();
             readCount.incrementAndGet();
             if (fragment.sites().contains(OFFLINE_SITE_ID)) {
                 return CompletableFuture.failedFuture(new SitesUnavailableException(IntRanges.of(OFFLINE_SITE_ID), 3));

@@ -12,6 +12,7 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.Slice;
+import dev.carpool.core.query.WindowPlan;
 import dev.carpool.hub.link.SitesUnavailableException;
 import dev.carpool.hub.store.AggregateStore.CoverLease;
 import dev.carpool.hub.store.AggregateStore.FragmentCells;
@@ -85,9 +86,9 @@ class HubAggregateStoreTest {
         hub.gateway.transferGates.put(3, gate);
         try (CoverLease first = hub.acquire(FINE_SLICE, 1);
                 CoverLease second = hub.acquire(FINE_SLICE, 1)) {
-            CompletableFuture<FragmentCells> blocked = second.read(FINE_SLICE);
+            CompletableFuture<FragmentCells> blocked = second.read(new WindowPlan.FragmentPlan(FINE_SLICE, 0));
             Slice otherSites = new Slice(BY_CATEGORY, IntRanges.of(1, 2), IntRanges.ALL);
-            hub.verifyCells(first.read(otherSites), otherSites, 1);
+            hub.verifyCells(first.read(new WindowPlan.FragmentPlan(otherSites, 0)), otherSites, 1);
             assertThat(blocked).isNotDone();
 
             gate.complete(true);
@@ -107,7 +108,7 @@ class HubAggregateStoreTest {
         SITES.stream().forEach(siteId -> sources.insert(siteId, 3));
         long slowVersion = sources.getVersion();
         try (CoverLease lease = hub.acquire(cover, slowVersion)) {
-            CompletableFuture<FragmentCells> slowRead = lease.read(cover);
+            CompletableFuture<FragmentCells> slowRead = lease.read(new WindowPlan.FragmentPlan(cover, 0));
             hub.verifyRead(new Slice(DAILY_MAX, IntRanges.of(2, 3), IntRanges.ALL), slowVersion);
             while (gate.getNumberOfDependents() == 0) {
                 Thread.sleep(1);
@@ -133,7 +134,7 @@ class HubAggregateStoreTest {
         Slice slice = new Slice(FINE, IntRanges.of(1), IntRanges.ALL);
         CompletableFuture<FragmentCells> read;
         try (CoverLease lease = hub.acquire(slice, 1)) {
-            read = lease.read(slice);
+            read = lease.read(new WindowPlan.FragmentPlan(slice, 0));
             hub.gateway.firstFetch.join();
         }
         assertThatThrownBy(() -> StoreWorkers.await(read))
@@ -261,8 +262,9 @@ class HubAggregateStoreTest {
             sources.insert(new TestingSources.Row(siteId, List.of(20L, 1L, 1L, 1L, 9_000_000_000_000_000_000L)));
         }
         try (CoverLease lease = hub.acquire(FINE_SLICE, sources.getVersion())) {
-            ColumnBatch cells = ChunkCodec.decode(
-                    StoreWorkers.await(lease.read(total)).chunks().getFirst());
+            ColumnBatch cells = ChunkCodec.decode(StoreWorkers.await(lease.read(new WindowPlan.FragmentPlan(total, 0)))
+                    .chunks()
+                    .getFirst());
             assertThat(cells.rowCount()).isOne();
             assertThat(ColumnBatches.getText(cells.columns().getLast(), 0)).isEqualTo("27000000000000000000");
         }

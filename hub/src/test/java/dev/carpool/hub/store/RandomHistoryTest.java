@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Slice;
+import dev.carpool.core.query.WindowPlan;
 import dev.carpool.hub.link.SitesUnavailableException;
 import dev.carpool.hub.store.AggregateStore.CoverLease;
 import dev.carpool.hub.store.AggregateStore.FragmentCells;
@@ -88,7 +89,7 @@ class RandomHistoryTest {
                 hasDateKey ? dates.union(IntRanges.range(10, Integer.MAX_VALUE)) : dates);
         long version = Math.max(1, sources.getVersion() - Math.max(0, random.nextInt(-20, 12)));
         CoverLease lease = hub.acquire(cover, version);
-        return new Read(cover, fragment, version, lease, lease.read(fragment));
+        return new Read(cover, fragment, version, lease, lease.read(new WindowPlan.FragmentPlan(fragment, 0)));
     }
 
     /** Returns whether the read was answered, at its version or at the older one that the store offered. */

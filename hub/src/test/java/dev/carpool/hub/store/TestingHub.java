@@ -6,6 +6,7 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Measure.Kind;
 import dev.carpool.core.aggregate.Slice;
+import dev.carpool.core.query.WindowPlan;
 import dev.carpool.core.query.WindowPlan.Cover;
 import dev.carpool.hub.store.AggregateStore.CoverLease;
 import dev.carpool.hub.store.AggregateStore.FragmentCells;
@@ -47,7 +48,9 @@ final class TestingHub implements AutoCloseable {
     }
 
     CoverLease acquire(Slice cover, long version) {
-        return store.acquire(List.of(new Cover(cover, List.of(1L), 0)), version).getFirst();
+        return store.acquire(
+                        List.of(new AggregateStore.CoverDemand(new Cover(cover, List.of(1L), 0), List.of())), version)
+                .getFirst();
     }
 
     /** Reads a slice as its own cover, and compares the cells with a recomputation. */
@@ -57,7 +60,7 @@ final class TestingHub implements AutoCloseable {
 
     FragmentCells verifyRead(Slice cover, Slice fragment, long version) {
         try (CoverLease lease = acquire(cover, version)) {
-            return verifyCells(lease.read(fragment), fragment, version);
+            return verifyCells(lease.read(new WindowPlan.FragmentPlan(fragment, 0)), fragment, version);
         }
     }
 

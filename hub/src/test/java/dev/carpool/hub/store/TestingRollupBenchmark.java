@@ -11,6 +11,7 @@ import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.config.Settings;
 import dev.carpool.core.query.FragmentFilter;
 import dev.carpool.core.query.FragmentFilter.Domain;
+import dev.carpool.core.query.WindowPlan;
 import dev.carpool.core.query.WindowPlan.Cover;
 import dev.carpool.hub.store.AggregateStore.CoverLease;
 import dev.carpool.hub.store.AggregateStore.FragmentCells;
@@ -102,9 +103,11 @@ public final class TestingRollupBenchmark {
                 Thread.startVirtualThread(store.getMaintenance()::run);
             }
             Slice slice = new Slice(cover, chain.getConnectedSites(), IntRanges.ALL);
-            CoverLease lease = store.acquire(List.of(new Cover(slice, List.of(1L), 0)), version)
+            CoverLease lease = store.acquire(
+                            List.of(new AggregateStore.CoverDemand(new Cover(slice, List.of(1L), 0), List.of())),
+                            version)
                     .getFirst();
-            pending.add(lease.read(read.fragment())
+            pending.add(lease.read(new WindowPlan.FragmentPlan(read.fragment(), 0))
                     .thenApply(cells -> new Answer(
                             System.nanoTime() - dueNanos,
                             read.fragment().definition().keys().size(),

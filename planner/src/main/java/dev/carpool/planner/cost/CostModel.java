@@ -70,7 +70,7 @@ public final class CostModel {
         return getCost(slice, 0);
     }
 
-    /** Returns the bytes plus scanWeight of the price of the scans. */
+    /** Returns the bytes plus scanWeight of the cost of the scans. */
     public double getCost(Slice slice, double scanWeight) {
         TableProfile profile = getProfile(slice.definition().source());
         return getEstimate(slice.definition())

@@ -78,12 +78,12 @@ public final class SizeEstimate {
         return bytes + volume.nonEmptySiteCount() * memo.siteBytes * calibration.getFactor();
     }
 
-    /** Returns what the planner minimizes: the bytes, plus the price of the sites' scans in bytes. */
+    /** Returns what the planner minimizes: the bytes, plus the cost of the sites' scans in bytes. */
     public double getCost(SiteVolume volume, int dayCount) {
         return getCost(volume, dayCount, 1);
     }
 
-    /** Returns the cost with only scanWeight, from 0 to 1, of the price of the scans. */
+    /** Returns the cost with only scanWeight, from 0 to 1, of the cost of the scans. */
     public double getCost(SiteVolume volume, int dayCount, double scanWeight) {
         return getBytes(volume, dayCount)
                 + scanWeight * SCAN_BYTES_PER_ROW * volume.rowCount() * dayCount / keys.spanDays();

@@ -35,7 +35,7 @@ final class Holding {
     private final CostModel costModel;
 
     /** If isDated, the site sets are disjoint. */
-    private Map<IntRanges, IntRanges> sitesByDates = new LinkedHashMap<>();
+    private final Map<IntRanges, IntRanges> sitesByDates = new LinkedHashMap<>();
 
     Holding(AggregateDefinition definition, CostModel costModel) {
         this.definition = definition;
@@ -130,16 +130,24 @@ final class Holding {
             sitesByDates.merge(dates, sites, IntRanges::union);
             return;
         }
-        Map<IntRanges, IntRanges> updated = new LinkedHashMap<>();
-        IntRanges newSites = sites;
-        for (var entry : sitesByDates.entrySet()) {
-            updated.merge(entry.getKey(), entry.getValue().subtract(sites), IntRanges::union);
-            updated.merge(entry.getKey().union(dates), entry.getValue().intersect(sites), IntRanges::union);
-            newSites = newSites.subtract(entry.getValue());
+        IntRanges newSites = sitesByDates.values().stream().reduce(sites, IntRanges::subtract);
+        addDates(sitesByDates, sites, dates);
+        if (!newSites.isEmpty()) {
+            sitesByDates.merge(dates, newSites, IntRanges::union);
         }
-        updated.merge(dates, newSites, IntRanges::union);
-        updated.values().removeIf(IntRanges::isEmpty);
-        sitesByDates = updated;
+    }
+
+    /** Adds dates to those of some sites that are in a map with disjoint site sets. */
+    static void addDates(Map<IntRanges, IntRanges> sitesByDates, IntRanges sites, IntRanges dates) {
+        Map<IntRanges, IntRanges> movedSites = new LinkedHashMap<>();
+        for (var entry : sitesByDates.entrySet()) {
+            if (entry.getValue().intersects(sites)) {
+                movedSites.merge(entry.getKey().union(dates), entry.getValue().intersect(sites), IntRanges::union);
+                entry.setValue(entry.getValue().subtract(sites));
+            }
+        }
+        sitesByDates.values().removeIf(IntRanges::isEmpty);
+        movedSites.forEach((newDates, moved) -> sitesByDates.merge(newDates, moved, IntRanges::union));
     }
 
     private Missing addMissing(Missing missing, IntRanges sites, IntRanges dates) {

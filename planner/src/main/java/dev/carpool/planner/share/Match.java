@@ -11,8 +11,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The cheapest way to serve a request without an investment. Dated holdings supply the dates that they have. One more
- * cover, the rental, supplies the rest.
+ * The cheapest way to serve a request from aggregates. Dated holdings supply the dates that they have. One more
+ * cover, the gap cover, supplies the rest.
  */
 final class Match {
     /** The expected link bytes for each site of a read that may need a cell diff. */
@@ -30,7 +30,7 @@ final class Match {
     final boolean isSplittable;
 
     /** Null if the dated holdings are the cheapest source of all dates. */
-    final @Nullable Rental rental;
+    final @Nullable GapCover gapCover;
 
     private final IntRanges offlineSites;
     private final boolean awaitsTransfer;
@@ -42,7 +42,7 @@ final class Match {
      * @param holding null for a new transfer of the request's own cover
      * @param cost includes the expected diffs
      */
-    record Rental(@Nullable Holding holding, IntRanges dates, double bytes, double cost, double size) {}
+    record GapCover(@Nullable Holding holding, IntRanges dates, double bytes, double cost, double size) {}
 
     private record Supply(Holding holding, IntRanges dates) {}
 
@@ -74,7 +74,7 @@ final class Match {
         }
         gap = missingDates;
         awaitsTransfer = !awaitedDates.isEmpty();
-        rental = findRental();
+        gapCover = findGapCover();
     }
 
     /** Distinct counts, and the rows of a site-local query, need not add across dates. */
@@ -88,11 +88,11 @@ final class Match {
     }
 
     double getCost() {
-        return rental == null ? 0 : rental.cost;
+        return gapCover == null ? 0 : gapCover.cost;
     }
 
     double getBytes() {
-        return rental == null ? 0 : rental.bytes;
+        return gapCover == null ? 0 : gapCover.bytes;
     }
 
     /** Assigns all dates but the excluded ones, which contain the gap, to as few dated holdings as it can. */
@@ -119,12 +119,12 @@ final class Match {
         return isHeld == other.inFlightDates.intersect(dates).isEmpty() ? getSize(holding) < getSize(other) : isHeld;
     }
 
-    private @Nullable Rental findRental() {
+    private @Nullable GapCover findGapCover() {
         IntRanges dates = request.fragment.dates();
-        Rental best = null;
+        GapCover best = null;
         if (!gap.isEmpty() || dates.isEmpty()) {
             double cost = request.getOwnCost(gap) + (offlineSites.isEmpty() ? 0 : OFFLINE_COST);
-            best = new Rental(null, gap, request.getOwnBytes(gap), cost + getDiffCost(), Double.POSITIVE_INFINITY);
+            best = new GapCover(null, gap, request.getOwnBytes(gap), cost + getDiffCost(), Double.POSITIVE_INFINITY);
         }
         for (Holding holding : holdings) {
             if (holding.isDated) {
@@ -143,7 +143,7 @@ final class Match {
     }
 
     /** Among complete covers, the smallest is the cheapest to roll up. A null best stands for the dated holdings. */
-    private @Nullable Rental chooseCheaper(@Nullable Rental best, Holding holding, IntRanges dates) {
+    private @Nullable GapCover chooseCheaper(@Nullable GapCover best, Holding holding, IntRanges dates) {
         Holding.Missing missing = holding.getMissing(request.fragment.sites(), dates);
         // The diffs of a dated holding serve all of its readers.
         double cost = missing.cost() + (holding.needsDiffs && !holding.isDated ? getDiffCost() : 0);
@@ -166,7 +166,7 @@ final class Match {
                         .min()
                         .orElse(0)
                 : best.size;
-        return cost < bestCost || size < bestSize ? new Rental(holding, dates, missing.bytes(), cost, size) : best;
+        return cost < bestCost || size < bestSize ? new GapCover(holding, dates, missing.bytes(), cost, size) : best;
     }
 
     private double getDiffCost() {

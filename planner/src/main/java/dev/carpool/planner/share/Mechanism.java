@@ -4,8 +4,7 @@ package dev.carpool.planner.share;
 public enum Mechanism {
     /** Fragments of one window share covers. */
     WINDOW_SHARING,
-    /** Wide aggregates are fetched by the rent-or-buy rule. */
-    INVESTMENT,
+
     /** A fragment takes different dates from different covers. */
     SPLITTING
 }

@@ -41,19 +41,19 @@ final class PushDown {
         if (missingBytes == 0 || choice.joinedAtHubs() == null) {
             return atSites;
         }
-        // A reference column is sent once and then stays, so shipping keys instead counts as rent towards it.
+        // A reference column is sent once and then stays, so shipping keys instead counts towards its cost.
         Request atHubs = createRequest(fragment, choice.joinedAtHubs());
         double excessBytes = atHubs.ownBytes - atSites.ownBytes;
-        double rentBytes = choice.lookups().stream()
-                .mapToDouble(lookup -> getReplica(lookup).rentBytes)
+        double missBytes = choice.lookups().stream()
+                .mapToDouble(lookup -> getReplica(lookup).missBytes)
                 .sum();
-        boolean isJoinedAtSites = excessBytes > 0 && excessBytes + rentBytes >= missingBytes / 2;
+        boolean isJoinedAtSites = excessBytes > 0 && excessBytes + missBytes >= missingBytes / 2;
         for (Lookup lookup : choice.lookups()) {
             Replica replica = getReplica(lookup);
             if (isJoinedAtSites) {
                 replica.sites = replica.sites.union(fragment.sites());
             } else {
-                replica.rentBytes += Math.max(0, excessBytes) / choice.lookups().size();
+                replica.missBytes += Math.max(0, excessBytes) / choice.lookups().size();
             }
         }
         return isJoinedAtSites ? atSites : atHubs;
@@ -179,6 +179,6 @@ final class PushDown {
     /** The sites that have been sent a reference column. */
     private static final class Replica {
         private IntRanges sites = IntRanges.EMPTY;
-        private double rentBytes;
+        private double missBytes;
     }
 }

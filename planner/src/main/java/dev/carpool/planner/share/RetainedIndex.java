@@ -131,15 +131,6 @@ final class RetainedIndex {
         return matches.get(fragment).getHoldings();
     }
 
-    /** Returns the holdings of a source that have exactly this predicate. */
-    List<Holding> findByPredicate(Source source, List<Expression> predicate) {
-        List<Holding> result = new ArrayList<>(predicate.isEmpty() ? getBucket(source, predicate) : List.of());
-        predicate.forEach(conjunct -> result.addAll(getBucket(source, List.of(conjunct))));
-        result.removeIf(
-                holding -> holding.isEmpty() || !holding.definition.predicate().equals(predicate));
-        return result;
-    }
-
     private Holding getHolding(AggregateDefinition definition) {
         return holdings.computeIfAbsent(definition, _ -> {
             Holding holding = new Holding(definition, costModel);

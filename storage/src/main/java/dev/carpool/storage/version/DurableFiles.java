@@ -7,18 +7,18 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 
-/** File operations that the commit log and the marker share. */
-final class DurableFiles {
+/** File operations that stored formats share. */
+public final class DurableFiles {
     private DurableFiles() {}
 
     /** Makes the creation or renaming of a file durable. */
-    static void syncParentDirectory(Path file) throws IOException {
+    public static void syncParentDirectory(Path file) throws IOException {
         try (FileChannel channel = FileChannel.open(file.toAbsolutePath().getParent(), StandardOpenOption.READ)) {
             channel.force(true);
         }
     }
 
-    static CarpoolException translate(IOException error, Path file) {
+    public static CarpoolException translate(IOException error, Path file) {
         boolean isFull = String.valueOf(error.getMessage()).contains("No space left on device");
         return new CarpoolException(
                 isFull ? ErrorCode.DISK_FULL : ErrorCode.IO_ERROR,
