@@ -6,8 +6,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.UUID;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,10 +18,10 @@ final class CommitQueue {
     private static final Logger LOGGER = LoggerFactory.getLogger(CommitQueue.class);
 
     private final HybridClock clock;
-    private final LongSupplier completeAtNanos;
+    private final Supplier<OptionalLong> completeAtNanos;
     private final int idempotencyKeyCount;
     private final CommitGaps gaps;
-    private final CommitTimeline timeline = new CommitTimeline();
+    private final CommitTimeline timeline;
     private final LinkedHashMap<UUID, IdempotencyKey> versionsByKey = new LinkedHashMap<>();
 
     private List<Commit> pending = new ArrayList<>();
@@ -32,14 +33,16 @@ final class CommitQueue {
     record Batch(List<Commit> commits, @Nullable String sourcePosition) {}
 
     /** {@code completeAtNanos} gives an instant before which every commit of the source has entered the queue. */
-    CommitQueue(StoreOptions options, LongSupplier completeAtNanos) {
+    CommitQueue(StoreOptions options, Supplier<OptionalLong> completeAtNanos) {
         this.clock = new HybridClock(options.clock(), options.maxClockSkew());
         this.completeAtNanos = completeAtNanos;
+        this.timeline =
+                new CommitTimeline(options.logDirectory().resolveSibling("commit-times.bin"), clock::getWallVersion);
         this.gaps = new CommitGaps(options.logDirectory().resolveSibling("commit-gaps.json"));
         this.idempotencyKeyCount = options.idempotencyKeyCount();
     }
 
-    /** Starts from recovered tables. The times of their commits are unknown. */
+    /** Starts from recovered tables. */
     synchronized void reset(StoreState state, long closedBound, Map<UUID, IdempotencyKey> idempotencyKeys) {
         long recoveredVersion = state.progress().commitVersion();
         lastCommitVersion = recoveredVersion;
@@ -50,7 +53,6 @@ final class CommitQueue {
         versionsByKey.clear();
         versionsByKey.putAll(idempotencyKeys);
         clock.advanceTo(Math.max(recoveredVersion, closedBound));
-        timeline.record(recoveredVersion, System.nanoTime() - CommitTimeline.UNKNOWN_AGE_NANOS);
     }
 
     /** Logs and enqueues a transaction, unless its key is known. Returns its version in both cases. */
@@ -66,6 +68,7 @@ final class CommitQueue {
             return known.version();
         }
         clock.checkPlausible("min_version", transaction.minVersion());
+        markTime();
         long version = clock.issueVersion(Math.max(clock.getWallVersion(), transaction.minVersion() + 1));
         Commit commit =
                 new Commit(version, lastCommitVersion, keyDigest, transaction.changesDigest(), transaction.changes());
@@ -99,6 +102,7 @@ final class CommitQueue {
         } else {
             LOGGER.error("Ignoring min_version={}, which exceeds site.max_clock_skew_s", commit.minVersion());
         }
+        markTime();
         long version = clock.issueVersion(lowestVersion);
         gaps.prepareCommit(version);
         recordVersion(version);
@@ -125,7 +129,9 @@ final class CommitQueue {
     }
 
     synchronized long getCompleteAtNanos(long version) {
-        return timeline.findFirstCommitNanosAfter(version).orElseGet(completeAtNanos);
+        markTime();
+        OptionalLong nanos = version >= lastCommitVersion ? completeAtNanos.get() : OptionalLong.empty();
+        return nanos.orElseGet(() -> timeline.getCompleteAtNanos(version));
     }
 
     /** Returns whether a commit version that another node has seen cannot be part of this history. */
@@ -155,10 +161,13 @@ final class CommitQueue {
         newerCommits.forEach(this::enqueue);
     }
 
+    private void markTime() {
+        completeAtNanos.get().ifPresent(nanos -> timeline.addMark(lastCommitVersion, nanos));
+    }
+
     private void recordVersion(long version) {
         lastCommitVersion = version;
         gaps.addCommit(version);
-        timeline.record(version, completeAtNanos.getAsLong());
     }
 
     private void enqueue(Commit commit) {

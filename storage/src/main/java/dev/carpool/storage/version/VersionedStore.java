@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -70,10 +71,7 @@ public final class VersionedStore implements AutoCloseable {
         this.marker = new StoreMarker(options.markerFile());
         this.statistics = new StatisticsCache(database, tables);
         this.queue = new CommitQueue(
-                options,
-                () -> source == null
-                        ? System.nanoTime()
-                        : source.getCompleteAtNanos().orElse(System.nanoTime() - CommitTimeline.UNKNOWN_AGE_NANOS));
+                options, () -> source == null ? OptionalLong.of(System.nanoTime()) : source.getCompleteAtNanos());
         this.log = LogRecovery.openLog(options.logDirectory(), tables);
         this.fenceReason = Optional.ofNullable(tables.getState().fenceReason())
                 .or(() -> marker.getMark().findLostCommits(tables.getState()))

@@ -219,7 +219,7 @@ class VersionedStoreTest {
         assertThat(site.store.closeVersion(first).latestCommitVersion()).isEqualTo(second);
         site.restart();
         assertThat(site.store.closeVersion(first).completeAtNanos())
-                .isLessThan(afterNanos - Duration.ofHours(1).toNanos());
+                .isBetween(beforeNanos - Duration.ofSeconds(62).toNanos(), afterNanos);
         assertThat(site.store.closeVersion(second).completeAtNanos()).isGreaterThan(afterNanos);
     }
 
