@@ -51,7 +51,7 @@ final class BenchCommand implements Callable<Integer> {
             names = "--baselines",
             split = ",",
             paramLabel = "NAME",
-            defaultValue = "full,none,cache,per-query,window,central-copy",
+            defaultValue = "full,none,cache,window,central-copy",
             description = "Any of ${COMPLETION-CANDIDATES}.")
     private List<Baseline> baselines = new ArrayList<>();
 

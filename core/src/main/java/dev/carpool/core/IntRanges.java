@@ -2,28 +2,34 @@ package dev.carpool.core;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
-import java.util.ArrayList;
-import java.util.Collections;
+import com.google.errorprone.annotations.Immutable;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/**
- * An immutable set of integers, held as sorted disjoint ranges: site ids, or dates as days since 1970-01-01.
- *
- * @param bounds for each range, its inclusive start and its exclusive end
- */
-public record IntRanges(@JsonValue List<Integer> bounds) {
-    public static final IntRanges EMPTY = new IntRanges(List.of());
+/** An immutable set of integers, held as sorted disjoint ranges: site ids, or dates as days since 1970-01-01. */
+@Immutable
+public final class IntRanges {
+    public static final IntRanges EMPTY = new IntRanges(new int[0]);
     public static final IntRanges ALL = range(Integer.MIN_VALUE, Integer.MAX_VALUE);
 
+    @SuppressWarnings("Immutable") // The array is never written or exposed.
+    private final int[] bounds;
+
+    /** {@code bounds} has the inclusive start and the exclusive end of each range. */
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
-    public IntRanges {
-        bounds = List.copyOf(bounds);
+    public IntRanges(List<Integer> bounds) {
+        this(bounds.stream().mapToInt(Integer::intValue).toArray());
+    }
+
+    private IntRanges(int[] bounds) {
+        this.bounds = bounds;
     }
 
     /** Returns the values from {@code start} inclusive to {@code end} exclusive. */
     public static IntRanges range(int start, int end) {
-        return new IntRanges(start < end ? List.of(start, end) : List.of());
+        return start < end ? new IntRanges(new int[] {start, end}) : EMPTY;
     }
 
     public static IntRanges of(int... values) {
@@ -31,32 +37,39 @@ public record IntRanges(@JsonValue List<Integer> bounds) {
     }
 
     public static IntRanges from(IntStream values) {
-        List<Integer> bounds = new ArrayList<>();
-        values.sorted().distinct().forEachOrdered(value -> {
-            if (!bounds.isEmpty() && bounds.getLast() == value) {
-                bounds.removeLast();
-            } else {
-                bounds.add(value);
+        int[] sorted = values.sorted().toArray();
+        int[] bounds = new int[2 * sorted.length];
+        int length = 0;
+        for (int value : sorted) {
+            if (length == 0 || bounds[length - 1] < value) {
+                bounds[length] = value;
+                length += 2;
             }
-            bounds.add(value + 1);
-        });
-        return new IntRanges(bounds);
+            bounds[length - 1] = value + 1;
+        }
+        return new IntRanges(Arrays.copyOf(bounds, length));
+    }
+
+    /** Returns the inclusive start and the exclusive end of each range. */
+    @JsonValue
+    public List<Integer> bounds() {
+        return Arrays.stream(bounds).boxed().toList();
     }
 
     public boolean isEmpty() {
-        return bounds.isEmpty();
+        return bounds.length == 0;
     }
 
     public int getRangeCount() {
-        return bounds.size() / 2;
+        return bounds.length / 2;
     }
 
     public int getStart(int rangeIndex) {
-        return bounds.get(2 * rangeIndex);
+        return bounds[2 * rangeIndex];
     }
 
     public int getEnd(int rangeIndex) {
-        return bounds.get(2 * rangeIndex + 1);
+        return bounds[2 * rangeIndex + 1];
     }
 
     public long getSize() {
@@ -73,7 +86,7 @@ public record IntRanges(@JsonValue List<Integer> bounds) {
     }
 
     public boolean contains(int value) {
-        int position = Collections.binarySearch(bounds, value);
+        int position = Arrays.binarySearch(bounds, value);
         return (position >= 0 ? position : -position - 2) % 2 == 0;
     }
 
@@ -117,21 +130,37 @@ public record IntRanges(@JsonValue List<Integer> bounds) {
         return combine(other, (left, right) -> left && !right);
     }
 
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof IntRanges ranges && Arrays.equals(bounds, ranges.bounds);
+    }
+
+    @Override
+    public int hashCode() {
+        return Arrays.hashCode(bounds);
+    }
+
+    @Override
+    public String toString() {
+        return "IntRanges[bounds=" + Arrays.toString(bounds) + "]";
+    }
+
     private IntRanges combine(IntRanges other, Membership membership) {
-        List<Integer> result = new ArrayList<>();
+        int[] result = new int[bounds.length + other.bounds.length];
+        int length = 0;
         int left = 0;
         int right = 0;
-        while (left < bounds.size() || right < other.bounds.size()) {
-            long leftBound = left < bounds.size() ? bounds.get(left) : Long.MAX_VALUE;
-            long rightBound = right < other.bounds.size() ? other.bounds.get(right) : Long.MAX_VALUE;
+        while (left < bounds.length || right < other.bounds.length) {
+            long leftBound = left < bounds.length ? bounds[left] : Long.MAX_VALUE;
+            long rightBound = right < other.bounds.length ? other.bounds[right] : Long.MAX_VALUE;
             long bound = Math.min(leftBound, rightBound);
             left += leftBound == bound ? 1 : 0;
             right += rightBound == bound ? 1 : 0;
-            if (membership.test(left % 2 == 1, right % 2 == 1) != (result.size() % 2 == 1)) {
-                result.add((int) bound);
+            if (membership.test(left % 2 == 1, right % 2 == 1) != (length % 2 == 1)) {
+                result[length++] = (int) bound;
             }
         }
-        return new IntRanges(result);
+        return length == 0 ? EMPTY : new IntRanges(Arrays.copyOf(result, length));
     }
 
     private interface Membership {

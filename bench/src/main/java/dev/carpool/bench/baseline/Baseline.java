@@ -8,8 +8,7 @@ public enum Baseline {
     NONE,
     /** NONE behind a result cache of 60 s. */
     CACHE,
-    /** Each distinct query retains its own aggregates, and then fetches only its own cell diffs. */
-    PER_QUERY,
+
     WINDOW,
     CENTRAL_COPY,
     CLICKHOUSE,

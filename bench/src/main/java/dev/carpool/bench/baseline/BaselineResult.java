@@ -13,15 +13,6 @@ public record BaselineResult(
     public record AnswerCounts(
             int queryCount, int unansweredCount, int staleCount, int comparedCount, int violationCount) {
         static final AnswerCounts NO_QUERIES = new AnswerCounts(0, 0, 0, 0, 0);
-
-        AnswerCounts plus(AnswerCounts other) {
-            return new AnswerCounts(
-                    queryCount + other.queryCount,
-                    unansweredCount + other.unansweredCount,
-                    staleCount + other.staleCount,
-                    comparedCount + other.comparedCount,
-                    violationCount + other.violationCount);
-        }
     }
 
     /** A query without an answer leaves the byte count too low, so it invalidates a result as a wrong answer does. */

@@ -17,10 +17,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -35,7 +33,6 @@ final class CarpoolBaselines {
 
     private static final long SUBMISSION_MS = 10;
     private static final int MIN_BURST_SIZE = 32;
-    private static final int UNOBSERVED_INDEX = -1;
 
     @FunctionalInterface
     private interface Replays {
@@ -68,21 +65,11 @@ final class CarpoolBaselines {
         StratifiedSample.Estimate estimate = run.sample().estimateBytes(baseline, run.unitOverheadBytes());
         List<ByteCurve.Point> increments = new ArrayList<>(estimate.increments());
         increments.add(new ByteCurve.Point(0, run.initialBytes()));
-        double standardError = estimate.standardError();
-        AnswerCounts answers = run.answers();
-        if (baseline == Baseline.PER_QUERY) {
-            SampledRun repeats = sampleRepeats();
-            StratifiedSample.Estimate diffs = repeats.sample().estimateBytes(baseline, repeats.unitOverheadBytes());
-            progress.accept("Cell diffs: %,.0f bytes"
-                    .formatted(diffs.increments().stream()
-                            .mapToDouble(ByteCurve.Point::bytes)
-                            .sum()));
-            increments.addAll(diffs.increments());
-            standardError = Math.hypot(standardError, diffs.standardError());
-            answers = answers.plus(repeats.answers());
-        }
         return new BaselineResult(
-                baseline, ByteCurve.fromIncrements(increments, spec.durationMs()), standardError, answers);
+                baseline,
+                ByteCurve.fromIncrements(increments, spec.durationMs()),
+                estimate.standardError(),
+                run.answers());
     }
 
     private Run replayOnTraceClock(Baseline baseline, List<TraceQuery> trace) throws IOException, InterruptedException {
@@ -90,9 +77,7 @@ final class CarpoolBaselines {
                 switch (baseline) {
                     case FULL -> Map.of("sharing", "full");
                     case WINDOW -> Map.of("sharing", "window", "window.min_gap_ms", scaleInterval(TraceWindows.GAP_MS));
-                    // Without subscriptions there is no change log, which queries would share.
-                    case PER_QUERY ->
-                        Map.of("sharing", "full", "baseline.per_query", "1", "retention.subscription_timeout_s", "0");
+
                     default -> Map.of("sharing", "none");
                 });
         settings.put("snapshot.interval_ms", scaleInterval(BenchSpec.SNAPSHOT_INTERVAL_MS));
@@ -131,41 +116,6 @@ final class CarpoolBaselines {
                     StratifiedSample.ofQueries(spec.trace(), spec.replay().seed()), false);
         }
         return querySample;
-    }
-
-    /**
-     * Replays every occurrence of some repeated texts, and observes the transfer bytes of all but the first occurrence.
-     * The requests for the diffs are not counted.
-     */
-    private SampledRun sampleRepeats() throws IOException, InterruptedException {
-        Map<String, List<TraceQuery>> occurrences = spec.trace().stream()
-                .collect(Collectors.groupingBy(TraceQuery::sql, LinkedHashMap::new, Collectors.toList()));
-        StratifiedSample sample = new StratifiedSample(
-                occurrences.values().stream()
-                        .filter(queries -> queries.size() > 1)
-                        .map(queries -> new Unit(
-                                queries.subList(1, queries.size()),
-                                queries.getFirst().template(),
-                                Reuse.FIRST))
-                        .toList(),
-                spec.replay().seed());
-        List<Unit> units = sample.getPhases(spec.sampleSize()).stream()
-                .flatMap(phase -> phase.get().stream())
-                .toList();
-        List<TraceQuery> trace = new ArrayList<>();
-        for (int index = 0; index < units.size(); index++) {
-            List<TraceQuery> repeats = units.get(index).queries();
-            TraceQuery first = Objects.requireNonNull(
-                            occurrences.get(repeats.getFirst().sql()))
-                    .getFirst();
-            trace.add(toLabelledQuery(first, first.timeMs(), UNOBSERVED_INDEX));
-            for (TraceQuery query : repeats) {
-                trace.add(toLabelledQuery(query, query.timeMs(), index));
-            }
-        }
-        Run run = replayOnTraceClock(Baseline.PER_QUERY, trace);
-        addObservations(sample, units, run.reports().getFirst());
-        return new SampledRun(sample, 0, 0, run.answers());
     }
 
     /** Groups the windows by the magnitude of their bytes without sharing, and bursts also by their size. */
@@ -237,9 +187,7 @@ final class CarpoolBaselines {
     private static void addObservations(StratifiedSample sample, List<Unit> units, ReplayReport report) {
         for (ReplayReport.TemplateUsage usage : report.templates()) {
             int unitIndex = Integer.parseInt(usage.template());
-            if (unitIndex != UNOBSERVED_INDEX) {
-                sample.addObservation(units.get(unitIndex), (double) usage.transferBytes());
-            }
+            sample.addObservation(units.get(unitIndex), (double) usage.transferBytes());
         }
     }
 

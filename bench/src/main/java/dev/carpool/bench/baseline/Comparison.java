@@ -38,7 +38,7 @@ public final class Comparison {
                             PeerBaseline.measureBytes(baseline, programs.clickHouseServer(), spec, progress);
                         case POSTGRES_FDW ->
                             PeerBaseline.measureBytes(baseline, programs.postgresDirectory(), spec, progress);
-                        case FULL, NONE, CACHE, PER_QUERY, WINDOW -> clusters.measureBytes(baseline);
+                        case FULL, NONE, CACHE, WINDOW -> clusters.measureBytes(baseline);
                     });
             RESULT_FORMAT.write(spec.directory().resolve("results.jsonl"), results);
             Files.writeString(spec.directory().resolve("table.md"), ResultTable.formatResults(results));

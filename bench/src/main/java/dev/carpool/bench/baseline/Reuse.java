@@ -34,9 +34,8 @@ enum Reuse {
     /** Whether such a query fetches its whole aggregates under a baseline that plans each query alone. */
     boolean isTransferred(Baseline baseline) {
         return switch (this) {
-            case FIRST -> true;
-            case EXPIRED -> baseline != Baseline.PER_QUERY;
-            case CACHED -> baseline != Baseline.PER_QUERY && baseline != Baseline.CACHE;
+            case FIRST, EXPIRED -> true;
+            case CACHED -> baseline != Baseline.CACHE;
         };
     }
 }

@@ -69,7 +69,6 @@ class StratifiedSampleTest {
         assertThat(Reuse.classifyQueries(trace)).containsExactly(Reuse.FIRST, Reuse.CACHED, Reuse.EXPIRED, Reuse.FIRST);
         assertThat(sumBytes(estimateBytes(trace, 1, Baseline.NONE))).isEqualTo(31);
         assertThat(sumBytes(estimateBytes(trace, 1, Baseline.CACHE))).isEqualTo(21);
-        assertThat(sumBytes(estimateBytes(trace, 1, Baseline.PER_QUERY))).isEqualTo(11);
     }
 
     @Test

@@ -45,6 +45,17 @@ class ClusterConfigurationTest {
     }
 
     @Test
+    void hubsGetConsecutiveSitesAndSpreadTheirStandbys() throws IOException {
+        Topology topology = TopologyBuilder.build(createSpec(4, 0, "a.example"));
+
+        assertThat(topology.sites())
+                .allSatisfy(site -> assertThat(site.hubs()).hasSize(4).startsWith("hub-" + (site.siteId() / 5 + 1)));
+        assertThat(topology.sites().subList(5, 10))
+                .extracting(site -> site.hubs().get(1))
+                .containsExactly("hub-3", "hub-3", "hub-4", "hub-4", "hub-1");
+    }
+
+    @Test
     void siteKeepsAHubThatHoldsItsAggregates() throws IOException {
         Topology initial = TopologyBuilder.build(createSpec(4, 0, "a.example"));
 

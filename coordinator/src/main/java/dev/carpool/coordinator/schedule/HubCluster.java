@@ -1,6 +1,5 @@
 package dev.carpool.coordinator.schedule;
 
-import dev.carpool.core.SharingMode;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.Membership;
 import dev.carpool.core.config.NodeAddress;
@@ -53,11 +52,7 @@ public final class HubCluster implements ResultReader, AutoCloseable {
                     loop.close();
                 });
         return new WindowScheduler(
-                term,
-                membership,
-                options,
-                new Planner(config.catalog(), options.isPerQueryBaseline() ? SharingMode.NONE : options.sharing()),
-                environment);
+                term, membership, options, new Planner(config.catalog(), options.sharing()), environment);
     }
 
     @Override

@@ -13,7 +13,7 @@ import java.time.Duration;
  */
 record SchedulerOptions(
         SharingMode sharing,
-        boolean isPerQueryBaseline,
+
         Duration minWindowGap,
         Duration maxWindowGap,
         Duration maxWindowDuration,
@@ -32,7 +32,6 @@ record SchedulerOptions(
         long minGapMs = settings.getLong("window.min_gap_ms", sharing == SharingMode.WINDOW ? 250 : 3);
         return new SchedulerOptions(
                 sharing,
-                settings.getLong("baseline.per_query", 0) != 0,
                 Duration.ofMillis(minGapMs),
                 Duration.ofMillis(Math.max(minGapMs, settings.getLong("window.max_gap_ms", 150))),
                 Duration.ofMillis(settings.getLong("window.max_ms", 1000)),

@@ -253,9 +253,7 @@ final class WindowScheduler implements QueryScheduler {
         }
         Map<Attempt, QueryDemand> demands = new LinkedHashMap<>();
         for (Attempt attempt : window.attempts()) {
-            if (options.isPerQueryBaseline()) {
-                attempt.slices = PerQueryBaseline.isolateSlices(attempt.slices, attempt.key.compiled());
-            }
+
             QueryDemand demand = attempt.toDemand();
             demands.put(attempt, demand);
             IntRanges sites = demand.fragments().stream().map(Slice::sites).reduce(IntRanges.EMPTY, IntRanges::union);
