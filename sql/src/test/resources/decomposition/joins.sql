@@ -75,13 +75,13 @@ SELECT p.category, count(*) FROM sales a JOIN sales b ON b.site_id = a.site_id A
   WHERE a.product_id = 3 AND t.region = 'North' GROUP BY 1;
 
 -- name: site_local_anti_join
--- fragment: derived[sales, stock] by[$site] where[not($c5)] sites[($site < 3)]
+-- fragment: derived[sales, stock] by[$site] where[not($c12)] sites[($site < 3)]
 SELECT k.site_id, count(*) FROM stock k WHERE k.site_id < 3 AND NOT EXISTS (SELECT 1
   FROM sales s WHERE s.site_id = k.site_id AND s.product_id = k.product_id AND s.sale_date >= '2026-07-01')
   GROUP BY 1;
 
 -- name: site_local_semi_join
--- fragment: derived[sales] per[receipt_id] measures[SUM($c2)] where[$c7]
+-- fragment: derived[sales] per[receipt_id] measures[SUM($c2)] where[$c14]
 SELECT sum(net_amount) FROM sales WHERE (site_id, receipt_id) IN (SELECT site_id, receipt_id
   FROM sales WHERE product_id = 3);
 

@@ -95,8 +95,8 @@ public final class SqlCompiler {
         ColumnAllocator allocator = new ColumnAllocator();
         List<Expression.Column> output = bound.root().getOutput();
         OrderedRelation ordered = OrderedRelation.of(bound.root(), allocator);
-        Relation normalized = Normalizer.normalize(
-                ordered.relation(), Predicates.concat(output, ordered.getKeyColumns()), catalog, allocator);
+        Relation normalized =
+                Normalizer.normalize(ordered.relation(), Predicates.concat(output, ordered.getKeyColumns()), catalog);
         Decomposer decomposer = new Decomposer(catalog, allocator);
         Relation residual = decomposer.decompose(normalized);
         RelationWriter writer = new RelationWriter(catalog);

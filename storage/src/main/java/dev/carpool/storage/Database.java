@@ -86,6 +86,7 @@ public final class Database implements AutoCloseable {
             }
             String url = "jdbc:duckdb:" + (file == null ? "" : file.toAbsolutePath());
             DuckDBConnection connection = DuckDBConnection.newConnection(url, false, properties);
+            DuckDbOptimizer.restrictPasses(connection);
             ChunkIo.install(connection);
             return new Database(connection);
         } catch (SQLException e) {

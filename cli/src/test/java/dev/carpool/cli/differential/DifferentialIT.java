@@ -3,6 +3,7 @@ package dev.carpool.cli.differential;
 import dev.carpool.core.SharingMode;
 import dev.carpool.sql.TestingBodega;
 import dev.carpool.sql.TestingDatabases;
+import dev.carpool.sql.TestingGrammar;
 import dev.carpool.sql.TestingQueryGenerator;
 import dev.carpool.sql.TestingTpch;
 import java.nio.file.Files;

@@ -253,7 +253,8 @@ record ExpressionBinder(
         }
         if (name.equals("random") && call.arguments().isEmpty()) {
             queries.getContext().checkBoundOnce(call);
-            return stage.addVolatile("random()", queries.getContext().createColumn(SqlType.DOUBLE));
+            return stage.addVolatile(
+                    VolatileSubqueries.RANDOM_SQL, queries.getContext().createColumn(SqlType.DOUBLE));
         }
         List<Expression> arguments = bindAll(call.arguments());
         Expression result = TableFunctions.isTableFunction(name)

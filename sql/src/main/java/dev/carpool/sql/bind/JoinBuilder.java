@@ -51,7 +51,8 @@ final class JoinBuilder {
     }
 
     Relation build() {
-        Relation join = new Relation.Join(kind, left, right, and(conditions), isLateral);
+        Relation join = VolatileSubqueries.attachSubquery(
+                left, right, (rows, query) -> new Relation.Join(kind, rows, query, and(conditions), isLateral));
         for (UnaryOperator<Relation> filter : laterFilters) {
             join = filter.apply(join);
         }

@@ -4,7 +4,6 @@ import static dev.carpool.core.ErrorCode.DATATYPE_MISMATCH;
 import static dev.carpool.core.ErrorCode.INVALID_RECURSION;
 import static dev.carpool.sql.function.ExpressionFactory.cast;
 import static dev.carpool.sql.value.SqlErrors.fail;
-import static dev.carpool.sql.value.SqlErrors.unsupported;
 
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
@@ -56,9 +55,7 @@ final class RecursiveUnion {
 
     Plan complete(Plan step, boolean isAll) {
         SetOperations.checkWidths(SetKind.UNION, seed, step);
-        if (!isAll && output.stream().anyMatch(column -> Types.isVariableScale(column.type()))) {
-            throw unsupported("a recursive UNION without ALL over a numeric column");
-        }
+
         return new Plan(
                 new Relation.Recursive(name, isAll, convert(seed), convert(step), output),
                 seed.names(),

@@ -38,7 +38,8 @@ final class Stage {
     }
 
     Column addSubquery(ApplyKind kind, Relation subquery, @Nullable Expression comparison, Column output) {
-        steps.add(input -> new Relation.Apply(input, kind, subquery, comparison, output));
+        steps.add(input -> VolatileSubqueries.attachSubquery(
+                input, subquery, (rows, query) -> new Relation.Apply(rows, kind, query, comparison, output)));
         outputs.add(output);
         return output;
     }

@@ -76,6 +76,7 @@ final class WindowCalls {
         if (!over.partitionBy().isEmpty()) {
             clauses.add(over.partitionBy().stream()
                     .map(Comparisons::toKey)
+                    .distinct()
                     .map(sql)
                     .collect(Collectors.joining(", ", "PARTITION BY ", "")));
         }

@@ -236,7 +236,7 @@ final class AggregateBranch {
         }
         Expression position = Partials.createCall("({0} * ({1} - 1))", SqlType.DOUBLE, fraction, count);
         return Partials.createCall(
-                "(CASE WHEN {0} = {1} THEN {0} ELSE {0} + {2} * ({1} - {0}) END)",
+                "(CASE WHEN {2} = 0 THEN {0} ELSE {0} + {2} * ({1} - {0}) END)",
                 SqlType.DOUBLE,
                 findValue.apply(Partials.createCall("floor({0})", SqlType.DOUBLE, position)),
                 findValue.apply(Partials.createCall("ceil({0})", SqlType.DOUBLE, position)),
@@ -247,7 +247,7 @@ final class AggregateBranch {
     private WindowCall sumWeights(Expression value, String orderSql) {
         List<Expression> windowOperands = new ArrayList<>(
                 List.of(CaseBranch.createGuard(ExpressionFactory.isNotNull(value), rows.weight()), value));
-        groupKeys.forEach(key -> windowOperands.add(rows.getKey(key)));
+        groupKeys.stream().map(rows::getKey).distinct().forEach(windowOperands::add);
         String partition = groupKeys.isEmpty()
                 ? ""
                 : IntStream.range(2, windowOperands.size())

@@ -9,6 +9,7 @@ import static dev.carpool.sql.function.ExpressionFactory.caseWhen;
 import static dev.carpool.sql.function.ExpressionFactory.cast;
 import static dev.carpool.sql.function.ExpressionFactory.coalesce;
 import static dev.carpool.sql.function.ExpressionFactory.compare;
+import static dev.carpool.sql.function.ExpressionFactory.isNotNull;
 import static dev.carpool.sql.function.ExpressionFactory.literal;
 import static dev.carpool.sql.value.SqlErrors.fail;
 import static dev.carpool.sql.value.SqlErrors.unsupported;
@@ -149,7 +150,7 @@ public final class AggregateExpander {
         return switch (name) {
             case "count" -> count(value);
             case "sum" -> isSummable ? sum(value) : null;
-            case "avg" -> isSummable ? arithmetic("/", sum(widen(value)), count(value)) : null;
+            case "avg" -> isSummable ? computeAverage(value) : null;
             case "min", "max" ->
                 type.kind() == Kind.BOOLEAN || type.kind() == Kind.UUID
                         ? null
@@ -162,6 +163,12 @@ public final class AggregateExpander {
             case "array_agg" -> expandArray(value);
             default -> null;
         };
+    }
+
+    /** The average of floats starts from 0, unlike their sum, so it is never -0. */
+    private Expression computeAverage(Expression value) {
+        Expression sum = sum(widen(value));
+        return arithmetic("/", Types.isFloat(sum.type()) ? arithmetic("+", sum, literal(0)) : sum, count(value));
     }
 
     /** Converts integers to numeric and real to double precision. */
@@ -239,9 +246,10 @@ public final class AggregateExpander {
 
     /** Applies an aggregate that returns one of its inputs by order. A value that needs a key travels behind its key. */
     private static Expression pickValue(Expression value, UnaryOperator<Expression> aggregate) {
-        if (!Comparisons.needsKey(value.type())) {
-            return aggregate.apply(value);
-        }
+        return Comparisons.needsKey(value.type()) ? pickKeyedValue(value, aggregate) : aggregate.apply(value);
+    }
+
+    private static Expression pickKeyedValue(Expression value, UnaryOperator<Expression> aggregate) {
         Expression keyed = new Call(
                 "keyed",
                 "({0} || ' ' || CAST({1} AS VARCHAR))",
@@ -329,7 +337,17 @@ public final class AggregateExpander {
         Function<Expression, List<SortKey>> toOrder =
                 sortable -> List.of(new SortKey(sortable, key.isDescending(), false));
         if (name.equals("mode")) {
-            return pickValue(value, sortable -> add(name, List.of(sortable), sortable.type(), toOrder.apply(sortable)));
+            // DuckDB's mode counts the representations of a value separately, and each NaN by itself.
+            return Comparisons.needsKey(value.type()) || Types.isFloat(value.type())
+                    ? pickKeyedValue(
+                            value,
+                            keyed -> call(
+                                    "$keyed_mode",
+                                    new AggregateExpander(
+                                                    sink, false, and(List.of(filter, isNotNull(value))), List.of())
+                                            .expandArray(keyed),
+                                    literal(key.isDescending())))
+                    : add(name, List.of(value), value.type(), toOrder.apply(value));
         }
         Expression fraction = arguments.getFirst();
         if (!(fraction instanceof Literal)) {

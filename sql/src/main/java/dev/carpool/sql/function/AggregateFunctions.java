@@ -8,8 +8,10 @@ import dev.carpool.sql.value.Interval;
 import dev.carpool.sql.value.Types;
 import dev.carpool.sql.value.Values;
 import java.math.BigDecimal;
+import java.util.Collections;
 import java.util.List;
-import java.util.Set;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -18,8 +20,6 @@ import java.util.stream.Stream;
 
 /** Renders the primitive aggregates of a bound query. */
 public final class AggregateFunctions {
-    /** DuckDB returns NaN from these for degenerate input, where PostgreSQL returns NULL. */
-    private static final Set<String> NAN_FOR_NULL = Set.of("corr", "regr_slope", "regr_intercept", "regr_r2");
 
     private AggregateFunctions() {}
 
@@ -40,6 +40,23 @@ public final class AggregateFunctions {
                 call -> streamList(call, Types.INTERVAL)
                         .map(Interval.class::cast)
                         .reduce(Interval.ZERO, Interval::plus));
+        registry.define("$keyed_mode(text[], bool) text", AggregateFunctions::findKeyedMode)
+                .neverFails();
+    }
+
+    /**
+     * The arguments are texts of a sort key, a space and a value, and whether the order is descending. Among the most
+     * frequent keys, the first one in that order wins.
+     */
+    private static String findKeyedMode(Arguments call) {
+        NavigableMap<String, List<String>> textsByKey = call.getArray(0).stream()
+                .map(String.class::cast)
+                .collect(Collectors.groupingBy(
+                        text -> text.substring(0, text.indexOf(' ')), TreeMap::new, Collectors.toList()));
+        return Collections.min((call.getBoolean(1) ? textsByKey.descendingMap() : textsByKey)
+                .values().stream()
+                        .reduce((first, second) -> second.size() > first.size() ? second : first)
+                        .orElseThrow());
     }
 
     /** The arguments are a comma-separated list, and whether to remove duplicates. */
@@ -71,12 +88,16 @@ public final class AggregateFunctions {
                 }
                 String orderBy =
                         call.orderBy().isEmpty() ? "" : " ORDER BY " + toOrderSql(call.orderBy(), expressionSql);
-                yield call.name() + "(" + (call.isDistinct() ? "DISTINCT " : "") + list + orderBy + ")" + suffix;
+                String prefix = call.isDistinct() ? "DISTINCT " : "";
+                String nativeSql = call.name() + "(" + prefix + list + orderBy + ")" + suffix;
+                yield Types.isFloat(call.output().type())
+                        ? new FloatAggregates(prefix, suffix)
+                                .findSql(call.name(), arguments)
+                                .orElse(nativeSql)
+                        : nativeSql;
             }
         };
-        if (NAN_FOR_NULL.contains(call.name())) {
-            sql = "nullif(" + sql + ", CAST('NaN' AS DOUBLE))";
-        }
+
         return "CAST(" + sql + " AS " + call.output().type().getDuckDbType() + ")";
     }
 
@@ -103,7 +124,7 @@ public final class AggregateFunctions {
         String position = "(%s * (%s - 1))".formatted(fraction, count);
         String lower = "%s[CAST(floor(%s) AS BIGINT) + 1]".formatted(sorted, position);
         String upper = "%s[CAST(ceil(%s) AS BIGINT) + 1]".formatted(sorted, position);
-        return "(CASE WHEN %1$s = %2$s THEN %1$s ELSE %1$s + (%3$s - floor(%3$s)) * (%2$s - %1$s) END)"
+        return "(CASE WHEN %3$s = floor(%3$s) THEN %1$s ELSE %1$s + (%3$s - floor(%3$s)) * (%2$s - %1$s) END)"
                 .formatted(lower, upper, position);
     }
 }

@@ -73,6 +73,11 @@ public final class Comparisons {
                 .toList();
     }
 
+    /** Returns text that is never NULL, and is equal for two rows exactly if they are not distinct. */
+    public static Expression toRowKey(List<? extends Expression> values) {
+        return call("$array", values.stream().map(Comparisons::toTextKey).toArray(Expression[]::new));
+    }
+
     static Expression toTextKey(Expression value) {
         return call("$sort_key", value);
     }

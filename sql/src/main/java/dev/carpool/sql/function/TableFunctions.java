@@ -113,11 +113,9 @@ public final class TableFunctions {
 
     private static Relation createUnnest(Expression array, Function<SqlType, Column> columnFactory) {
         SqlType type = Types.getElementType(array.type());
-        String template = "SELECT CAST(CASE WHEN element <> '' THEN decode(unhex(element[2:])) END AS "
-                + type.getDuckDbType() + "), ordinal"
-                + " FROM (SELECT unnest(elements) AS element, unnest(range(1, len(elements) + 1)) AS ordinal FROM (SELECT string_split({0}, ',') AS elements))";
         return new Relation.TableFunction(
-                template,
+                "list_transform(string_split({0}, ','), lambda element: CASE WHEN element <> '' THEN decode(unhex(element[2:])) END)",
+                null,
                 List.of(call("$encode_elements", array)),
                 List.of(columnFactory.apply(type), columnFactory.apply(SqlType.BIGINT)));
     }
@@ -157,11 +155,12 @@ public final class TableFunctions {
         if (step != null) {
             checkStep(Values.compare(step, isTemporal ? Interval.ZERO : (Object) 0L));
         }
-        String template = isTemporal
-                ? "SELECT unnest(elements), unnest(range(1, len(elements) + 1)) FROM (SELECT generate_series({0}, {1}, {2}) AS elements)"
+        String streamTemplate = isTemporal
+                ? null
                 : "SELECT CAST(element AS " + type.getDuckDbType()
                         + "), (element - {0}) // {2} + 1 FROM generate_series({0}, {1}, {2}) AS series(element)";
         return new Relation.TableFunction(
-                template, converted, List.of(columnFactory.apply(type), columnFactory.apply(SqlType.BIGINT)));
+                "generate_series({0}, {1}, {2})",
+                streamTemplate, converted, List.of(columnFactory.apply(type), columnFactory.apply(SqlType.BIGINT)));
     }
 }

@@ -32,6 +32,7 @@ public sealed interface Relation {
             case Values values -> values.output();
             case TableFunction function -> function.output();
             case Recursive recursive -> recursive.output();
+            case With with -> with.body().getOutput();
         };
     }
 
@@ -45,7 +46,7 @@ public sealed interface Relation {
     /** Exposes a stored column under a name that is unique within the query. */
     record ScanColumn(Column output, String storedName) {}
 
-    /** Reads a user table, a fragment, or the working table of an enclosing {@link Recursive}. */
+    /** Reads a user table, a fragment, or the table of an enclosing {@link Recursive} or {@link With}. */
     record Scan(String name, List<ScanColumn> columns) implements Relation {}
 
     /** Keeps the rows for which predicate is true. */
@@ -140,10 +141,20 @@ public sealed interface Relation {
     /** Literal rows. A SELECT without FROM reads one row of no columns. */
     record Values(List<List<Expression>> rows, List<Column> output) implements Relation {}
 
-    /** A set-returning function: template is a DuckDB SELECT with placeholders for the operands. */
-    record TableFunction(String template, List<Expression> operands, List<Column> output) implements Relation {}
+    /**
+     * A set-returning function. Its output is the value and its ordinality.
+     *
+     * @param listTemplate a DuckDB list of the values, with placeholders for the operands
+     * @param streamTemplate a DuckDB SELECT of the output that builds no list, if there is one
+     */
+    record TableFunction(
+            String listTemplate, @Nullable String streamTemplate, List<Expression> operands, List<Column> output)
+            implements Relation {}
 
     /** WITH RECURSIVE: step scans the working table {@code name}, whose stored names are those of output. */
     record Recursive(String name, boolean isAll, Relation seed, Relation step, List<Column> output)
             implements Relation {}
+
+    /** Evaluates definition once, for the scans of {@code name} in body. Their stored names are its column names. */
+    record With(String name, Relation definition, Relation body) implements Relation {}
 }

@@ -18,6 +18,7 @@ import dev.carpool.sql.plan.Relation.TableFunction;
 import dev.carpool.sql.plan.Relation.Values;
 import dev.carpool.sql.plan.Relation.Window;
 import dev.carpool.sql.plan.Relation.WindowCall;
+import dev.carpool.sql.plan.Relation.With;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -93,7 +94,7 @@ public final class ColumnPruner {
                         pruneTo(operation.right(), select(operation.right().getOutput(), indexes)),
                         select(operation.output(), indexes));
             }
-            case SetOperation _, Recursive _ ->
+            case SetOperation _, Recursive _, With _ ->
                 Relations.mapInputs(relation, input -> pruneTo(input, input.getOutput()));
             case Filter _, Join _, Sort _ -> pruneInputs(relation, required);
         };

@@ -10,12 +10,11 @@ public final class Normalizer {
     private Normalizer() {}
 
     /** Returns a relation with the same rows, in any order, and exactly the given output. */
-    public static Relation normalize(
-            Relation relation, List<Column> output, Catalog catalog, ColumnAllocator allocator) {
+    public static Relation normalize(Relation relation, List<Column> output, Catalog catalog) {
         Relation result = new FilterPushdown(catalog, false).rewrite(ColumnPruner.pruneTo(relation, output));
         if (Relations.readsSiteTable(result, catalog)) {
             result = new FilterPushdown(catalog, true).rewrite(new LookupRewriter(catalog).rewrite(result));
         }
-        return new FullJoinExpander(allocator).rewrite(ColumnPruner.pruneTo(result, output));
+        return ColumnPruner.pruneTo(result, output);
     }
 }

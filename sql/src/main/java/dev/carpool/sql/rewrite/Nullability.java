@@ -25,6 +25,7 @@ import dev.carpool.sql.plan.Relation.Sort;
 import dev.carpool.sql.plan.Relation.TableFunction;
 import dev.carpool.sql.plan.Relation.Values;
 import dev.carpool.sql.plan.Relation.Window;
+import dev.carpool.sql.plan.Relation.With;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -156,7 +157,7 @@ public record Nullability(Catalog catalog, Set<Column> nonNullColumns, List<Expr
             }
             case Window window -> findNonNullColumns(window.input(), catalog);
             case Sort sort -> findNonNullColumns(sort.input(), catalog);
-            case SetOperation _, Values _, TableFunction _, Recursive _ -> Stream.empty();
+            case SetOperation _, Values _, TableFunction _, Recursive _, With _ -> Stream.empty();
         };
     }
 

@@ -23,6 +23,7 @@ import dev.carpool.sql.plan.Relation.SortKey;
 import dev.carpool.sql.plan.Relation.TableFunction;
 import dev.carpool.sql.plan.Relation.Values;
 import dev.carpool.sql.plan.Relation.Window;
+import dev.carpool.sql.plan.Relation.With;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -51,6 +52,7 @@ public final class Relations {
             case SetOperation operation -> List.of(operation.left(), operation.right());
             case Sort sort -> List.of(sort.input());
             case Recursive recursive -> List.of(recursive.seed(), recursive.step());
+            case With with -> List.of(with.definition(), with.body());
         };
     }
 
@@ -92,13 +94,14 @@ public final class Relations {
                         mapper.apply(recursive.seed()),
                         mapper.apply(recursive.step()),
                         recursive.output());
+            case With with -> new With(with.name(), mapper.apply(with.definition()), mapper.apply(with.body()));
         };
     }
 
     /** Returns the expressions of this operator, without those of its inputs. */
     public static Stream<Expression> streamExpressions(Relation relation) {
         return switch (relation) {
-            case Scan _, SetOperation _, Recursive _ -> Stream.empty();
+            case Scan _, SetOperation _, Recursive _, With _ -> Stream.empty();
             case Filter filter -> Stream.of(filter.predicate());
             case Project project -> getValues(project.assignments()).stream();
             case Join join -> Stream.of(join.condition());
@@ -146,27 +149,23 @@ public final class Relations {
 
     /** Returns the columns of enclosing inputs that the relation refers to. */
     public static Set<Column> getCorrelatedColumns(Relation relation) {
-        Set<Column> columns = getColumns(
-                streamNodes(relation).flatMap(Relations::streamExpressions).toList());
-        removeBoundColumns(relation, columns);
-        return columns;
-    }
-
-    private static void removeBoundColumns(Relation relation, Set<Column> columns) {
-        // A Project can pass a correlated column through under its own name.
-        if (relation instanceof Project project) {
-            project.assignments().stream()
-                    .filter(assignment -> !assignment.output().equals(assignment.value()))
-                    .map(Assignment::output)
-                    .forEach(columns::remove);
-        } else if (relation instanceof Apply apply) {
-            columns.remove(apply.output());
-        } else if (relation instanceof Window window) {
-            window.calls().forEach(call -> columns.remove(call.output()));
-        } else if (!(relation instanceof Filter || relation instanceof Join || relation instanceof Sort)) {
-            relation.getOutput().forEach(columns::remove);
+        Set<Column> columns = getColumns(streamExpressions(relation).toList());
+        List<Relation> inputs = getInputs(relation);
+        if (relation instanceof Aggregate aggregate) {
+            // The arguments of grouping() are the aggregate's own keys.
+            aggregate.calls().stream()
+                    .filter(call -> call.name().equals("grouping"))
+                    .forEach(call -> columns.removeAll(getColumns(call.arguments())));
         }
-        getInputs(relation).forEach(input -> removeBoundColumns(input, columns));
+        inputs.forEach(input -> input.getOutput().forEach(columns::remove));
+        for (int index = 0; index < inputs.size(); index++) {
+            Set<Column> inputColumns = getCorrelatedColumns(inputs.get(index));
+            if (index > 0 && (relation instanceof Apply || (relation instanceof Join join && join.isLateral()))) {
+                inputs.getFirst().getOutput().forEach(inputColumns::remove);
+            }
+            columns.addAll(inputColumns);
+        }
+        return columns;
     }
 
     public static Set<Column> getColumns(Collection<? extends Expression> expressions) {
@@ -197,6 +196,13 @@ public final class Relations {
 
     public static List<Expression> getValues(List<Assignment> assignments) {
         return assignments.stream().map(Assignment::value).toList();
+    }
+
+    /** Assigns to each output the value at the same index. */
+    public static List<Assignment> toAssignments(List<Column> outputs, List<? extends Expression> values) {
+        return IntStream.range(0, outputs.size())
+                .mapToObj(index -> new Assignment(outputs.get(index), values.get(index)))
+                .toList();
     }
 
     /** Returns assignments that pass the columns through. */
@@ -236,12 +242,8 @@ public final class Relations {
     /** Returns the UNION ALL of inputs that have the output's types by position. */
     public static Relation createUnionAll(List<Relation> inputs, List<Column> output, ColumnAllocator allocator) {
         if (inputs.size() == 1) {
-            List<Column> columns = inputs.getFirst().getOutput();
             return createProject(
-                    inputs.getFirst(),
-                    IntStream.range(0, output.size())
-                            .mapToObj(index -> new Assignment(output.get(index), columns.get(index)))
-                            .toList());
+                    inputs.getFirst(), toAssignments(output, inputs.getFirst().getOutput()));
         }
         List<Relation> halves = Stream.of(
                         inputs.subList(0, inputs.size() / 2), inputs.subList(inputs.size() / 2, inputs.size()))

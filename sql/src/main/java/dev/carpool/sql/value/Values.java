@@ -117,8 +117,7 @@ public final class Values {
             case Long number -> Long.toString(checkRange(number, type));
             case BigDecimal number -> Numerics.normalize(number).toPlainString();
             case LocalDateTime timestamp -> DateTimes.formatTimestamp(timestamp);
-            case Interval(int months, int days, long micros) ->
-                months + " months " + days + " days " + micros + " microseconds";
+            case Interval(int months, int days, long micros) -> months + " months " + days + " days " + micros + " us";
             default -> formatOutput(value, type, ZoneOffset.UTC);
         };
     }

@@ -30,6 +30,8 @@ import dev.carpool.sql.plan.Relation.SortKey;
 import dev.carpool.sql.plan.Relation.TableFunction;
 import dev.carpool.sql.plan.Relation.Values;
 import dev.carpool.sql.plan.Relation.Window;
+import dev.carpool.sql.plan.Relation.WindowCall;
+import dev.carpool.sql.plan.Relation.With;
 import dev.carpool.sql.rewrite.CaseBranch;
 import dev.carpool.sql.rewrite.Predicates;
 import dev.carpool.sql.rewrite.Relations;
@@ -44,6 +46,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -64,6 +67,15 @@ public final class RelationWriter {
 
     /** Returns a SELECT of the values over the relation, in the order of the keys. */
     public String toQuerySql(Relation relation, List<Expression> values, List<SortKey> keys) {
+        return renderQuery(new Decorrelator().rewrite(relation), values, keys);
+    }
+
+    /** Returns a SELECT whose columns have the names that {@link #getColumnName} gives. */
+    public String toSql(Relation relation) {
+        return renderRelation(new Decorrelator().rewrite(relation));
+    }
+
+    private String renderQuery(Relation relation, List<Expression> values, List<SortKey> keys) {
         Scope scope = openScope(relation);
         List<String> items = IntStream.range(0, values.size())
                 .mapToObj(index -> scope.toSql(values.get(index)) + " AS \"$r" + index + '"')
@@ -71,8 +83,7 @@ public final class RelationWriter {
         return scope.toSelect(items, toOrderSql(keys, scope));
     }
 
-    /** Returns a SELECT whose columns have the names that {@link #getColumnName} gives. */
-    public String toSql(Relation relation) {
+    private String renderRelation(Relation relation) {
         return switch (relation) {
             case Scan scan -> toScanSql(scan);
             case Project project -> {
@@ -90,42 +101,43 @@ public final class RelationWriter {
                 yield scope.toSelect(
                         Predicates.concat(
                                 toNames(apply.input().getOutput()),
-                                List.of(toItem(toSubquerySql(apply), apply.output()))),
+                                List.of(toItem(toSubquerySql(apply, scope), apply.output()))),
                         "");
             }
             case Aggregate aggregate -> toAggregateSql(aggregate);
-            case Window window -> {
-                Scope scope = openScope(window.input());
-                List<String> calls = window.calls().stream()
-                        .map(call -> toItem(scope.toSql(toCall(call.template(), call.operands())), call.output()))
-                        .toList();
-                yield scope.toSelect(Predicates.concat(toNames(window.input().getOutput()), calls), "");
-            }
+            case Window window -> toWindowSql(window);
             case Sort sort -> {
                 Scope scope = openScope(sort.input());
-                yield scope.toSelect(
+                String sql = scope.toSelect(
                         toNames(sort.getOutput()),
                         toOrderSql(sort.keys(), scope)
                                 + (sort.limit() < 0 ? "" : " LIMIT " + sort.limit())
                                 + (sort.offset() > 0 ? " OFFSET " + sort.offset() : ""));
+                // DuckDB pushes the keys of a join below a limit, but not into a materialized table.
+                yield Relations.isLimited(sort)
+                        ? "SELECT * FROM (WITH \"$%1$s\" AS MATERIALIZED (%2$s) FROM \"$%1$s\")"
+                                .formatted(createAlias(), sql)
+                        : sql;
             }
             case SetOperation operation ->
                 renameColumns(
                         toSetSql(operation.left(), operation.kind(), operation.isAll(), operation.right()),
                         operation.output());
             case Values values -> toValuesSql(values);
-            case TableFunction function ->
-                renameColumns(toUnscopedSql(toCall(function.template(), function.operands())), function.output());
-            case Recursive recursive -> {
-                String name = SqlText.quoteIdentifier(recursive.name());
-                String columns = recursive.output().stream()
-                        .map(column -> SqlText.quoteIdentifier(column.name()))
-                        .collect(Collectors.joining(", "));
-                String body = toSetSql(recursive.seed(), SetKind.UNION, recursive.isAll(), recursive.step());
-                yield renameColumns(
-                        "WITH RECURSIVE %1$s(%2$s) AS (%3$s) SELECT * FROM %1$s".formatted(name, columns, body),
-                        recursive.output());
+            case TableFunction function -> {
+                String template = function.streamTemplate();
+                yield template == null
+                        ? renderRelation(Decorrelator.expandFunction(
+                                new Values(List.of(List.of()), List.of()), function, UnaryOperator.identity()))
+                        : renameColumns(toUnscopedSql(toCall(template, function.operands())), function.output());
             }
+            case Recursive recursive -> toRecursiveSql(recursive);
+            case With with ->
+                "SELECT * FROM (WITH %s AS MATERIALIZED (%s) %s)"
+                        .formatted(
+                                toDeclarationSql(with.name(), with.definition().getOutput()),
+                                renderRelation(with.definition()),
+                                renderRelation(with.body()));
         };
     }
 
@@ -156,27 +168,88 @@ public final class RelationWriter {
         return "SELECT " + toList(items) + " FROM " + SqlText.quoteIdentifier(scan.name()) + " AS " + alias;
     }
 
-    private String toSubquerySql(Apply apply) {
-        Relation subquery = apply.subquery();
-        Expression comparison = apply.comparison();
-        if (comparison == null) {
-            return (apply.kind() == ApplyKind.EXISTS ? "EXISTS (" : "(") + toSql(subquery) + ")";
-        }
-        List<Expression> operands = comparison.getChildren();
-        if (comparison instanceof Call call
-                && Comparisons.isComparison(call.name())
-                && !Predicates.usesAny(operands.getFirst(), subquery.getOutput())
-                && Predicates.usesOnly(operands.getLast(), subquery.getOutput())) {
+    private String toSubquerySql(Apply apply, Scope scope) {
+        if (apply.comparison() instanceof Call comparison) {
             return "(%s %s ANY (%s))"
                     .formatted(
-                            toUnscopedSql(operands.getFirst()),
-                            call.name(),
-                            toQuerySql(subquery, List.of(operands.getLast()), List.of()));
+                            scope.toSql(comparison.arguments().getFirst()),
+                            comparison.name(),
+                            renderQuery(
+                                    apply.subquery(),
+                                    List.of(comparison.arguments().getLast()),
+                                    List.of()));
         }
-        return "(CASE WHEN EXISTS (%s) THEN true WHEN EXISTS (%s) THEN NULL ELSE false END)"
-                .formatted(
-                        toSql(new Filter(subquery, comparison)),
-                        toSql(new Filter(subquery, ExpressionFactory.isNull(comparison))));
+        return (apply.kind() == ApplyKind.EXISTS ? "EXISTS (" : "(") + renderRelation(apply.subquery()) + ")";
+    }
+
+    /** The use of a value in one window call, after {@code index} earlier uses of the same value. */
+    private record Occurrence(Expression value, int index) {}
+
+    /**
+     * Gives the operands of each call different columns. DuckDB compares partition keys as sets of one size, so it takes
+     * {@code PARTITION BY b, b} for {@code PARTITION BY a, b}.
+     */
+    private String toWindowSql(Window window) {
+        Map<Occurrence, Column> columns = new LinkedHashMap<>();
+        List<Assignment> calls = new ArrayList<>();
+        for (WindowCall call : window.calls()) {
+            List<Expression> operands = new ArrayList<>();
+            for (Expression value : call.operands()) {
+                Occurrence occurrence = new Occurrence(
+                        value, Collections.frequency(call.operands().subList(0, operands.size()), value));
+                operands.add(
+                        value instanceof Expression.Literal
+                                ? value
+                                : columns.computeIfAbsent(occurrence, _ -> createOperandColumn(value)));
+            }
+            calls.add(new Assignment(call.output(), toCall(call.template(), operands)));
+        }
+        List<Assignment> passed = Relations.toIdentity(window.input().getOutput());
+        List<Assignment> inputs = new ArrayList<>(passed);
+        columns.forEach((occurrence, column) -> inputs.add(new Assignment(column, occurrence.value())));
+        return renderRelation(new Project(new Project(window.input(), inputs), Predicates.concat(passed, calls)));
+    }
+
+    private Column createOperandColumn(Expression value) {
+        return new Column("\0operand" + aliasCount++, value.type());
+    }
+
+    private String toRecursiveSql(Recursive recursive) {
+        String name = SqlText.quoteIdentifier(recursive.name());
+        List<Column> output = recursive.output();
+        if (recursive.isAll() || output.stream().noneMatch(column -> Comparisons.needsKey(column.type()))) {
+            return renameColumns(
+                    "WITH RECURSIVE %s AS (%s) SELECT * FROM %s"
+                            .formatted(
+                                    toDeclarationSql(recursive.name(), output),
+                                    toSetSql(recursive.seed(), SetKind.UNION, recursive.isAll(), recursive.step()),
+                                    name),
+                    output);
+        }
+        // DuckDB's UNION would keep both 1.0 and 1.00. With USING KEY, a step can read the keys of all earlier rows.
+        Function<Relation, String> toKeyedSql = term -> renderQuery(
+                term, Predicates.concat(term.getOutput(), List.of(Comparisons.toRowKey(term.getOutput()))), List.of());
+        return renameColumns(
+                ("WITH RECURSIVE %1$s USING KEY (row_key) AS ((%2$s) UNION ALL (SELECT * FROM (%3$s)"
+                                + " WHERE \"$r%4$d\" NOT IN (SELECT row_key FROM recurring.%5$s))) SELECT * FROM %5$s")
+                        .formatted(
+                                toDeclarationSql(
+                                        recursive.name(),
+                                        Predicates.concat(output, List.of(new Column("row_key", SqlType.TEXT)))),
+                                toKeyedSql.apply(recursive.seed()),
+                                toKeyedSql.apply(recursive.step()),
+                                output.size(),
+                                name),
+                output);
+    }
+
+    private static String toDeclarationSql(String tableName, List<Column> columns) {
+        return SqlText.quoteIdentifier(tableName)
+                + (columns.isEmpty()
+                        ? ""
+                        : columns.stream()
+                                .map(column -> SqlText.quoteIdentifier(column.name()))
+                                .collect(Collectors.joining(", ", "(", ")")));
     }
 
     private String toAggregateSql(Aggregate aggregate) {
@@ -200,7 +273,7 @@ public final class RelationWriter {
                                         needsGuard
                                                 ? CaseBranch.createGuard(Objects.requireNonNull(filter), operand)
                                                 : operand,
-                                        value -> new Column("\0operand" + aliasCount++, value.type()));
+                                        this::createOperandColumn);
                             }));
         }
         List<Assignment> assignments = new ArrayList<>(aggregate.keys());
@@ -227,10 +300,10 @@ public final class RelationWriter {
     private String toSetSql(Relation left, SetKind kind, boolean isAll, Relation right) {
         return "(%s) %s%s (%s)"
                 .formatted(
-                        toQuerySql(left, List.copyOf(left.getOutput()), List.of()),
+                        renderQuery(left, List.copyOf(left.getOutput()), List.of()),
                         kind,
                         isAll ? " ALL" : "",
-                        toQuerySql(right, List.copyOf(right.getOutput()), List.of()));
+                        renderQuery(right, List.copyOf(right.getOutput()), List.of()));
     }
 
     private String toValuesSql(Values values) {
@@ -265,15 +338,11 @@ public final class RelationWriter {
     }
 
     private String toTableSql(Relation relation) {
-        return "(" + toSql(relation) + ") AS " + createAlias();
+        return "(" + renderRelation(relation) + ") AS " + createAlias();
     }
 
     private String toJoinSql(Join join) {
-        if (join.isLateral()) {
-            // DuckDB restricts the conditions of lateral outer joins, but not the filters of their right inputs.
-            Relation right = Relations.createFilter(join.right(), Predicates.splitConjuncts(join.condition()));
-            return toTableSql(join.left()) + " " + join.kind() + " JOIN LATERAL " + toTableSql(right) + " ON true";
-        }
+
         Scope left = new Scope(toTableSql(join.left()), join.left().getOutput());
         Scope right = new Scope(toTableSql(join.right()), join.right().getOutput());
         String condition = toSql(

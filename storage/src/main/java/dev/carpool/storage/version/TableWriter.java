@@ -24,9 +24,6 @@ final class TableWriter {
     private static final String IS_DELETE = quoteIdentifier("$is_delete");
     private static final String IS_FIRST = quoteIdentifier("$is_first");
 
-    /** Beyond this many values, checking each against every zone map costs more than it saves. */
-    private static final int MAX_PRUNING_VALUES = 1024;
-
     private final VersionedTable table;
     private final List<ColumnSchema> stagedColumns;
     private final @Nullable ColumnSchema leadingKey;
@@ -163,13 +160,10 @@ final class TableWriter {
         if (existingKeys.isEmpty()) {
             return Optional.empty();
         }
-        return Optional.of(
-                existingKeys.size() <= MAX_PRUNING_VALUES
-                        ? keySql + " IN (" + String.join(", ", existingKeys.values()) + ")"
-                        : "%s BETWEEN %s AND %s"
-                                .formatted(
-                                        keySql,
-                                        existingKeys.firstEntry().getValue(),
-                                        existingKeys.lastEntry().getValue()));
+        return Optional.of("%s BETWEEN %s AND %s"
+                .formatted(
+                        keySql,
+                        existingKeys.firstEntry().getValue(),
+                        existingKeys.lastEntry().getValue()));
     }
 }

@@ -1,4 +1,4 @@
-package dev.carpool.cli.differential;
+package dev.carpool.sql;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -14,15 +14,16 @@ import java.util.regex.Pattern;
 /**
  * Generates SQL from a resource of rules. A line {@code [name]} starts a rule, and each following line is an
  * alternative. {@code {name}} expands a rule, {@code {1..9}} draws an integer, and {@code {$name}} has one value
- * throughout a statement.
+ * throughout a statement. {@code {name a=b}} replaces the table alias a with b in the expansion.
  */
-final class TestingGrammar {
-    private static final Pattern PLACEHOLDER = Pattern.compile("\\{(?:(\\$?)([a-z_]+)|(-?\\d+)\\.\\.(\\d+))}");
+public final class TestingGrammar {
+    private static final Pattern PLACEHOLDER =
+            Pattern.compile("\\{(?:(\\$?)([a-z_]+)|(-?\\d+)\\.\\.(\\d+))(?: (\\w+)=(\\w+))?}");
 
     private final Map<String, List<String>> rules = new HashMap<>();
     private final Random random;
 
-    TestingGrammar(String resourceName, Random random) throws IOException {
+    public TestingGrammar(String resourceName, Random random) throws IOException {
         this.random = random;
         for (String rule : readResource(resourceName).split("(?m)^\\[", 0)) {
             List<String> lines = rule.lines()
@@ -34,13 +35,13 @@ final class TestingGrammar {
         }
     }
 
-    static String readResource(String name) throws IOException {
+    public static String readResource(String name) throws IOException {
         try (InputStream stream = TestingGrammar.class.getResourceAsStream("/differential/" + name)) {
             return new String(stream.readAllBytes(), StandardCharsets.UTF_8);
         }
     }
 
-    String generateSql(String ruleName) {
+    public String generateSql(String ruleName) {
         return expandRule(ruleName, new HashMap<>());
     }
 
@@ -55,7 +56,11 @@ final class TestingGrammar {
                                 random.nextInt(Integer.parseInt(match.group(3)), Integer.parseInt(match.group(4)) + 1));
                     }
                     if (match.group(1).isEmpty()) {
-                        return Matcher.quoteReplacement(expandRule(child, variables));
+                        String text = expandRule(child, variables);
+                        return Matcher.quoteReplacement(
+                                match.group(5) == null
+                                        ? text
+                                        : text.replaceAll("\\b" + match.group(5) + "\\.", match.group(6) + "."));
                     }
                     if (!variables.containsKey(child)) {
                         variables.put(child, expandRule(child, variables));
