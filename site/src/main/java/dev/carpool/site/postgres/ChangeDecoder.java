@@ -1,139 +1,95 @@
 package dev.carpool.site.postgres;
 
-import dev.carpool.core.CarpoolException;
-import dev.carpool.core.catalog.ColumnSchema;
-import dev.carpool.core.catalog.TableSchema;
-import dev.carpool.site.postgres.SourceCatalog.SourceTable;
-import dev.carpool.storage.value.RowParser;
-import dev.carpool.storage.value.ValueParser;
 import dev.carpool.storage.version.Change;
-import dev.carpool.storage.version.Change.Operation;
-import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** Converts the row messages of one stream to changes. Tables and columns outside Carpool's schema are ignored. */
+/** Converts the messages of one stream to changes. Tables and columns outside Carpool's schema are ignored. */
 final class ChangeDecoder {
-    private static final Logger LOGGER = LoggerFactory.getLogger(ChangeDecoder.class);
+    private final Map<Long, TableDecoder> decoders = new LinkedHashMap<>();
+    private Repair repair;
+    /** The last relation that was described since the previous change. The next row is stored in it. */
+    private PgOutput.@Nullable Relation leaf;
 
-    private final SourceCatalog catalog;
-    private final int siteId;
-    private final Map<Long, Layout> layouts = new HashMap<>();
-
-    /** {@code tupleIndexes} has the position in a tuple of each of the table's columns. */
-    private record Layout(RowParser parser, List<Integer> tupleIndexes) {}
-
-    ChangeDecoder(SourceCatalog catalog, int siteId) {
-        this.catalog = catalog;
-        this.siteId = siteId;
+    ChangeDecoder(SourceCatalog catalog, Repair repair, int siteId) {
+        this.repair = repair;
+        catalog.tables().forEach(table -> decoders.put(table.relation().oid(), new TableDecoder(table, siteId)));
     }
 
-    /** Logs the row's key and the value for the operator, and returns an error without them, which anyone may see. */
-    static CarpoolException redactError(CarpoolException error, TableSchema table, List<@Nullable String> texts) {
-        LOGGER.error(
-                "Table \"{}\", row {}={}: {}",
-                table.name(),
-                table.primaryKey(),
-                Change.getKey(table, texts),
-                error.getMessage());
-        return new CarpoolException(
-                error.getCode(),
-                "table \"%s\" has a value that does not fit its column; the site's log names the row"
-                        .formatted(table.name()));
+    /** The repair's snapshot must not be consulted for ever, since transaction ids wrap around. */
+    void endRepair() {
+        repair = new Repair(repair.snapshot(), List.of());
     }
 
     void addRelation(PgOutput.Relation relation) {
-        catalog.findTable(table -> table.oid() == relation.oid())
-                .map(SourceTable::schema)
-                .ifPresent(table -> {
-                    List<Integer> indexes = table.columns().stream()
-                            .map(column -> relation.columnNames().indexOf(column.name()))
-                            .toList();
-                    boolean hasKey = table.primaryKey().stream()
-                            .allMatch(name -> name.equals(table.siteColumn())
-                                    || relation.identityColumns().contains(name));
-                    if (indexes.contains(-1) || !hasKey) {
-                        throw new CopyRequiredException(
-                                "The columns or the replica identity of table \"%s\" changed.".formatted(table.name()));
-                    }
-                    layouts.put(
-                            relation.oid(), new Layout(new RowParser(table, siteId, ValueParser.LOSSLESS), indexes));
-                });
+        leaf = relation;
+        setTupleColumns(relation);
+    }
+
+    void setTupleColumns(PgOutput.Relation relation) {
+        TableDecoder decoder = decoders.get(relation.oid());
+        if (decoder != null) {
+            decoder.setTupleColumns(relation.columnNames());
+        }
     }
 
     List<Change> decodeTruncate(PgOutput.Truncate truncate) {
+        leaf = null;
         return truncate.oids().stream()
-                .flatMap(oid -> Stream.ofNullable(layouts.get(oid)))
-                .map(layout -> new Change(layout.parser().getTable().name(), Operation.TRUNCATE, List.of()))
+                .flatMap(oid -> Stream.ofNullable(decoders.get(oid)))
+                .map(TableDecoder::decodeTruncate)
                 .toList();
     }
 
-    /** An update of the key becomes a delete and an upsert. */
-    List<Change> decodeRow(PgOutput.Row row) {
-        Layout layout = layouts.get(row.oid());
-        if (layout == null) {
+    /** Throws {@link CopyRequiredException} or {@link SessionRestartException} if the row contradicts the catalog. */
+    List<Change> decodeRow(PgOutput.Row row, int xid) {
+        PgOutput.Relation newLeaf = leaf;
+        leaf = null;
+        TableDecoder decoder = decoders.get(row.oid());
+        Optional<RepairPlanner.TableRepair> coveringRepair = repair.findCoveringRepair(row.oid(), xid);
+        if (decoder == null
+                || coveringRepair.filter(found -> found.keptRowsSql() == null).isPresent()) {
             return List.of();
         }
-        TableSchema table = layout.parser().getTable();
-        PgOutput.Tuple oldTuple = row.oldTuple();
-        PgOutput.Tuple newTuple = row.newTuple();
-        List<@Nullable String> oldTexts = oldTuple == null ? null : selectColumns(layout, oldTuple);
-        List<@Nullable String> newTexts = newTuple == null ? null : selectColumns(layout, newTuple);
-        try {
-            List<@Nullable String> oldKey = oldTexts == null ? null : parseOldKey(layout.parser(), oldTexts);
-            if (newTuple == null || newTexts == null) {
-                return List.of(new Change(table.name(), Operation.DELETE, Objects.requireNonNull(oldKey)));
-            }
-            List<Integer> unchangedIndexes = new ArrayList<>();
-            for (int index = 0; index < newTexts.size(); index++) {
-                if (newTuple.unchanged().get(layout.tupleIndexes().get(index))) {
-                    // The old tuple has the value if it is part of the replica identity.
-                    newTexts.set(index, oldTexts == null ? null : oldTexts.get(index));
-                    if (newTexts.get(index) == null) {
-                        unchangedIndexes.add(index);
-                    }
-                }
-            }
-            List<@Nullable String> values = layout.parser().parseRow(newTexts, unchangedIndexes);
-            Change upsert = new Change(
-                    table.name(),
-                    Operation.UPSERT,
-                    values,
-                    unchangedIndexes.isEmpty()
-                            ? null
-                            : new Change.Unchanged(unchangedIndexes, oldKey == null ? values : oldKey));
-            return oldKey == null || Change.getKey(table, oldKey).equals(Change.getKey(table, values))
-                    ? List.of(upsert)
-                    : List.of(new Change(table.name(), Operation.DELETE, oldKey), upsert);
-        } catch (CarpoolException e) {
-            // The row may have been corrected since, and only a copy gets past it.
-            throw new CopyRequiredException(
-                    redactError(e, table, newTexts != null ? newTexts : Objects.requireNonNull(oldTexts))
-                                    .getMessage() + ".");
+        SourceTable table = decoder.getTable();
+        if (newLeaf != null
+                && coveringRepair.isEmpty()
+                && !table.relation().leaves().containsKey(newLeaf.oid())) {
+            throw new SessionRestartException(
+                    "The stream has rows of a former partition of " + table.getSqlName(),
+                    table.schema().name());
         }
+        if (newLeaf != null && !decoder.isSufficientIdentity(newLeaf.identityColumns())) {
+            throw new CopyRequiredException("The replica identity of %s changed.".formatted(table.getSqlName()));
+        }
+        return decoder.decodeRow(row);
     }
 
-    /** The source's primary key may omit the site column. */
-    private List<@Nullable String> parseOldKey(RowParser parser, List<@Nullable String> texts) {
-        List<ColumnSchema> columns = parser.getTable().columns();
-        for (int index = 0; index < columns.size(); index++) {
-            if (texts.get(index) == null
-                    && columns.get(index).name().equals(parser.getTable().siteColumn())) {
-                texts.set(index, Integer.toString(siteId));
+    /** Returns the error of a row that the source has at this point of the stream, and that the site cannot hold. */
+    Optional<String> findInvalidRowMessage() {
+        for (TableDecoder decoder : decoders.values()) {
+            Optional<String> message = decoder.findInvalidRowMessage();
+            if (message.isPresent()) {
+                return message;
             }
         }
-        return parser.parseKey(texts);
+        return Optional.empty();
     }
 
-    private static List<@Nullable String> selectColumns(Layout layout, PgOutput.Tuple tuple) {
-        List<@Nullable String> texts = new ArrayList<>(layout.tupleIndexes().size());
-        layout.tupleIndexes().forEach(index -> texts.add(tuple.texts().get(index)));
-        return texts;
+    /** An invalid row of a repaired table may have left with its partition, and then no change would ever correct it. */
+    void checkRepairedTables() {
+        for (RepairPlanner.TableRepair tableRepair : repair.tables()) {
+            Optional<String> message = Objects.requireNonNull(
+                            decoders.get(tableRepair.table().relation().oid()))
+                    .findInvalidRowMessage();
+            if (message.isPresent() && tableRepair.keptRowsSql() != null) {
+                throw new CopyRequiredException(message.get() + ".");
+            }
+        }
     }
 }

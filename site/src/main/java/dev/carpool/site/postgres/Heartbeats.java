@@ -2,7 +2,10 @@ package dev.carpool.site.postgres;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.storage.Database;
 import dev.carpool.storage.version.SourceBarrier;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -21,12 +24,16 @@ final class Heartbeats implements SourceBarrier {
     private static final long IDLE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private static final long BARRIER_TIMEOUT_SECONDS = 10;
+    private static final String OVERDUE_REASON =
+            "no heartbeat returned within %d s: the walsender is paused, or the site is behind"
+                    .formatted(BARRIER_TIMEOUT_SECONDS);
 
     /** Tells this process's heartbeats from those of others, whose clocks differ. */
     private final String contentPrefix = UUID.randomUUID() + " ";
 
     private OptionalLong completeAtNanos = OptionalLong.empty();
     private boolean isRequested;
+    private boolean hasTimedOut;
     private @Nullable String outageReason = "connecting";
 
     @Override
@@ -37,12 +44,11 @@ final class Heartbeats implements SourceBarrier {
         long deadlineNanos = startNanos + TimeUnit.SECONDS.toNanos(BARRIER_TIMEOUT_SECONDS);
         while (completeAtNanos.isEmpty() || completeAtNanos.getAsLong() - startNanos < 0) {
             if (outageReason != null || !waitUntil(deadlineNanos)) {
+                hasTimedOut = true;
                 throw new CarpoolException(
                         ErrorCode.CONNECTION_FAILURE,
                         "The site is not up to date with PostgreSQL: "
-                                + Objects.requireNonNullElse(
-                                        outageReason,
-                                        "no heartbeat returned within %d s".formatted(BARRIER_TIMEOUT_SECONDS)));
+                                + Objects.requireNonNullElse(outageReason, OVERDUE_REASON));
             }
         }
     }
@@ -52,32 +58,54 @@ final class Heartbeats implements SourceBarrier {
         return completeAtNanos;
     }
 
-    /** Returns why the site is not streaming. */
+    /** Returns why the site does not keep up with its database. */
     synchronized Optional<String> findOutageReason() {
-        return Optional.ofNullable(outageReason);
+        boolean isOverdue = completeAtNanos.isPresent()
+                && System.nanoTime() - completeAtNanos.getAsLong()
+                        > IDLE_INTERVAL_NANOS + TimeUnit.SECONDS.toNanos(BARRIER_TIMEOUT_SECONDS);
+        return Optional.ofNullable(outageReason == null && (isOverdue || hasTimedOut) ? OVERDUE_REASON : outageReason);
     }
 
-    /** Sets why the site is not streaming, or null once it is. */
-    synchronized void setOutageReason(@Nullable String reason) {
+    /** Sets why the site does not keep up. The next heartbeat that returns ends the outage. */
+    synchronized void setOutageReason(String reason) {
         outageReason = reason;
-        isRequested = true;
         notifyAll();
     }
 
-    /** Waits until a heartbeat is due and returns its content; empty once the stream has ended. */
-    synchronized Optional<String> awaitNextContent() {
+    /** Waits until a heartbeat is due. An interrupt makes it throw. */
+    synchronized void awaitDueTime() {
         long deadlineNanos = System.nanoTime() + IDLE_INTERVAL_NANOS;
         boolean hasTimeLeft = true;
-        while (outageReason == null && !isRequested && hasTimeLeft) {
+        while (!isRequested && hasTimeLeft) {
             hasTimeLeft = waitUntil(deadlineNanos);
         }
         isRequested = false;
-        return outageReason == null ? Optional.of(contentPrefix + System.nanoTime()) : Optional.empty();
     }
 
-    synchronized void receive(String content) {
-        if (content.startsWith(contentPrefix)) {
-            completeAtNanos = OptionalLong.of(Long.parseLong(content.substring(contentPrefix.length())));
+    /** Commits a heartbeat, and returns its time. */
+    long writeHeartbeat(Connection connection) throws SQLException {
+        long nanos = System.nanoTime();
+        Database.query(
+                connection,
+                "SELECT pg_logical_emit_message(true, ?::text, ?::text)",
+                _ -> true,
+                PREFIX,
+                contentPrefix + nanos);
+        return nanos;
+    }
+
+    /** Returns the time of a heartbeat, unless another process wrote it. */
+    OptionalLong parseNanos(String content) {
+        return content.startsWith(contentPrefix)
+                ? OptionalLong.of(Long.parseLong(content.substring(contentPrefix.length())))
+                : OptionalLong.empty();
+    }
+
+    synchronized void receive(long nanos) {
+        if (completeAtNanos.isEmpty() || nanos - completeAtNanos.getAsLong() > 0) {
+            completeAtNanos = OptionalLong.of(nanos);
+            outageReason = null;
+            hasTimedOut = false;
             notifyAll();
         }
     }

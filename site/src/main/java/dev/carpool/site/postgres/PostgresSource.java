@@ -18,9 +18,11 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,23 +41,26 @@ public final class PostgresSource implements SiteSource {
     /** After a copy failed at the site, wait this many times its duration, to keep the load on the source low. */
     private static final int FAILED_COPY_DELAY_FACTOR = 5;
 
+    /** A value that cannot be converted, a row of more than 1 GB, or a publication that did not exist at the time. */
+    private static final Pattern UNDECODABLE_SQL_STATES = Pattern.compile("22...|54000|42704");
+
     private final SourceAddress address;
     private final StoreOptions options;
-    private final Path spillFile;
-    private final Heartbeats heartbeats = new Heartbeats();
+    private final Path dataDirectory;
+    private final SourceState state = new SourceState();
+    private final Heartbeats heartbeats = state.heartbeats;
     private final VersionedStore store;
     private final CountDownLatch closed = new CountDownLatch(1);
     private final Thread thread =
             Thread.ofPlatform().name("postgres-source").daemon().unstarted(this::followSource);
     private volatile @Nullable ReplicationSession session;
-    private volatile @Nullable String copyError;
 
     record CommitVersionResponse(long commitVersion) {}
 
     private PostgresSource(SourceAddress address, StoreOptions options, Path dataDirectory, Database database) {
         this.address = address;
         this.options = options;
-        this.spillFile = dataDirectory.resolve("transaction.spill");
+        this.dataDirectory = dataDirectory;
         this.store = VersionedStore.openReplica(database, options, heartbeats);
     }
 
@@ -68,7 +73,7 @@ public final class PostgresSource implements SiteSource {
         SourceAddress address = new SourceAddress(url, options.siteId());
         if (!Files.exists(options.markerFile())) {
             try (Connection connection = address.connect()) {
-                Preflight.prepare(connection, options.getTables(), address.getSlotName(), List.of());
+                Preflight.prepare(connection, options.getTables(), address.getSlotName(), _ -> false);
             } catch (SQLException | CarpoolException e) {
                 throw new CarpoolException(
                         ErrorCode.CONFIG_FILE_ERROR,
@@ -97,10 +102,20 @@ public final class PostgresSource implements SiteSource {
         String reason = Stream.of(
                         store.findUnavailableReason(),
                         heartbeats.findOutageReason().map(outage -> "PostgreSQL at %s: %s".formatted(address, outage)),
-                        Optional.ofNullable(copyError).map(error -> COPY_ERROR_PREFIX + error))
+                        Optional.ofNullable(state.copyError).map(error -> COPY_ERROR_PREFIX + error))
                 .flatMap(Optional::stream)
                 .collect(Collectors.joining(" "));
         return reason.isEmpty() ? Optional.empty() : Optional.of(reason);
+    }
+
+    @Override
+    public List<String> getAbsentTables() {
+        return state.absentTables;
+    }
+
+    @Override
+    public List<String> getWarnings() {
+        return state.warnings;
     }
 
     @Override
@@ -137,14 +152,19 @@ public final class PostgresSource implements SiteSource {
     }
 
     private void followSource() {
-        store.addIncarnationListener(() -> copyError = null);
         String lastError = "";
         try {
             Duration delay = Duration.ZERO;
             while (!closed.await(delay.toMillis(), TimeUnit.MILLISECONDS)) {
                 long startNanos = System.nanoTime();
                 Exception error = runSession();
-                String message = String.valueOf(error.getMessage());
+                if (error instanceof SessionRestartException restart) {
+                    LOGGER.debug("Restarting the stream: {}", restart.getMessage());
+                    restart.findTableToRepair().ifPresent(state.tablesToRepair::add);
+                    delay = Duration.ZERO;
+                    continue;
+                }
+                String message = Objects.requireNonNullElse(error.getMessage(), error.toString());
                 heartbeats.setOutageReason(message);
                 if (closed.getCount() > 0 && !message.equals(lastError)) {
                     LOGGER.error(
@@ -162,7 +182,7 @@ public final class PostgresSource implements SiteSource {
     }
 
     private Exception runSession() {
-        ReplicationSession current = new ReplicationSession(address, options, store, heartbeats, spillFile);
+        ReplicationSession current = new ReplicationSession(address, options, store, state, dataDirectory);
         session = current;
         if (closed.getCount() == 0) {
             current.abort();
@@ -178,7 +198,7 @@ public final class PostgresSource implements SiteSource {
     /** Fences the store if it needs a new copy, and returns the delay before the next session. */
     private Duration handleError(Exception error, Duration sessionDuration) {
         ErrorCode code = CarpoolException.from(error).getCode();
-        if (error instanceof CopyRequiredException || code == ErrorCode.DATA_CORRUPTED) {
+        if (error instanceof CopyRequiredException || code == ErrorCode.DATA_CORRUPTED || isUndecodable(error)) {
             try {
                 store.fence(String.valueOf(error.getMessage()));
             } catch (CarpoolException e) {
@@ -187,12 +207,20 @@ public final class PostgresSource implements SiteSource {
         } else if (error instanceof CarpoolException
                 && code != ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE
                 && code != ErrorCode.CANNOT_CONNECT_NOW
-                && store.findUnavailableReason().isPresent()) {
-            copyError = error.getMessage();
+                && Objects.requireNonNull(session).isCopying()) {
+            state.copyError = error.getMessage();
             Duration delay = MIN_RETRY_DELAY.plus(sessionDuration.multipliedBy(FAILED_COPY_DELAY_FACTOR));
             return Collections.min(List.of(delay, MAX_RETRY_DELAY));
         }
         return MIN_RETRY_DELAY;
+    }
+
+    /** Returns whether the server cannot decode a change, at which every later stream would end too. */
+    private static boolean isUndecodable(Exception error) {
+        return error instanceof SQLException sqlError
+                && UNDECODABLE_SQL_STATES
+                        .matcher(String.valueOf(sqlError.getSQLState()))
+                        .matches();
     }
 
     private static boolean isExpected(Exception error) {

@@ -3,18 +3,20 @@ package dev.carpool.site.postgres;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.TableSchema;
-import dev.carpool.site.postgres.SourceCatalog.SourceTable;
 import dev.carpool.storage.Database;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Checks that a database can be followed, and creates the publication if the user may. */
 final class Preflight {
     private static final int MIN_MAJOR_VERSION = 15;
     private static final String INSUFFICIENT_PRIVILEGE = ErrorCode.INSUFFICIENT_PRIVILEGE.getSqlState();
+
+    private static final String DUPLICATE_OBJECT = "42710";
 
     /** Each row is a defect and its remedy. */
     private static final String SERVER_SQL = """
@@ -30,15 +32,17 @@ final class Preflight {
                     'the user cannot write heartbeats: GRANT EXECUTE ON FUNCTION pg_logical_emit_message')
             ) AS checks (has_failed, defect) WHERE has_failed""";
 
+    private static final String PUBLICATION_COMMENT = "Created by Carpool, which adds tables to it";
+
     private Preflight() {}
 
     /**
      * Returns the catalog of a database that is ready, or throws an error that lists every defect.
      *
-     * @param requiredTables the tables of the last copy, whose absence must not be read as having no rows
+     * @param isRequired selects the tables that the site has followed, whose absence must not be read as having no rows
      */
     static SourceCatalog prepare(
-            Connection connection, List<TableSchema> schemas, String slotName, List<String> requiredTables)
+            Connection connection, List<TableSchema> schemas, String slotName, Predicate<TableSchema> isRequired)
             throws SQLException {
         int majorVersion = connection.getMetaData().getDatabaseMajorVersion();
         if (majorVersion < MIN_MAJOR_VERSION) {
@@ -48,44 +52,83 @@ final class Preflight {
         List<String> defects =
                 new ArrayList<>(Database.query(connection, SERVER_SQL, row -> row.getString(1), slotName));
         SourceCatalog catalog = SourceCatalog.read(connection, schemas, slotName);
-        catalog.tables().forEach(table -> defects.addAll(table.defects()));
-        if (catalog.tables().isEmpty() && !schemas.isEmpty()) {
-            defects.add("the search path has none of the tables %s; check the database, and currentSchema in the URL"
-                    .formatted(schemas.stream().map(TableSchema::name).toList()));
+        for (SourceTable table : catalog.tables()) {
+            defects.addAll(table.findDefects());
+            table.getMissingColumns()
+                    .forEach(column -> defects.add("%s has no column \"%s\", or it is generated"
+                            .formatted(table.getSqlName(), column.declaredName())));
         }
-        requiredTables.stream()
-                .filter(name -> catalog.findTable(table -> table.schema().name().equals(name))
-                        .isEmpty())
-                .forEach(name -> defects.add(
+        if (catalog.tables().isEmpty() && !schemas.isEmpty()) {
+            defects.add(
+                    "the database has none of the tables %s; check its name, and currentSchema in the URL for unqualified names"
+                            .formatted(schemas.stream()
+                                    .map(schema -> (schema.namespace() == null ? "" : schema.namespace() + ".")
+                                            + schema.declaredName())
+                                    .toList()));
+        }
+        schemas.stream()
+                .filter(schema -> !catalog.hasTable(schema) && isRequired.test(schema))
+                .forEach(schema -> defects.add(
                         "table \"%s\" was dropped or renamed; create it again, or delete the site's data directory to continue without it"
-                                .formatted(name)));
+                                .formatted(schema.declaredName())));
         if (!defects.isEmpty()) {
             throw createError(defects);
         }
-        if (catalog.tables().stream().allMatch(SourceTable::isPublished)) {
+        String unpublishedSql = catalog.tables().stream()
+                .filter(table -> !table.relation().isPublished())
+                .map(SourceTable::getSqlName)
+                .collect(Collectors.joining(", "));
+        if (unpublishedSql.isEmpty()) {
             return catalog;
         }
-        createPublication(connection, catalog, slotName);
+        connection.setAutoCommit(false);
+        try {
+            publishTables(connection, slotName, unpublishedSql);
+            if (SourceCatalog.read(connection, schemas, slotName)
+                    .findTable(table -> !table.relation().isPublished())
+                    .isPresent()) {
+                throw createPublicationError(slotName, unpublishedSql);
+            }
+            connection.commit();
+        } finally {
+            connection.rollback();
+            connection.setAutoCommit(true);
+        }
         return SourceCatalog.read(connection, schemas, slotName);
     }
 
-    private static void createPublication(Connection connection, SourceCatalog catalog, String name)
-            throws SQLException {
-        String sql =
-                "DROP PUBLICATION IF EXISTS \"%1$s\"; CREATE PUBLICATION \"%1$s\" FOR TABLE %2$s WITH (publish_via_partition_root)"
-                        .formatted(
-                                name,
-                                catalog.tables().stream()
-                                        .map(SourceTable::sqlName)
-                                        .collect(Collectors.joining(", ")));
-        try {
-            Database.execute(connection, sql);
-        } catch (SQLException e) {
-            if (!INSUFFICIENT_PRIVILEGE.equals(e.getSQLState())) {
-                throw e;
-            }
-            throw createError(List.of("the user cannot publish the tables; run this as their owner: " + sql));
+    /** Creates the publication, or extends one that Carpool created. */
+    private static void publishTables(Connection connection, String name, String tablesSql) throws SQLException {
+        List<String> comments = Database.query(
+                connection,
+                "SELECT coalesce(obj_description(oid, 'pg_publication'), '') FROM pg_publication WHERE pubname = ?",
+                row -> row.getString(1),
+                name);
+        if (!comments.stream().allMatch(PUBLICATION_COMMENT::equals)) {
+            throw createPublicationError(name, tablesSql);
         }
+        String sql = comments.isEmpty()
+                ? "CREATE PUBLICATION \"%s\" FOR TABLE %s WITH (publish_via_partition_root)".formatted(name, tablesSql)
+                : "ALTER PUBLICATION \"%s\" ADD TABLE %s".formatted(name, tablesSql);
+        try {
+            Database.execute(
+                    connection, "%s; COMMENT ON PUBLICATION \"%s\" IS '%s'".formatted(sql, name, PUBLICATION_COMMENT));
+        } catch (SQLException e) {
+            if (INSUFFICIENT_PRIVILEGE.equals(e.getSQLState())) {
+                throw createError(List.of("the user cannot publish the tables; run this as their owner: " + sql));
+            }
+            if (DUPLICATE_OBJECT.equals(e.getSQLState())) {
+                throw createPublicationError(name, tablesSql);
+            }
+            throw e;
+        }
+    }
+
+    private static CarpoolException createPublicationError(String name, String tablesSql) {
+        return createError(List.of(
+                ("publication %s does not publish all rows, columns and operations of %s, and Carpool does not overwrite it."
+                                + " Extend it with ALTER PUBLICATION (partitioned tables need publish_via_partition_root), or choose another name with slot= in the URL")
+                        .formatted(name, tablesSql)));
     }
 
     private static CarpoolException createError(List<String> defects) {

@@ -1,5 +1,7 @@
 package dev.carpool.site.postgres;
 
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.version.StoreOptions;
 import dev.carpool.storage.version.VersionedStore;
@@ -12,11 +14,13 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
-import org.postgresql.replication.PGReplicationStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One attempt to follow the source: the preflight check, a copy if the store is fenced, then the stream until it fails. */
+/**
+ * One attempt to follow the source: the preflight check, a copy if the store is fenced, a repair after DDL, then the
+ * stream until it fails or the source's catalog changes.
+ */
 final class ReplicationSession {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicationSession.class);
     private static final int CONTROL_TIMEOUT_MILLIS = 30_000;
@@ -24,47 +28,72 @@ final class ReplicationSession {
     private final SourceAddress address;
     private final ReplicationSlot slot;
     private final StoreOptions options;
+    private final List<TableSchema> schemas;
     private final VersionedStore store;
+    private final SourceState state;
     private final Heartbeats heartbeats;
-    private final Path spillFile;
+    private final Path dataDirectory;
     private final List<Connection> connections = new CopyOnWriteArrayList<>();
-
     private volatile boolean isAborted;
     private volatile @Nullable Exception heartbeatError;
+    private boolean isCopying;
 
     ReplicationSession(
-            SourceAddress address, StoreOptions options, VersionedStore store, Heartbeats heartbeats, Path spillFile) {
+            SourceAddress address, StoreOptions options, VersionedStore store, SourceState state, Path dataDirectory) {
         this.address = address;
         this.slot = new ReplicationSlot(address.getSlotName());
         this.options = options;
+        this.schemas = options.getTables();
         this.store = store;
-        this.heartbeats = heartbeats;
-        this.spillFile = spillFile;
+        this.state = state;
+        this.heartbeats = state.heartbeats;
+        this.dataDirectory = dataDirectory;
     }
 
     /** Returns only by throwing. */
     void run() throws Exception {
         try {
             Connection control = register(address.connect());
-            List<String> copiedTables = store.getSourcePosition()
-                    .map(position ->
-                            SourcePosition.parse(position).fingerprint().tableNames())
-                    .orElse(List.of());
-            SourceCatalog catalog = Preflight.prepare(control, options.getTables(), slot.name(), copiedTables);
-            Connection replication = register(address.connectForReplication());
-            if (store.findUnavailableReason().isPresent()) {
-                new InitialCopy(
-                                control,
-                                catalog,
-                                options,
-                                step -> heartbeats.setOutageReason(PostgresSource.COPY_PREFIX + step))
-                        .run(replication, slot, store);
+            Optional<String> position = store.getSourcePosition();
+            boolean isFenced = store.findUnavailableReason().isPresent();
+            if (isFenced && position.isPresent()) {
+                // The slot is of no more use, and would retain WAL for as long as the preflight check fails.
+                slot.awaitRelease(control);
+                slot.dropIfExists(control);
             }
-            control.setNetworkTimeout(Runnable::run, CONTROL_TIMEOUT_MILLIS);
-            followStream(control, replication, catalog);
+            SourceCatalog catalog = Preflight.prepare(
+                    control,
+                    schemas,
+                    slot.name(),
+                    table -> position.filter(json -> SourcePosition.hasTable(json, table))
+                            .isPresent());
+            state.setCatalog(catalog, schemas);
+            Connection replication = register(address.connectForReplication());
+            Connection heartbeat = register(address.connect());
+            heartbeat.setNetworkTimeout(Runnable::run, CONTROL_TIMEOUT_MILLIS);
+            isCopying = true;
+            if (isFenced) {
+                new InitialCopy(control, catalog, options, this::reportProgress)
+                        .run(replication, heartbeat, slot, store);
+            }
+            try (TransactionBuffer buffer = new TransactionBuffer(dataDirectory.resolve("transaction.spill"));
+                    TransactionBuffer repairBuffer = new TransactionBuffer(dataDirectory.resolve("repair.spill"))) {
+                followStream(new Connections(control, heartbeat, replication), catalog, buffer, repairBuffer);
+            }
+        } catch (CarpoolException e) {
+            abort();
+            try (Connection connection = address.connect()) {
+                checkWalLimit(connection, e.getMessage());
+            }
+            throw e;
         } finally {
             abort();
         }
+    }
+
+    /** Returns whether the session ended while it read the source's tables. */
+    boolean isCopying() {
+        return isCopying;
     }
 
     /** Closes the connections, which makes {@link #run} throw. */
@@ -79,71 +108,118 @@ final class ReplicationSession {
         }
     }
 
-    private void followStream(Connection control, Connection replication, SourceCatalog catalog) throws Exception {
+    private record Connections(Connection control, Connection heartbeat, Connection replication) {}
+
+    private void followStream(
+            Connections source, SourceCatalog catalog, TransactionBuffer buffer, TransactionBuffer repairBuffer)
+            throws Exception {
         // The commits of an earlier session that are still in memory count towards the position.
         store.flush();
-        SourcePosition position = SourcePosition.parse(store.getSourcePosition().orElseThrow());
-        try (TransactionBuffer buffer = new TransactionBuffer(spillFile)) {
-            StreamReader reader =
-                    new StreamReader(store, new ChangeDecoder(catalog, options.siteId()), buffer, heartbeats, position);
-            reader.verifyCatalog(catalog);
-            long confirmedLsn = slot.findConfirmedLsn(control)
-                    .orElseThrow(() -> new CopyRequiredException(
-                            "Replication slot %s is missing or has lost WAL.".formatted(slot.name())));
-            long serverLsn = Database.query(
-                            control, "SELECT (pg_current_wal_flush_lsn() - '0/0')::bigint", row -> row.getLong(1))
-                    .getFirst();
-            if (serverLsn < position.lsn()) {
-                throw new CopyRequiredException(
-                        "PostgreSQL's WAL ends before the site's position; it may have been restored from a backup.");
-            }
-            PGReplicationStream stream = reader.openStream(replication, slot, confirmedLsn);
-            // The slot is this session's now. Another consumer may have advanced it since it was read.
-            if (!slot.findConfirmedLsn(control).equals(Optional.of(confirmedLsn))) {
-                throw new IOException("Another consumer moved replication slot " + slot.name());
-            }
+        SourcePosition position =
+                SourcePosition.parse(store.getSourcePosition().orElseThrow(), source.control, catalog, slot.name());
+        long confirmedLsn = slot.requireContinuation(source.control, position.lsn());
+        Repair repair = Repair.begin(source.control, position, catalog, state.tablesToRepair, slot.name());
+        repair.readRows(new TableReader(source.control, options.siteId(), this::reportProgress), buffer);
+        // The repair's locks are held until its end is verified, so frequent truncations cannot starve it.
+        long heartbeatNanos = heartbeats.writeHeartbeat(source.heartbeat);
+        SourceCatalog verified =
+                SourceCatalog.read(source.heartbeat, schemas, slot.name()).requireSameAs(catalog);
+        source.control.setAutoCommit(true);
+        source.control.setNetworkTimeout(Runnable::run, CONTROL_TIMEOUT_MILLIS);
+        isCopying = false;
+        state.copyError = null;
+
+        ReplicationStream stream = new ReplicationStream(source.replication, slot, confirmedLsn, verified);
+        // The slot is this session's now. Another consumer may have advanced it since it was read.
+        if (!slot.findConfirmedLsn(source.control).equals(Optional.of(confirmedLsn))) {
+            throw new IOException("Another consumer moved replication slot " + slot.name());
+        }
+        if (heartbeats.findOutageReason().isPresent()) {
             LOGGER.info("Following {} through slot {}", address, slot.name());
-            heartbeats.setOutageReason(null);
-            Thread writer = Thread.ofPlatform()
-                    .name("postgres-heartbeat")
-                    .daemon()
-                    .start(() -> writeHeartbeats(control, reader));
-            try {
-                reader.read(stream);
-            } catch (SQLException | IOException e) {
-                throw Objects.requireNonNullElse(heartbeatError, e);
-            } finally {
-                heartbeats.setOutageReason("reconnecting");
-                abort();
-                writer.join();
+        }
+        CommitGate gate = new CommitGate(store, heartbeats, createGateSource(source.control, stream), verified);
+        TransactionAssembler assembler = new TransactionAssembler(
+                new ChangeDecoder(verified, repair, options.siteId()),
+                gate,
+                heartbeats,
+                buffer,
+                repair.tables().isEmpty()
+                        ? null
+                        : new TransactionAssembler.OpenRepair(repair.snapshot(), repairBuffer, heartbeatNanos));
+        StreamReader reader = new StreamReader(store, stream, assembler, gate);
+        Thread writer =
+                Thread.ofPlatform().name("postgres-heartbeat").daemon().start(() -> writeHeartbeats(source.heartbeat));
+        try {
+            if (confirmedLsn < position.lsn()) {
+                reader.skipThrough(position);
             }
+            reader.readMessages(verified.isStandbyCandidate());
+        } catch (SessionRestartException e) {
+            releaseSlot(source, verified.isStandbyCandidate() ? gate.getAppliedLsn() : 0);
+            throw e;
+        } catch (SQLException | IOException e) {
+            throw Objects.requireNonNullElse(heartbeatError, e);
+        } finally {
+            if (gate.getAppliedLsn() > 0) {
+                state.tablesToRepair.clear();
+            }
+            abort();
+            writer.interrupt();
+            writer.join();
         }
     }
 
-    /** The catalog is read after a heartbeat's time is taken, so the heartbeat also vouches for all earlier DDL. */
-    private void writeHeartbeats(Connection control, StreamReader reader) {
-        try {
-            for (Optional<String> content = heartbeats.awaitNextContent();
-                    content.isPresent();
-                    content = heartbeats.awaitNextContent()) {
-                SourceCatalog catalog = SourceCatalog.read(control, options.getTables(), slot.name());
-                if (catalog.findTable(table ->
-                                !table.isPublished() || !table.defects().isEmpty())
-                        .isPresent()) {
-                    throw new IOException("The tables no longer pass the preflight check");
-                }
-                reader.verifyCatalog(catalog);
-                Database.query(
-                        control,
-                        "SELECT pg_logical_emit_message(true, ?::text, ?::text)",
-                        _ -> true,
-                        Heartbeats.PREFIX,
-                        content.get());
+    private CommitGate.Source createGateSource(Connection control, ReplicationStream stream) {
+        return new CommitGate.Source() {
+            @Override
+            public SourceCatalog readCatalog() throws SQLException {
+                return SourceCatalog.read(control, schemas, slot.name());
             }
-        } catch (SQLException | IOException | RuntimeException e) {
+
+            @Override
+            public void handleStall(String reason) throws SQLException, IOException {
+                heartbeats.setOutageReason(reason);
+                stream.sendStatusIfDue();
+                checkWalLimit(control, reason);
+            }
+        };
+    }
+
+    /** Ends the stream, and confirms {@code appliedLsn} unless it is 0. */
+    private void releaseSlot(Connections source, long appliedLsn) throws SQLException, InterruptedException {
+        source.replication.abort(Runnable::run);
+        slot.awaitRelease(source.control);
+        if (appliedLsn > 0) {
+            store.flush();
+            slot.advanceTo(source.control, appliedLsn);
+        }
+    }
+
+    /** A stalled site gives up its slot before the WAL fills the database's disk, unless the server has its own limit. */
+    private void checkWalLimit(Connection connection, String stallReason) throws SQLException {
+        if (store.findUnavailableReason().isEmpty()
+                && slot.getUnconfirmedBytes(connection) > address.getMaxWalMib() << 20
+                && Database.query(connection, "SHOW max_slot_wal_keep_size", row -> row.getString(1))
+                        .contains("-1")) {
+            throw new CopyRequiredException("Replication slot %s was given up at max_wal_mib=%d, after this stall: %s."
+                    .formatted(slot.name(), address.getMaxWalMib(), stallReason));
+        }
+    }
+
+    private void writeHeartbeats(Connection connection) {
+        try {
+            while (!isAborted) {
+                heartbeats.awaitDueTime();
+                heartbeats.writeHeartbeat(connection);
+            }
+        } catch (SQLException | RuntimeException e) {
             heartbeatError = e;
             abort();
         }
+    }
+
+    private void reportProgress(String step) {
+        heartbeats.setOutageReason(PostgresSource.COPY_PREFIX + step);
     }
 
     private Connection register(Connection connection) {

@@ -6,6 +6,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Optional;
 import org.postgresql.PGConnection;
+import org.postgresql.replication.LogSequenceNumber;
 import org.postgresql.replication.ReplicationSlotInfo;
 
 /** The site's logical replication slot. */
@@ -29,6 +30,58 @@ record ReplicationSlot(String name) {
                 .withSlotName(SqlText.quoteIdentifier(name))
                 .withOutputPlugin("pgoutput")
                 .make();
+    }
+
+    /** Returns the slot's position, after checking that its stream can continue the store's history from {@code storedLsn}. */
+    long requireContinuation(Connection connection, long storedLsn) throws SQLException {
+        long confirmedLsn = findConfirmedLsn(connection)
+                .orElseThrow(() ->
+                        new CopyRequiredException("Replication slot %s is missing or has lost WAL.".formatted(name)));
+        if (confirmedLsn > storedLsn) {
+            throw new CopyRequiredException("Replication slot %s is at %s, ahead of the site's position %s."
+                    .formatted(
+                            name,
+                            LogSequenceNumber.valueOf(confirmedLsn).asString(),
+                            LogSequenceNumber.valueOf(storedLsn).asString()));
+        }
+        if (Database.query(connection, "SELECT (pg_current_wal_flush_lsn() - '0/0')::bigint", row -> row.getLong(1))
+                        .getFirst()
+                < storedLsn) {
+            throw new CopyRequiredException(
+                    "PostgreSQL's WAL ends before the site's position; it may have been restored from a backup.");
+        }
+        return confirmedLsn;
+    }
+
+    /** Returns the size of the WAL that the slot's consumer has not confirmed; 0 if the slot is missing. */
+    long getUnconfirmedBytes(Connection connection) throws SQLException {
+        return Database.query(
+                        connection,
+                        "SELECT max(pg_current_wal_lsn() - confirmed_flush_lsn)::bigint FROM pg_replication_slots WHERE slot_name = ?",
+                        row -> row.getLong(1),
+                        name)
+                .getFirst();
+    }
+
+    /** Waits briefly for the process of a closed stream to exit. */
+    void awaitRelease(Connection connection) throws SQLException, InterruptedException {
+        String sql = "SELECT FROM pg_replication_slots WHERE slot_name = ? AND active";
+        for (long delayMs = 1;
+                delayMs < 2000
+                        && !Database.query(connection, sql, _ -> true, name).isEmpty();
+                delayMs *= 2) {
+            Thread.sleep(delayMs);
+        }
+    }
+
+    /** Confirms a position of a slot that no process streams from. */
+    void advanceTo(Connection connection, long lsn) throws SQLException {
+        Database.query(
+                connection,
+                "SELECT pg_replication_slot_advance(?::name, ?::pg_lsn)",
+                _ -> true,
+                name,
+                LogSequenceNumber.valueOf(lsn).asString());
     }
 
     /** Fails if another process is streaming from the slot. */

@@ -26,13 +26,17 @@ final class SourceAddress {
     /** Fixes the text format of values, and makes a row security policy an error instead of a filter. */
     private static final String SESSION_SQL = """
             SET TimeZone = 'UTC'; SET IntervalStyle = postgres; SET extra_float_digits = 3; SET row_security = off;
-            SET statement_timeout = 0; SET idle_in_transaction_session_timeout = 0; SET synchronous_commit = local""";
+            SET statement_timeout = 0; SET idle_in_transaction_session_timeout = 0; SET synchronous_commit = local;
+            SELECT set_config(name, '0', false) FROM pg_settings WHERE name IN ('idle_session_timeout', 'transaction_timeout');
+            SET bytea_output = hex; SET standard_conforming_strings = on;
+            SET default_transaction_isolation = 'read committed'; SET jit = off; SET plan_cache_mode = force_generic_plan""";
 
     private final String location;
     private final String slotName;
+    private final long maxWalMib;
     private final Properties properties = new Properties();
 
-    /** The option {@code slot} names the slot and the publication. The other options are those of pgjdbc. */
+    /** The option {@code slot} names the slot and the publication. Apart from it and {@code max_wal_mib}, options are pgjdbc's. */
     SourceAddress(String url, int siteId) {
         Matcher parts = URL.matcher(url);
         if (!parts.matches()) {
@@ -43,7 +47,15 @@ final class SourceAddress {
                             .formatted(siteId));
         }
         location = parts.group("location");
-        properties.putAll(Map.of("ApplicationName", "carpool", "tcpKeepAlive", "true", "binaryTransfer", "false"));
+        properties.putAll(Map.of(
+                "ApplicationName",
+                "carpool",
+                "tcpKeepAlive",
+                "true",
+                "binaryTransfer",
+                "false",
+                "logServerErrorDetail",
+                "false"));
         for (String name : List.of("user", "password")) {
             Optional.ofNullable(parts.group(name)).ifPresent(value -> properties.setProperty(name, decode(value)));
         }
@@ -59,6 +71,13 @@ final class SourceAddress {
                     ErrorCode.CONFIG_FILE_ERROR,
                     "Setting source.%d: slot=%s does not match %s".formatted(siteId, slotName, SLOT_NAME));
         }
+        String maxWalText = Objects.toString(properties.remove("max_wal_mib"), "1024");
+        if (!maxWalText.matches("[1-9]\\d{0,8}")) {
+            throw new CarpoolException(
+                    ErrorCode.CONFIG_FILE_ERROR,
+                    "Setting source.%d: max_wal_mib=%s is not a positive integer".formatted(siteId, maxWalText));
+        }
+        maxWalMib = Long.parseLong(maxWalText);
     }
 
     /** Returns the name of both the replication slot and the publication. It needs no escaping. */
@@ -66,12 +85,25 @@ final class SourceAddress {
         return slotName;
     }
 
+    /** Returns how much WAL a stalled site retains on a server that has no limit of its own. */
+    long getMaxWalMib() {
+        return maxWalMib;
+    }
+
     Connection connect() throws SQLException {
         return connect(Map.of());
     }
 
     Connection connectForReplication() throws SQLException {
-        return connect(Map.of("replication", "database", "assumeMinServerVersion", "15", "preferQueryMode", "simple"));
+        return connect(Map.of(
+                "replication",
+                "database",
+                "assumeMinServerVersion",
+                "15",
+                "preferQueryMode",
+                "simple",
+                "allowEncodingChanges",
+                "true"));
     }
 
     @Override

@@ -1,31 +1,78 @@
 package dev.carpool.site.postgres;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.util.RawValue;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Json;
-import java.io.UncheckedIOException;
+import dev.carpool.core.catalog.TableSchema;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Map;
 
 /**
  * Where the store is in the source's history. The store persists it together with the rows.
  *
  * @param lsn the end of the last applied commit record, or the slot's start after a copy
  * @param commitMicros the time of that commit, which tells it from a commit of another history at the same LSN
+ * @param xmin every transaction with a lower id had ended when PostgreSQL last showed these fingerprints
+ * @param tables by {@link TableSchema#name}
  */
-record SourcePosition(long lsn, long commitMicros, CatalogFingerprint fingerprint) {
-    static SourcePosition parse(String json) {
-        try {
-            return Json.MAPPER.readValue(json, SourcePosition.class);
-        } catch (JsonProcessingException e) {
-            throw new CarpoolException(ErrorCode.DATA_CORRUPTED, "Invalid source position: " + json, e);
+record SourcePosition(int formatVersion, long lsn, long commitMicros, long xmin, Map<String, TableFingerprint> tables) {
+    static final int FORMAT_VERSION = 2;
+
+    /** Writes positions. It encodes the fingerprints once, since every commit has a position. */
+    static final class Encoder {
+        private final RawValue tables;
+
+        Encoder(SourceCatalog catalog) {
+            tables = new RawValue(
+                    Json.MAPPER.valueToTree(catalog.getFingerprints()).toString());
+        }
+
+        String encode(long lsn, long commitMicros, long xmin) {
+            return Json.MAPPER
+                    .createObjectNode()
+                    .put("format_version", FORMAT_VERSION)
+                    .put("lsn", lsn)
+                    .put("commit_micros", commitMicros)
+                    .put("xmin", xmin)
+                    .putRawValue("tables", tables)
+                    .toString();
         }
     }
 
-    String toJson() {
+    /** Reads a position. One of format 1 is migrated with the help of the source and its current catalog. */
+    static SourcePosition parse(String json, Connection source, SourceCatalog catalog, String publication)
+            throws SQLException {
+        JsonNode tree = parseTree(json);
+        int version = tree.path("format_version").asInt(1);
+        return switch (version) {
+            case 1 -> Json.MAPPER.convertValue(tree, SourcePositionV1.class).migrate(source, catalog, publication);
+            case FORMAT_VERSION -> Json.MAPPER.convertValue(tree, SourcePosition.class);
+            default ->
+                throw new CarpoolException(
+                        ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "The source position has format %d, but this release reads up to format %d"
+                                .formatted(version, FORMAT_VERSION));
+        };
+    }
+
+    /** Returns whether the store has followed a table up to a position of any format. */
+    static boolean hasTable(String json, TableSchema table) {
+        JsonNode tree = parseTree(json);
+        return tree.path("tables").has(table.name())
+                || tree.at("/fingerprint/table_names")
+                        .valueStream()
+                        .anyMatch(name -> name.asText().equals(table.name()));
+    }
+
+    private static JsonNode parseTree(String json) {
         try {
-            return Json.MAPPER.writeValueAsString(this);
+            return Json.MAPPER.readTree(json);
         } catch (JsonProcessingException e) {
-            throw new UncheckedIOException(e);
+            throw new CarpoolException(ErrorCode.DATA_CORRUPTED, "The stored source position is not JSON", e);
         }
     }
 }

@@ -1,83 +1,89 @@
 package dev.carpool.site.postgres;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.MappingIterator;
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Json;
 import dev.carpool.storage.version.Change;
-import dev.carpool.storage.version.ReplicatedCommit;
-import dev.carpool.storage.version.VersionedStore;
-import java.io.BufferedWriter;
+import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Spliterator;
+import java.util.Spliterators;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.StreamSupport;
 
-/** The changes of the transaction that is being received. Those of a large transaction spill to a file, one batch a line. */
+/** The changes of the transaction that is being received. Those of a large transaction spill to a file, in batches. */
 final class TransactionBuffer implements AutoCloseable {
-    private static final long MAX_BATCH_BYTES = 8 << 20;
+    static final long MAX_BATCH_BYTES = 8 << 20;
 
     private final Path spillFile;
     private List<Change> changes = new ArrayList<>();
     private long batchBytes;
-    private @Nullable BufferedWriter spill;
+    private boolean isSpilled;
 
     TransactionBuffer(Path spillFile) {
         this.spillFile = spillFile;
     }
 
     /** Adds changes that stay in one batch. */
-    void add(List<Change> newChanges) throws IOException {
+    void add(List<Change> newChanges) {
         changes.addAll(newChanges);
         batchBytes += Change.estimateBytes(newChanges);
         if (batchBytes >= MAX_BATCH_BYTES) {
-            spillBatch();
-        }
-    }
-
-    /** Passes the transaction to the store, and empties the buffer. */
-    void commitTo(VersionedStore store, ReplicatedCommit commit) throws IOException {
-        if (spill == null) {
-            store.addReplicated(commit, changes);
-        } else {
-            spillBatch();
-            try (Stream<String> lines = Files.lines(spillFile)) {
-                store.applyReplicated(commit, lines.map(TransactionBuffer::parseBatch));
+            try (OutputStream output = new FileOutputStream(spillFile.toFile(), isSpilled)) {
+                isSpilled = true;
+                Json.MAPPER.writeValue(output, takeLastBatch());
+            } catch (IOException e) {
+                throw new CarpoolException(
+                        ErrorCode.IO_ERROR, "Cannot write %s: %s".formatted(spillFile, e.getMessage()), e);
             }
         }
-        close();
     }
 
-    /** Empties the buffer, which can then be used again. */
+    boolean isSpilled() {
+        return isSpilled;
+    }
+
+    /** Removes and returns the changes that are in memory. */
+    List<Change> takeLastBatch() {
+        List<Change> batch = changes;
+        changes = new ArrayList<>();
+        batchBytes = 0;
+        return batch;
+    }
+
+    /** Returns all batches, of which one at a time is in memory. Closing the stream empties the buffer. */
+    Stream<List<Change>> drainBatches() throws IOException {
+        Stream<List<Change>> lastBatch = Stream.of(takeLastBatch());
+        if (!isSpilled) {
+            return lastBatch;
+        }
+        MappingIterator<List<Change>> batches = Json.MAPPER
+                .readerForListOf(Change.class)
+                .readValues(
+                        Json.MAPPER.createParser(Files.newInputStream(spillFile, StandardOpenOption.DELETE_ON_CLOSE)));
+        isSpilled = false;
+        return Stream.concat(
+                        StreamSupport.stream(Spliterators.spliteratorUnknownSize(batches, Spliterator.ORDERED), false),
+                        lastBatch)
+                .onClose(() -> {
+                    try {
+                        batches.close();
+                    } catch (IOException e) {
+                        throw new UncheckedIOException(e);
+                    }
+                });
+    }
+
     @Override
     public void close() throws IOException {
-        changes = new ArrayList<>();
-        batchBytes = 0;
-        if (spill != null) {
-            spill.close();
-            spill = null;
-            Files.delete(spillFile);
-        }
-    }
-
-    private void spillBatch() throws IOException {
-        if (spill == null) {
-            spill = Files.newBufferedWriter(spillFile);
-        }
-        spill.write(Json.MAPPER.writeValueAsString(changes));
-        spill.newLine();
-        spill.flush();
-        changes = new ArrayList<>();
-        batchBytes = 0;
-    }
-
-    private static List<Change> parseBatch(String line) {
-        try {
-            return List.of(Json.MAPPER.readValue(line, Change[].class));
-        } catch (JsonProcessingException e) {
-            throw new UncheckedIOException(e);
-        }
+        Files.deleteIfExists(spillFile);
     }
 }

@@ -17,6 +17,11 @@ public interface SiteSource extends AutoCloseable {
         return List.of();
     }
 
+    /** Returns the settings of the source that an operator should change. */
+    default List<String> getWarnings() {
+        return List.of();
+    }
+
     void addRoutes(Routes routes);
 
     @Override

@@ -3,15 +3,20 @@ package dev.carpool.site.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.Json;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.config.Settings;
 import dev.carpool.core.testing.TestingPostgres;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.schema.SchemaParser;
+import dev.carpool.storage.version.ReplicatedCommit;
 import dev.carpool.storage.version.StoreOptions;
 import dev.carpool.storage.version.StoreReader;
+import dev.carpool.storage.version.VersionedStore;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -20,6 +25,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 
 /** A site 7 that follows a new database of a test server. */
 final class TestingReplica implements AutoCloseable {
@@ -28,40 +34,75 @@ final class TestingReplica implements AutoCloseable {
     final String name;
     final Path dataDirectory;
     PostgresSource source;
+    String urlOptions = "";
 
     private final TestingPostgres server;
     private final StoreOptions options;
     private Database database;
 
     TestingReplica(TestingPostgres server, Path directory, String name, String schemaSql) throws SQLException {
+        this(server, directory, name, "", schemaSql, schemaSql);
+    }
+
+    /** Creates the database with {@code databaseOptions} and {@code sourceSql}. The site's schema is {@code schemaSql}. */
+    TestingReplica(
+            TestingPostgres server,
+            Path directory,
+            String name,
+            String databaseOptions,
+            String sourceSql,
+            String schemaSql)
+            throws SQLException {
         this.server = server;
         this.name = name;
         this.dataDirectory = directory.resolve("data");
         Catalog catalog = SchemaParser.parse(schemaSql, Set.of(), Settings.EMPTY);
         this.options = StoreOptions.of(dataDirectory, directory.resolve("marker"), 7, catalog, Settings.EMPTY);
         try (Connection connection = server.connect()) {
-            Database.execute(connection, "CREATE DATABASE " + name);
+            Database.execute(connection, "CREATE DATABASE " + name + " " + databaseOptions);
         }
-        execute(schemaSql);
+        execute(sourceSql);
     }
 
     void start() {
         start(TestingPostgres.USER);
     }
 
+    /** Returns the incarnation, once the site is up to date. */
+    long startAndAwait() {
+        start();
+        awaitVersion();
+        return getIncarnation();
+    }
+
     void start(String user) {
-        database = Database.open(
-                new Database.Options(dataDirectory.resolve("site.duckdb"), 2, 512, dataDirectory.resolve("spill")));
+        database = openDatabase();
         try {
             source = PostgresSource.start(
                     options,
                     dataDirectory,
                     database,
-                    "postgresql://%s@127.0.0.1:%d/%s?slot=%3$s".formatted(user, server.getPort(), name));
+                    "postgresql://%s@127.0.0.1:%d/%s?slot=%3$s&%s".formatted(user, server.getPort(), name, urlOptions));
         } catch (RuntimeException e) {
             database.close();
             throw e;
         }
+    }
+
+    /** Rewrites the stored source position of the stopped site. */
+    void replacePosition(Function<JsonNode, String> replacement) throws IOException {
+        try (Database stopped = openDatabase();
+                VersionedStore store = VersionedStore.openReplica(stopped, options, new Heartbeats())) {
+            String position = replacement.apply(
+                    Json.MAPPER.readTree(store.getSourcePosition().orElseThrow()));
+            store.addReplicated(new ReplicatedCommit(0, 0, position), List.of());
+            store.flush();
+        }
+    }
+
+    private Database openDatabase() {
+        return Database.open(
+                new Database.Options(dataDirectory.resolve("site.duckdb"), 2, 512, dataDirectory.resolve("spill")));
     }
 
     void execute(String sql) throws SQLException {
@@ -82,6 +123,17 @@ final class TestingReplica implements AutoCloseable {
         try (StoreReader reader = source.getStore().openReader(version)) {
             return database.query(
                     sqlFormat.formatted(reader.getSnapshotSql(table, version)), row -> Database.getTexts(row, 1));
+        }
+    }
+
+    /** Runs a query on the signed rows from {@code fromVersion} to the latest version. */
+    List<List<String>> queryChanges(String sqlFormat, String table, long fromVersion) {
+        long toVersion = awaitVersion();
+        source.getStore().closeVersion(toVersion);
+        try (StoreReader reader = source.getStore().openReader(fromVersion)) {
+            return database.query(
+                    sqlFormat.formatted(reader.getChangesSql(table, fromVersion, toVersion)),
+                    row -> Database.getTexts(row, 1));
         }
     }
 
@@ -117,6 +169,16 @@ final class TestingReplica implements AutoCloseable {
 
     long getIncarnation() {
         return source.getStore().getIncarnation();
+    }
+
+    void waitUntilSourceHasRow(String sql) {
+        waitUntil(() -> {
+            try {
+                return !querySource(sql).isEmpty();
+            } catch (SQLException e) {
+                throw new IllegalStateException(e);
+            }
+        });
     }
 
     void waitUntil(BooleanSupplier condition) {

@@ -55,7 +55,7 @@ public final class VersionedTable {
                 .toList();
         String orderBy = order.isEmpty() || isSorted(connection, relationSql, order.getFirst())
                 ? ""
-                : " ORDER BY " + joinSql(order, column -> quoteIdentifier(column.name()));
+                : " ORDER BY " + joinSql(order, column -> column.type().toSortKeySql(quoteIdentifier(column.name())));
         Database.execute(
                 connection,
                 "INSERT INTO %s SELECT %s, %d FROM %s%s"
@@ -104,10 +104,16 @@ public final class VersionedTable {
                 : sql;
     }
 
+    /** DuckDB's run-length encoding would store a -0 that follows a 0 as 0. */
+    static String getDefinitionSql(ColumnSchema column) {
+        boolean isFloat =
+                column.type().kind() == SqlType.Kind.REAL || column.type().kind() == SqlType.Kind.DOUBLE;
+        return quoteIdentifier(column.name()) + " " + column.type().getDuckDbType()
+                + (isFloat ? " USING COMPRESSION alp" : "");
+    }
+
     void createEmpty(Connection connection) throws SQLException {
-        String definitions = joinSql(
-                schema.columns(),
-                column -> quoteIdentifier(column.name()) + " " + column.type().getDuckDbType());
+        String definitions = joinSql(schema.columns(), VersionedTable::getDefinitionSql);
         Database.execute(
                 connection, "CREATE OR REPLACE TABLE %s (%s, %s BIGINT)".formatted(liveSql, definitions, ADDED));
         Database.execute(

@@ -1,0 +1,116 @@
+package dev.carpool.site.postgres;
+
+import dev.carpool.site.postgres.RepairPlanner.TableRepair;
+import dev.carpool.storage.Database;
+import dev.carpool.storage.version.Change;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Replaces parts of tables without a new incarnation. One commit of the store applies, in this order: the stream's
+ * transactions that {@code snapshot} shows, the rows read in that snapshot, and the other transactions up to a
+ * heartbeat that was written later. No version therefore has a transaction without the DDL that preceded it.
+ */
+record Repair(TransactionSnapshot snapshot, List<TableRepair> tables) {
+    /** Below PostgreSQL's deadlock_timeout, so that a deadlock with the store's DDL fails the site's transaction. */
+    private static final int LOCK_TIMEOUT_MS = 500;
+
+    /**
+     * Plans the repair of the tables that changed since {@code position}. Unless there are none, {@code source} is left
+     * in a transaction that has the repair's snapshot and locks.
+     */
+    static Repair begin(
+            Connection source,
+            SourcePosition position,
+            SourceCatalog catalog,
+            Set<String> tablesToRepair,
+            String publication)
+            throws SQLException, InterruptedException {
+        List<SourceTable> changedTables = catalog.tables().stream()
+                .filter(table -> tablesToRepair.contains(table.schema().name())
+                        || !table.getFingerprint()
+                                .equals(position.tables().get(table.schema().name())))
+                .toList();
+        if (changedTables.isEmpty()) {
+            return new Repair(catalog.snapshot(), List.of());
+        }
+        for (SourceTable table : changedTables) {
+            if (!position.tables().containsKey(table.schema().name())) {
+                awaitWriters(source, table);
+            }
+        }
+        source.setAutoCommit(false);
+        // A table that was rewritten after the snapshot looks empty, so the locks come first.
+        Database.execute(
+                source,
+                "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SET LOCAL lock_timeout = %d; LOCK TABLE %s IN ACCESS SHARE MODE"
+                        .formatted(
+                                LOCK_TIMEOUT_MS,
+                                changedTables.stream()
+                                        .map(SourceTable::getSqlName)
+                                        .collect(Collectors.joining(", "))));
+        TransactionSnapshot snapshot = SourceCatalog.read(
+                        source,
+                        catalog.tables().stream().map(SourceTable::schema).toList(),
+                        publication)
+                .requireSameAs(catalog)
+                .snapshot();
+        RepairPlanner planner = new RepairPlanner(source, position, snapshot);
+        List<TableRepair> repairs = new ArrayList<>();
+        for (SourceTable table : changedTables) {
+            planner.planRepair(table, tablesToRepair.contains(table.schema().name()))
+                    .ifPresent(repairs::add);
+        }
+        return new Repair(snapshot, repairs);
+    }
+
+    void readRows(TableReader reader, TransactionBuffer buffer) throws SQLException {
+        for (TableRepair repair : tables) {
+            String name = repair.table().schema().name();
+            buffer.add(List.of(
+                    repair.keptRowsSql() == null
+                            ? new Change(name, Change.Operation.TRUNCATE, List.of())
+                            : new Change(
+                                    name,
+                                    Change.Operation.DELETE_WHERE,
+                                    List.of("NOT (" + repair.keptRowsSql() + ")"))));
+            for (String conditionSql : repair.readConditions()) {
+                reader.readRows(
+                        repair.table(),
+                        conditionSql,
+                        values -> buffer.add(List.of(new Change(name, Change.Operation.UPSERT, values))));
+            }
+        }
+    }
+
+    /** Returns the repair of a table, if it already accounts for the transaction. */
+    Optional<TableRepair> findCoveringRepair(long tableOid, int xid) {
+        return tables.isEmpty() || !snapshot.isVisible(xid)
+                ? Optional.empty()
+                : tables.stream()
+                        .filter(repair -> repair.table().relation().oid() == tableOid)
+                        .findFirst();
+    }
+
+    /** The stream omits what a transaction wrote before the table was published, so the snapshot must contain it. */
+    private static void awaitWriters(Connection source, SourceTable table) throws SQLException, InterruptedException {
+        Set<String> writers = new HashSet<>(findWriters(source, table));
+        while (!writers.isEmpty()) {
+            Thread.sleep(100);
+            writers.retainAll(findWriters(source, table));
+        }
+    }
+
+    private static List<String> findWriters(Connection source, SourceTable table) throws SQLException {
+        return Database.query(source, """
+                SELECT virtualtransaction FROM pg_locks JOIN pg_database d ON d.oid = database
+                WHERE datname = current_database() AND relation::bigint = ANY (?::bigint[]) AND mode = 'RowExclusiveLock'""", row -> row.getString(1), (Object)
+                table.relation().leaves().keySet().toArray(Long[]::new));
+    }
+}

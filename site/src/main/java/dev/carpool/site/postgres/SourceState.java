@@ -1,0 +1,36 @@
+package dev.carpool.site.postgres;
+
+import dev.carpool.core.catalog.TableSchema;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What one {@link ReplicationSession} leaves for the next, and for the site's health report. */
+final class SourceState {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SourceState.class);
+    private static final String WAL_WARNING =
+            "max_slot_wal_keep_size is -1, so the replication slot can fill PostgreSQL's disk while the site is down:"
+                    + " ALTER SYSTEM SET max_slot_wal_keep_size = '10GB'; SELECT pg_reload_conf()";
+
+    final Heartbeats heartbeats = new Heartbeats();
+    /** The tables of which the stream has shown a partition that the catalog lacks. Only the source's thread uses it. */
+    final Set<String> tablesToRepair = new HashSet<>();
+
+    volatile @Nullable String copyError;
+    volatile List<String> absentTables = List.of();
+    volatile List<String> warnings = List.of();
+
+    void setCatalog(SourceCatalog catalog, List<TableSchema> schemas) {
+        absentTables = schemas.stream()
+                .filter(schema -> !catalog.hasTable(schema))
+                .map(TableSchema::declaredName)
+                .toList();
+        if (!catalog.hasWalLimit() && warnings.isEmpty()) {
+            LOGGER.warn(WAL_WARNING);
+        }
+        warnings = catalog.hasWalLimit() ? List.of() : List.of(WAL_WARNING);
+    }
+}

@@ -1,0 +1,147 @@
+package dev.carpool.site.postgres;
+
+import dev.carpool.core.catalog.ColumnSchema;
+import dev.carpool.core.catalog.TableSchema;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/** A declared table, and the relation at the source that it names. */
+record SourceTable(TableSchema schema, Relation relation) {
+    /**
+     * One table of catalog.sql.
+     *
+     * @param sqlName the name, quoted for PostgreSQL
+     * @param replicaIdentity {@code pg_class.relreplident}
+     * @param columns the declared columns that the stream can carry, by declared name
+     * @param leaves the relations that hold the rows, by oid: the partitions, or the table itself
+     */
+    record Relation(
+            long oid,
+            String sqlName,
+            String sqlNamespace,
+            long rowEstimate,
+            boolean isPartitioned,
+            char replicaIdentity,
+            boolean hasUsage,
+            boolean isReadable,
+            boolean isPublished,
+            List<String> keyNames,
+            String identity,
+            Map<String, Column> columns,
+            Map<Long, Leaf> leaves) {}
+
+    /** {@code category} is {@code pg_type.typcategory}, and {@code baseType} is the type's name below any domains. */
+    record Column(char category, String baseType, TableFingerprint.Column fingerprint) {
+        boolean isEnum() {
+            return category == 'E';
+        }
+
+        boolean isText() {
+            return category == 'S' || isEnum();
+        }
+    }
+
+    /**
+     * A relation that holds rows.
+     *
+     * @param isDefault whether it or an ancestor is a default partition
+     * @param replicaIdentity {@code pg_class.relreplident}, but {@code n} for the default without a primary key
+     */
+    record Leaf(
+            String sqlName,
+            boolean isOrdinary,
+            boolean isDefault,
+            char replicaIdentity,
+            TableFingerprint.Leaf fingerprint) {}
+
+    String getSqlName() {
+        return relation.sqlName;
+    }
+
+    Optional<Column> findColumn(ColumnSchema column) {
+        return Optional.ofNullable(relation.columns.get(column.declaredName()));
+    }
+
+    /** Returns the declared columns that the source lacks, apart from the site column, which the site supplies. */
+    List<ColumnSchema> getMissingColumns() {
+        return schema.columns().stream()
+                .filter(column -> findColumn(column).isEmpty() && !isSiteColumn(column.declaredName()))
+                .toList();
+    }
+
+    TableFingerprint getFingerprint() {
+        Map<String, TableFingerprint.Column> columns = new TreeMap<>();
+        relation.columns.forEach((name, column) -> columns.put(name, column.fingerprint));
+        columns.keySet().removeIf(this::isSiteColumn);
+        Map<Long, TableFingerprint.Leaf> leaves = new TreeMap<>();
+        relation.leaves.forEach((oid, leaf) -> leaves.put(oid, leaf.fingerprint));
+        return new TableFingerprint(relation.identity, columns, leaves);
+    }
+
+    /** Returns why the table cannot be followed, apart from its publication and its missing columns. */
+    List<String> findDefects() {
+        List<String> defects = new ArrayList<>();
+        if (!relation.hasUsage) {
+            defects.add(
+                    "the user cannot read %s: GRANT USAGE ON SCHEMA %s".formatted(getSqlName(), relation.sqlNamespace));
+        }
+        if (!relation.isReadable) {
+            defects.add(
+                    "the user cannot read all rows of %1$s: GRANT SELECT ON %1$s, and BYPASSRLS if it has row security"
+                            .formatted(getSqlName()));
+        }
+        Set<String> withoutIdentity = new TreeSet<>();
+        if (!relation.isPartitioned && !isSufficientIdentity(relation.replicaIdentity)) {
+            withoutIdentity.add(getSqlName());
+        }
+        for (Leaf leaf : relation.leaves.values()) {
+            if (!leaf.isOrdinary) {
+                defects.add("%s must be a logged or partitioned table without inheritance children"
+                        .formatted(leaf.sqlName));
+            }
+            // A new partition does not inherit REPLICA IDENTITY FULL. PostgreSQL then refuses its updates and deletes,
+            // so the stream is complete. Publishing such a partition would cause those refusals.
+            boolean isInsertOnly = leaf.replicaIdentity == 'n' && relation.isPublished;
+            if (relation.isPartitioned && !isSufficientIdentity(leaf.replicaIdentity) && !isInsertOnly) {
+                withoutIdentity.add(leaf.sqlName);
+            }
+        }
+        withoutIdentity.forEach(name -> defects.add(
+                schema.primaryKey().isEmpty()
+                        ? "the schema declares no primary key of %s: ALTER TABLE %s REPLICA IDENTITY FULL"
+                                .formatted(getSqlName(), name)
+                        : "%1$s needs ALTER TABLE %1$s REPLICA IDENTITY DEFAULT (or FULL)".formatted(name)));
+        List<String> key = schema.primaryKey().stream()
+                .map(name -> schema.getColumn(name).declaredName())
+                .toList();
+        if (!key.isEmpty()
+                && (relation.keyNames.isEmpty()
+                        || !removeSiteColumn(relation.keyNames).equals(removeSiteColumn(key)))) {
+            defects.add(
+                    "%s needs the same non-deferrable primary key in both schemas, but it is %s in PostgreSQL and %s in Carpool"
+                            .formatted(getSqlName(), relation.keyNames, key));
+        }
+        return defects;
+    }
+
+    private boolean isSufficientIdentity(char replicaIdentity) {
+        return replicaIdentity == 'f'
+                || (replicaIdentity == 'd' && !schema.primaryKey().isEmpty());
+    }
+
+    private boolean isSiteColumn(String declaredName) {
+        return schema.findDeclaredColumn(declaredName)
+                .filter(column -> column.name().equals(schema.siteColumn()))
+                .isPresent();
+    }
+
+    private Set<String> removeSiteColumn(List<String> key) {
+        return key.stream().filter(name -> !isSiteColumn(name)).collect(Collectors.toSet());
+    }
+}

@@ -1,0 +1,241 @@
+package dev.carpool.site.postgres;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.Json;
+import dev.carpool.core.catalog.ColumnSchema;
+import dev.carpool.storage.version.Change;
+import dev.carpool.storage.version.Change.Operation;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Converts the row messages of one table to changes, and tracks the source's rows that the site cannot hold. */
+final class TableDecoder {
+    private static final int MAX_INVALID_ROW_COUNT = 10_000;
+
+    private final SourceTable table;
+    private final String name;
+    private final boolean isKeyless;
+    private final List<ColumnSchema> columns;
+    private final RowConverter converter;
+    /** The columns that identify a row at the source: its primary key, or all of them. */
+    private final List<Integer> identityIndexes;
+
+    private final List<Integer> otherIndexes;
+    private final Map<Integer, Set<String>> enumLabels = new HashMap<>();
+    private final Map<UUID, Deque<InvalidRow>> invalidRows = new LinkedHashMap<>();
+    private int invalidRowCount;
+    /** The position in a tuple of each column, or -1. */
+    private List<Integer> tupleIndexes = List.of();
+
+    private List<Integer> omittedIndexes = List.of();
+    private boolean hasAllColumns;
+
+    /**
+     * A current row of the source that is not valid.
+     *
+     * @param storedKey the key under which the store still has the row's last valid image; null if it has none
+     * @param storedIndexes the columns whose values have not changed since that image
+     */
+    private record InvalidRow(
+            String message, @Nullable List<@Nullable String> storedKey, List<Integer> storedIndexes) {}
+
+    TableDecoder(SourceTable table, int siteId) {
+        this.table = table;
+        this.name = table.schema().name();
+        this.isKeyless = table.schema().primaryKey().isEmpty();
+        this.columns = table.schema().columns();
+        this.converter = new RowConverter(table, siteId);
+        this.identityIndexes = new ArrayList<>();
+        this.otherIndexes = new ArrayList<>();
+        for (int index = 0; index < columns.size(); index++) {
+            SourceTable.Column source = table.findColumn(columns.get(index)).orElse(null);
+            boolean isIdentity = source != null
+                    && (isKeyless
+                            || table.relation()
+                                    .keyNames()
+                                    .contains(columns.get(index).declaredName()));
+            (isIdentity ? identityIndexes : otherIndexes).add(index);
+            if (source != null && source.isEnum()) {
+                enumLabels.put(
+                        index, Set.copyOf(source.fingerprint().enumLabels().values()));
+            }
+        }
+    }
+
+    SourceTable getTable() {
+        return table;
+    }
+
+    void setTupleColumns(List<String> columnNames) {
+        tupleIndexes = columns.stream()
+                .map(column -> table.findColumn(column).isPresent() ? columnNames.indexOf(column.declaredName()) : -1)
+                .toList();
+        omittedIndexes = IntStream.range(0, columns.size())
+                .filter(index -> tupleIndexes.get(index) < 0)
+                .boxed()
+                .toList();
+        hasAllColumns = columnNames.containsAll(table.getFingerprint().columns().keySet());
+    }
+
+    /** A relation without a replica identity has only inserts, since PostgreSQL refuses its other changes. */
+    boolean isSufficientIdentity(Set<String> identityColumns) {
+        return identityColumns.isEmpty()
+                || identityIndexes.stream()
+                        .allMatch(index -> omittedIndexes.contains(index)
+                                || identityColumns.contains(columns.get(index).declaredName()));
+    }
+
+    /** Returns the error of the oldest row that is still not valid. */
+    Optional<String> findInvalidRowMessage() {
+        return invalidRowCount == 0
+                ? Optional.empty()
+                : Optional.of(invalidRows.values().iterator().next().getFirst().message);
+    }
+
+    Change decodeTruncate() {
+        invalidRows.clear();
+        invalidRowCount = 0;
+        return new Change(name, Operation.TRUNCATE, List.of());
+    }
+
+    /** An update of the identity becomes a delete and an upsert. An invalid row yields no upsert until it is corrected. */
+    List<Change> decodeRow(PgOutput.Row row) {
+        if (!hasAllColumns) {
+            throw new CopyRequiredException("The stream lacks a column of %s.".formatted(table.getSqlName()));
+        }
+        PgOutput.Tuple newTuple = row.newTuple();
+        PgOutput.Tuple oldTuple = row.oldTuple();
+        List<@Nullable String> oldTexts = selectColumns(oldTuple == null ? Objects.requireNonNull(newTuple) : oldTuple);
+        InvalidRow previous = row.isInsert() ? null : removeInvalidRow(oldTexts);
+        List<@Nullable String> storedKey =
+                row.isInsert() ? null : previous == null ? convertIdentity(oldTexts) : previous.storedKey;
+        List<Change> changes = new ArrayList<>(2);
+        if (newTuple == null) {
+            return storedKey == null ? List.of() : List.of(new Change(name, Operation.DELETE, storedKey));
+        }
+        List<@Nullable String> texts = oldTuple == null ? oldTexts : selectColumns(newTuple);
+        List<Integer> unchangedIndexes = fillUnchangedValues(newTuple, texts, oldTexts);
+        boolean isMoved = isKeyless
+                || (oldTuple != null
+                        && identityIndexes.stream()
+                                .anyMatch(index -> !Objects.equals(texts.get(index), oldTexts.get(index))));
+        if (storedKey != null && isMoved) {
+            changes.add(new Change(name, Operation.DELETE, storedKey));
+        }
+        checkEnumLabels(texts);
+        List<Integer> storedIndexes = previous == null
+                ? unchangedIndexes
+                : unchangedIndexes.stream()
+                        .filter(previous.storedIndexes::contains)
+                        .toList();
+        List<@Nullable String> values;
+        try {
+            values = converter.convertRow(
+                    texts,
+                    unchangedIndexes.isEmpty()
+                            ? omittedIndexes
+                            : Stream.concat(omittedIndexes.stream(), unchangedIndexes.stream())
+                                    .toList());
+        } catch (CarpoolException e) {
+            addInvalidRow(
+                    texts,
+                    new InvalidRow(e.getMessage(), isMoved ? null : storedKey, isMoved ? List.of() : storedIndexes));
+            return changes;
+        }
+        if (storedIndexes.size() < unchangedIndexes.size()) {
+            throw new CopyRequiredException(
+                    "The stream omits a long value of a row of %s that was not valid.".formatted(table.getSqlName()));
+        }
+        changes.add(new Change(
+                name,
+                Operation.UPSERT,
+                values,
+                unchangedIndexes.isEmpty()
+                        ? null
+                        : new Change.Unchanged(unchangedIndexes, Objects.requireNonNull(storedKey))));
+        return changes;
+    }
+
+    /** The old tuple has an unchanged value if it is part of the replica identity. Returns the indexes of the others. */
+    private List<Integer> fillUnchangedValues(
+            PgOutput.Tuple tuple, List<@Nullable String> texts, List<@Nullable String> oldTexts) {
+        List<Integer> unchangedIndexes = new ArrayList<>();
+        for (int index = 0; index < texts.size(); index++) {
+            if (tupleIndexes.get(index) >= 0 && tuple.unchanged().get(tupleIndexes.get(index))) {
+                texts.set(index, oldTexts.get(index));
+                if (texts.get(index) == null) {
+                    unchangedIndexes.add(index);
+                }
+            }
+        }
+        return unchangedIndexes;
+    }
+
+    /** A label that was added, used and renamed between two reads of the catalog shows only in the stream. */
+    private void checkEnumLabels(List<@Nullable String> texts) {
+        enumLabels.forEach((index, labels) -> {
+            if (texts.get(index) != null && !labels.contains(texts.get(index))) {
+                throw new CopyRequiredException("An enum label of %s was renamed.".formatted(table.getSqlName()));
+            }
+        });
+    }
+
+    private List<@Nullable String> convertIdentity(List<@Nullable String> texts) {
+        try {
+            return converter.convertRow(texts, isKeyless ? omittedIndexes : otherIndexes);
+        } catch (CarpoolException e) {
+            throw new CopyRequiredException(
+                    "The stream changes a row of %s that the site never had.".formatted(table.getSqlName()));
+        }
+    }
+
+    private void addInvalidRow(List<@Nullable String> texts, InvalidRow row) {
+        if (invalidRowCount == MAX_INVALID_ROW_COUNT) {
+            throw new CopyRequiredException(
+                    "More than %d rows of %s are not valid.".formatted(MAX_INVALID_ROW_COUNT, table.getSqlName()));
+        }
+        invalidRows
+                .computeIfAbsent(digestIdentity(texts), _ -> new ArrayDeque<>())
+                .add(row);
+        invalidRowCount++;
+    }
+
+    private @Nullable InvalidRow removeInvalidRow(List<@Nullable String> texts) {
+        Deque<InvalidRow> copies = invalidRowCount == 0 ? null : invalidRows.get(digestIdentity(texts));
+        if (copies == null) {
+            return null;
+        }
+        if (copies.size() == 1) {
+            invalidRows.remove(digestIdentity(texts));
+        }
+        invalidRowCount--;
+        return copies.remove();
+    }
+
+    private UUID digestIdentity(List<@Nullable String> texts) {
+        return UUID.nameUUIDFromBytes(Json.MAPPER
+                .valueToTree(identityIndexes.stream().map(texts::get).toList())
+                .toString()
+                .getBytes(UTF_8));
+    }
+
+    private List<@Nullable String> selectColumns(PgOutput.Tuple tuple) {
+        List<@Nullable String> texts = new ArrayList<>(tupleIndexes.size());
+        tupleIndexes.forEach(index -> texts.add(index < 0 ? null : tuple.texts().get(index)));
+        return texts;
+    }
+}

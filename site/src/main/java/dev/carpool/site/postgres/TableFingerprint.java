@@ -1,0 +1,47 @@
+package dev.carpool.site.postgres;
+
+import dev.carpool.core.catalog.ColumnSchema;
+import dev.carpool.core.catalog.TableSchema;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Reveals the DDL that changes a table's rows without replicating them. It is stored in the {@link SourcePosition}.
+ *
+ * @param identity changes when the table, its primary key or its entry in the publication is replaced
+ * @param columns by declared name, without the site column
+ * @param leaves the partitions, or the table itself, by oid
+ */
+record TableFingerprint(String identity, Map<String, Column> columns, Map<Long, Leaf> leaves) {
+    /**
+     * One column.
+     *
+     * @param identity its number and types
+     * @param version changed by any ALTER COLUMN
+     * @param enumLabels the labels of every enum within its type, by the oid and version of their catalog rows
+     */
+    record Column(String identity, String version, Map<String, String> enumLabels) {}
+
+    /** {@code attachment} is changed by detaching the leaf or an ancestor, and {@code file} by any rewrite or truncation. */
+    record Leaf(String attachment, long file) {}
+
+    /**
+     * Returns the columns that appeared or disappeared since {@code earlier}, or whose values may have changed.
+     *
+     * @param isRewritten whether all rows were written again, as by ALTER COLUMN TYPE ... USING, which may keep the type
+     */
+    List<ColumnSchema> findChangedColumns(TableSchema schema, TableFingerprint earlier, boolean isRewritten) {
+        return schema.columns().stream()
+                .filter(column -> {
+                    Column before = earlier.columns.get(column.declaredName());
+                    Column after = columns.get(column.declaredName());
+                    if (before == null || after == null) {
+                        return before != null || after != null;
+                    }
+                    return !after.identity.equals(before.identity)
+                            || !after.enumLabels.entrySet().containsAll(before.enumLabels.entrySet())
+                            || (isRewritten && !after.version.equals(before.version));
+                })
+                .toList();
+    }
+}

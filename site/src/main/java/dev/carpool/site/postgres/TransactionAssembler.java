@@ -1,0 +1,153 @@
+package dev.carpool.site.postgres;
+
+import dev.carpool.storage.value.ValueParser;
+import dev.carpool.storage.version.Change;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Metrics;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Collects the stream's messages into the store's transactions. Every version of the store must be a state that the
+ * source had, so consecutive transactions are merged during a {@link Repair}, and while the source has an invalid row.
+ */
+final class TransactionAssembler {
+    private static final Logger LOGGER = LoggerFactory.getLogger(TransactionAssembler.class);
+    private static final String MIN_VERSION_PREFIX = "carpool.min_version";
+
+    private final ChangeDecoder decoder;
+    private final CommitGate gate;
+    private final Heartbeats heartbeats;
+    private final TransactionBuffer buffer;
+    private final Counter rowCounter = Metrics.counter("carpool.site.replicated_rows");
+    private final List<Integer> xids = new ArrayList<>();
+    private @Nullable OpenRepair repair;
+    private int xid;
+    private long minVersion;
+    private boolean isMerged;
+    private OptionalLong heartbeatNanos = OptionalLong.empty();
+    /** It counts only if the catalog is unchanged after its transaction. Otherwise a new session decodes the row again. */
+    private @Nullable RuntimeException contradiction;
+
+    /**
+     * A repair whose rows are already in the main buffer.
+     *
+     * @param earlierChanges receives the transactions that {@code snapshot} shows
+     * @param endNanos the time of the heartbeat that ends the repair
+     */
+    record OpenRepair(TransactionSnapshot snapshot, TransactionBuffer earlierChanges, long endNanos) {}
+
+    TransactionAssembler(
+            ChangeDecoder decoder,
+            CommitGate gate,
+            Heartbeats heartbeats,
+            TransactionBuffer buffer,
+            @Nullable OpenRepair repair) {
+        this.decoder = decoder;
+        this.gate = gate;
+        this.heartbeats = heartbeats;
+        this.buffer = buffer;
+        this.repair = repair;
+    }
+
+    void addMessage(PgOutput message) throws SQLException, IOException, InterruptedException {
+        switch (message) {
+            case PgOutput.Begin begin -> {
+                xid = begin.xid();
+                heartbeatNanos = OptionalLong.empty();
+                if (!gate.isVisible(xid)) {
+                    xids.add(xid);
+                }
+            }
+            case PgOutput.Relation relation -> decoder.addRelation(relation);
+            case PgOutput.Row row -> addRow(row);
+            case PgOutput.Truncate truncate -> getBuffer().add(decoder.decodeTruncate(truncate));
+            case PgOutput.Message logical -> addLogicalMessage(logical);
+            case PgOutput.Commit commit -> endTransaction(commit);
+            case PgOutput.Other _ -> {}
+        }
+    }
+
+    /** Notes a message of a transaction that the store has already. */
+    void skipMessage(PgOutput message) {
+        if (message instanceof PgOutput.Relation relation) {
+            decoder.setTupleColumns(relation);
+        }
+    }
+
+    private void addRow(PgOutput.Row row) {
+        if (contradiction == null) {
+            try {
+                getBuffer().add(decoder.decodeRow(row, xid));
+                rowCounter.increment();
+            } catch (CopyRequiredException | SessionRestartException e) {
+                contradiction = e;
+            }
+        }
+    }
+
+    private TransactionBuffer getBuffer() {
+        return repair != null && repair.snapshot.isVisible(xid) ? repair.earlierChanges : buffer;
+    }
+
+    private void addLogicalMessage(PgOutput.Message message) {
+        try {
+            if (message.prefix().equals(Heartbeats.PREFIX)) {
+                heartbeatNanos = heartbeats.parseNanos(message.content());
+            } else if (message.prefix().equals(MIN_VERSION_PREFIX)) {
+                minVersion =
+                        Math.max(minVersion, Long.parseLong(message.content().strip()));
+            }
+        } catch (NumberFormatException e) {
+            LOGGER.error(
+                    "Ignoring message {}={}, which is not an integer",
+                    message.prefix(),
+                    ValueParser.quote(message.content()));
+        }
+    }
+
+    /** Merged transactions end only at a heartbeat. */
+    private void endTransaction(PgOutput.Commit commit) throws SQLException, IOException, InterruptedException {
+        Optional<String> invalidRowMessage = decoder.findInvalidRowMessage();
+        isMerged |= repair != null || invalidRowMessage.isPresent();
+        boolean canEndMerge =
+                heartbeatNanos.isPresent() && (repair == null || heartbeatNanos.getAsLong() - repair.endNanos >= 0);
+        if (isMerged && !canEndMerge && contradiction == null) {
+            return;
+        }
+        xids.removeIf(gate::isVisible);
+        CommitGate.Boundary boundary = new CommitGate.Boundary(List.copyOf(xids), commit, minVersion, heartbeatNanos);
+        if (contradiction != null) {
+            gate.awaitVisibility(boundary);
+            throw contradiction;
+        }
+        if (invalidRowMessage.isPresent()) {
+            if (repair != null) {
+                decoder.checkRepairedTables();
+            }
+            gate.reportStall(boundary, invalidRowMessage.get());
+            return;
+        }
+        if (isMerged || buffer.isSpilled()) {
+            try (Stream<List<Change>> batches = Stream.concat(
+                    repair == null ? Stream.empty() : repair.earlierChanges.drainBatches(), buffer.drainBatches())) {
+                gate.applyBatches(boundary, batches);
+            }
+            decoder.endRepair();
+        } else {
+            gate.addTransaction(boundary, buffer.takeLastBatch());
+        }
+        xids.clear();
+        repair = null;
+        isMerged = false;
+        minVersion = 0;
+    }
+}

@@ -1,0 +1,90 @@
+-- Returns a SourceCatalog as JSON. The parameters are the publication's name and the declared tables.
+-- It is one statement, so its snapshot tells which transactions' DDL it has seen.
+WITH publication AS (
+    SELECT xmin, * FROM pg_publication WHERE pubname = ?
+), published AS MATERIALIZED (
+    SELECT schemaname, tablename, attnames::text[] FROM pg_publication_tables JOIN publication USING (pubname)
+    WHERE pubinsert AND pubupdate AND pubdelete AND pubtruncate AND rowfilter IS NULL
+), search_path AS MATERIALIZED (
+    -- Name resolution and current_schemas skip a schema without USAGE, and would find another table or none.
+    SELECT position, CASE WHEN entry[1] IN ('$user', '"$user"') THEN current_user::text
+                          WHEN entry[1] LIKE '"%' THEN replace(substr(entry[1], 2, length(entry[1]) - 2), '""', '"')
+                          ELSE lower(entry[1]) END AS namespace
+    FROM regexp_matches(current_setting('search_path'), '(("[^"]*")+|[^,\s]+)', 'g') WITH ORDINALITY AS m (entry, position)
+), found AS (
+    SELECT DISTINCT ON (d.name) d.name, d.column_names, c.oid, c.relkind, c.relreplident, c.reltuples, c.relnamespace, n.nspname
+    FROM json_to_recordset(?::json) AS d (name text, namespace text, column_names text[])
+    JOIN pg_class c ON c.relname = d.name::name AND c.relkind NOT IN ('i', 'I', 'c')
+    JOIN pg_namespace n ON n.oid = c.relnamespace
+    LEFT JOIN search_path p ON p.namespace = n.nspname::text
+    WHERE n.nspname::text = coalesce(d.namespace, p.namespace)
+    ORDER BY d.name, p.position
+), tables AS (
+    SELECT t.name, t.oid::bigint, t.oid::regclass::text AS sql_name, quote_ident(t.nspname) AS sql_namespace,
+           greatest(t.reltuples, 0)::bigint AS row_estimate,
+           t.relkind = 'p' AS is_partitioned,
+           t.relreplident AS replica_identity,
+           has_schema_privilege(t.relnamespace, 'USAGE') AS has_usage,
+           has_table_privilege(t.oid, 'SELECT') AND NOT row_security_active(t.oid) AS is_readable,
+           EXISTS (SELECT FROM published WHERE schemaname = t.nspname AND tablename = t.name::name
+                   AND attnames @> coalesce(columns.names, '{}')) AS is_published,
+           ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = t.oid AND attnum = ANY (k.conkey) ORDER BY attnum) AS key_names,
+           -- A publication of a schema omits a table for as long as the table is in another schema.
+           concat_ws('/', t.oid, k.oid, (
+               SELECT concat_ws('/', p.oid, p.xmin, coalesce(
+                   (SELECT oid::text FROM pg_publication_rel WHERE prpubid = p.oid AND prrelid = t.oid),
+                   (SELECT s.oid || '/' || d.xmin FROM pg_publication_namespace s, pg_depend d
+                    WHERE pnpubid = p.oid AND pnnspid = t.relnamespace AND classid = 'pg_class'::regclass
+                      AND objid = t.oid AND refclassid = 'pg_namespace'::regclass)))
+               FROM publication p)) AS identity,
+           coalesce(columns.by_name, '{}') AS columns,
+           coalesce(leaves.by_oid, '{}') AS leaves
+    FROM found t
+    LEFT JOIN pg_constraint k ON conrelid = t.oid AND contype = 'p' AND NOT condeferrable,
+    LATERAL (
+        SELECT array_agg(attname::text) AS names,
+               json_object_agg(attname, json_build_object(
+                   'category', (SELECT typcategory FROM pg_type WHERE oid = atttypid),
+                   'base_type', types.base_type,
+                   'fingerprint', json_build_object(
+                       'identity', attnum || '/' || types.identity, 'version', a.xmin,
+                       'enum_labels', coalesce(types.enum_labels, '{}')))) AS by_name
+        FROM pg_attribute a, LATERAL (
+            -- Every type that the column's values are made of: through domains, arrays, ranges and composite types.
+            WITH RECURSIVE parts (oid, is_outermost) AS (
+                SELECT a.atttypid, true
+                UNION ALL
+                SELECT part.oid, is_outermost AND typtype = 'd' FROM parts JOIN pg_type y USING (oid), LATERAL (
+                    VALUES (typbasetype), (typelem)
+                    UNION ALL SELECT rngsubtype FROM pg_range WHERE typtype IN ('r', 'm') AND y.oid IN (rngtypid, rngmultitypid)
+                    UNION ALL SELECT f.atttypid FROM pg_attribute f WHERE f.attrelid = typrelid AND f.attnum > 0) part (oid)
+                WHERE part.oid <> 0)
+            SELECT string_agg(oid::text, ',' ORDER BY oid) AS identity,
+                   min((SELECT typname::text FROM pg_type y WHERE y.oid = parts.oid AND is_outermost AND typtype <> 'd')) AS base_type,
+                   (SELECT json_object_agg(e.oid || '/' || e.xmin, enumlabel)
+                    FROM pg_enum e WHERE enumtypid = ANY (ARRAY(SELECT oid FROM parts))) AS enum_labels
+            FROM parts) types
+        WHERE attrelid = t.oid AND attname = ANY (t.column_names) AND attnum > 0 AND attgenerated = '') columns,
+    LATERAL (
+        WITH RECURSIVE tree (oid, attachment, is_default) AS (
+            SELECT t.oid, '', false
+            UNION ALL
+            SELECT inhrelid, attachment || '/' || i.xmin, is_default OR inhrelid = partdefid
+            FROM tree JOIN pg_partitioned_table ON partrelid = tree.oid
+            JOIN pg_inherits i ON inhparent = tree.oid AND NOT inhdetachpending)
+        SELECT json_object_agg(oid, json_build_object(
+                   'sql_name', oid::regclass::text,
+                   'is_ordinary', relkind = 'r' AND relpersistence = 'p' AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhparent = tree.oid),
+                   'is_default', is_default,
+                   'replica_identity', CASE WHEN relreplident <> 'd' OR EXISTS (
+                       SELECT FROM pg_index WHERE indrelid = tree.oid AND indisprimary AND indimmediate) THEN relreplident ELSE 'n' END,
+                   'fingerprint', json_build_object('attachment', attachment, 'file', relfilenode::bigint))) AS by_oid
+        FROM tree, LATERAL (SELECT relkind, relpersistence, relreplident, relfilenode FROM pg_class c WHERE c.oid = tree.oid LIMIT 1) c
+        WHERE relkind <> 'p') leaves
+)
+SELECT json_build_object(
+    'snapshot', pg_current_snapshot()::text,
+    'is_standby_candidate', strpos(names, '*') > 0 OR (names <> '' AND strpos(names, lower(current_setting('application_name'))) > 0),
+    'has_wal_limit', current_setting('max_slot_wal_keep_size') <> '-1',
+    'tables', (SELECT coalesce(json_object_agg(name, to_jsonb(tables) - 'name'), '{}') FROM tables))
+FROM lower(current_setting('synchronous_standby_names')) AS names

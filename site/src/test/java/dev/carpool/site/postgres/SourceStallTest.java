@@ -1,0 +1,147 @@
+package dev.carpool.site.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Values and settings that keep a site from following its database. */
+class SourceStallTest extends TestingSourceBase {
+    private static final String SCHEMA = "CREATE TABLE t (site_id int, id int PRIMARY KEY, code varchar(3), note text)";
+    private static final String SOURCE = """
+            CREATE TABLE t (site_id int DEFAULT 7, id int PRIMARY KEY, code text, note text, extra text);
+            INSERT INTO t VALUES (7, 4711, 'a', %s)""".formatted(TOASTED_TEXT);
+    private static final String WIN1252 = "ENCODING 'WIN1252' TEMPLATE template0";
+    private static final String ROWS = "SELECT id, code, note FROM %s ORDER BY id";
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            code    | 'secret'              | UPDATE t SET code = 'é€'
+            site_id | 8                     | DELETE FROM t WHERE site_id = 8
+            note    | chr(129)              | UPDATE t SET note = NULL, id = -id
+            note    | repeat('x', 17000000) | UPDATE t SET note = 'short'
+            """)
+    void stallsAtInvalidRowUntilItIsCorrected(String column, String value, String correctionSql) throws SQLException {
+        createSite(WIN1252, SOURCE, SCHEMA);
+        String cause = "column \"%s\" of table \"t\"".formatted(column);
+        long incarnation = site.startAndAwait();
+        site.execute("UPDATE t SET %s = %s".formatted(column, value));
+        site.execute("INSERT INTO t (id) VALUES (1)");
+        site.awaitUnavailableReason(cause);
+        assertThat(site.source.findUnavailableReason().orElseThrow().replace(":" + server.getPort(), ""))
+                .doesNotContain("4711", "secret");
+        site.close();
+        site.start();
+        site.awaitUnavailableReason(cause);
+
+        site.execute(correctionSql);
+        site.assertEqualToSource(ROWS, "t");
+        assertThat(site.getIncarnation()).isEqualTo(incarnation);
+        assertThat(site.source.findUnavailableReason()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"chr(129)", "repeat('x', 17000000)"})
+    void failedCopyLeavesNoSlot(String value) throws SQLException {
+        createSite(WIN1252, SOURCE + "; UPDATE t SET note = " + value, SCHEMA);
+        site.start();
+        site.awaitUnavailableReason("The last copy failed");
+        waitUntilSlotIsDropped();
+        site.execute("UPDATE t SET note = 'corrected'");
+        site.assertEqualToSource(ROWS, "t");
+    }
+
+    @Test
+    void ignoresAnyValueOfAnUndeclaredColumn() throws SQLException {
+        createSite(WIN1252, SOURCE, SCHEMA);
+        long incarnation = site.startAndAwait();
+        site.execute("UPDATE t SET code = 'b', extra = repeat(chr(129), 20000000)");
+        site.assertEqualToSource(ROWS, "t");
+        assertThat(site.getIncarnation()).isEqualTo(incarnation);
+    }
+
+    @Test
+    void copiesAgainAfterChangeThatTheServerCannotConvert() throws SQLException {
+        createSite("ENCODING 'LATIN3' TEMPLATE template0", SOURCE, SCHEMA);
+        site.startAndAwait();
+        site.execute("UPDATE t SET code = 'b', extra = chr(165)");
+        site.assertEqualToSource(ROWS, "t");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            UPDATE t SET code = 'long'         | UPDATE t SET code = 'b'
+            ALTER TABLE t RENAME TO u          | ALTER TABLE u RENAME TO t
+            """)
+    void stalledSiteGivesUpItsSlotAtTheWalLimit(String stallSql, String correctionSql) throws SQLException {
+        createSite("", SOURCE, SCHEMA);
+        site.urlOptions = "max_wal_mib=1";
+        site.startAndAwait();
+        assertThat(site.source.getWarnings()).singleElement().asString().contains("max_slot_wal_keep_size");
+        site.execute(stallSql + "; CREATE TABLE filler AS SELECT generate_series(1, 50000)");
+        assertThatThrownBy(site.source::awaitCommitVersion).hasMessageContaining("not up to date");
+        waitUntilSlotIsDropped();
+
+        site.execute(correctionSql);
+        site.assertEqualToSource(ROWS, "t");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"*", "lagging_standby"})
+    void neitherConfirmsNorShowsCommitThatWaitsForStandby(String standbyNames) throws Exception {
+        createSite("", SOURCE, SCHEMA);
+        site.startAndAwait();
+        String waitingSql = "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
+        try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
+            Future<?> writer;
+            setStandbyNames(standbyNames);
+            try {
+                site.awaitVersion();
+                writer = executor.submit(() -> {
+                    site.execute("INSERT INTO t (id) VALUES (1)");
+                    return null;
+                });
+                site.waitUntilSourceHasRow(waitingSql);
+                assertThat(site.querySite(ROWS, "t", site.awaitVersion())).hasSize(1);
+                if (standbyNames.equals("*")) {
+                    // Another site would have confirmed a position after 5 s.
+                    Thread.sleep(5500);
+                    site.awaitVersion();
+                    site.awaitVersion();
+                    assertThat(site.querySource(
+                                    "SELECT sync_state, num_nonnulls(write_lsn, flush_lsn) FROM pg_stat_replication"))
+                            .containsExactly(List.of("async", "0"));
+                }
+                site.execute("SET synchronous_commit = local; INSERT INTO t (id) VALUES (2)");
+                site.awaitUnavailableReason(CommitGate.STANDBY_WAIT_REASON);
+                assertThat(site.querySource(waitingSql)).hasSize(1);
+            } finally {
+                setStandbyNames("");
+            }
+            writer.get();
+        }
+        assertThat(site.querySite(ROWS, "t", site.awaitVersion())).hasSize(3);
+    }
+
+    /** Commits wait only once the checkpointer has read the setting. */
+    private void setStandbyNames(String names) throws SQLException {
+        site.execute("ALTER SYSTEM SET synchronous_standby_names = '%s'".formatted(names));
+        site.execute("SELECT pg_reload_conf()");
+        site.waitUntilSourceHasRow(
+                "SELECT 1 WHERE current_setting('synchronous_standby_names') = '%s'".formatted(names));
+        site.execute("CHECKPOINT");
+    }
+
+    private void waitUntilSlotIsDropped() {
+        site.waitUntilSourceHasRow(
+                "SELECT 1 WHERE NOT EXISTS (SELECT FROM pg_replication_slots WHERE database = current_database())");
+    }
+}

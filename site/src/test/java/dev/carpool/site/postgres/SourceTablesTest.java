@@ -1,0 +1,136 @@
+package dev.carpool.site.postgres;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which relations a site reads, and which it refuses. */
+class SourceTablesTest extends TestingSourceBase {
+    private static final String IDS = "SELECT id FROM %s ORDER BY id";
+
+    @Test
+    void readsQualifiedTablesAndSuppliesTheSiteColumn() throws SQLException {
+        createSite(
+                "CREATE SCHEMA pos; CREATE TABLE pos.sales (id int PRIMARY KEY); CREATE TABLE pos.stock (id int PRIMARY KEY)");
+        site.execute("""
+                CREATE TABLE public.sales AS SELECT 99 AS id; INSERT INTO pos.sales VALUES (1), (2);
+                ALTER TABLE pos.stock SET SCHEMA public""");
+        site.startAndAwait();
+        site.execute("UPDATE pos.sales SET id = 3 WHERE id = 1");
+
+        assertThat(site.querySite("SELECT site_id, id FROM %s ORDER BY id", "sales", site.awaitVersion()))
+                .containsExactly(List.of("7", "2"), List.of("7", "3"));
+        assertThat(site.source.getAbsentTables()).containsExactly("stock");
+    }
+
+    @Test
+    void refusesTableInSchemaWithoutUsage() throws SQLException {
+        createSite("CREATE TABLE sales (id int PRIMARY KEY); CREATE TABLE stock (id int PRIMARY KEY)");
+        site.execute("""
+                INSERT INTO stock VALUES (1); CREATE ROLE reader LOGIN REPLICATION; GRANT SELECT ON sales, stock TO reader;
+                CREATE PUBLICATION %s FOR TABLE sales, stock; CREATE SCHEMA inv; ALTER TABLE stock SET SCHEMA inv""".formatted(site.name));
+        site.urlOptions = "currentSchema=public,inv";
+        assertThatThrownBy(() -> site.start("reader")).hasMessageContaining("GRANT USAGE ON SCHEMA inv");
+
+        site.execute("GRANT USAGE ON SCHEMA inv TO reader");
+        site.start("reader");
+        assertThat(site.querySite(IDS, "stock", site.awaitVersion())).containsExactly(List.of("1"));
+    }
+
+    @Test
+    void leavesForeignPublicationUntouched() throws SQLException {
+        createSite("CREATE TABLE sales (id int PRIMARY KEY)");
+        site.execute("CREATE TABLE other (); CREATE PUBLICATION %s FOR TABLE sales WHERE (id > 1), other"
+                .formatted(site.name));
+        List<List<String>> before = site.querySource("TABLE pg_publication_rel");
+
+        assertThatThrownBy(site::start)
+                .hasMessageContaining("does not publish all rows, columns and operations of sales");
+        assertThat(site.querySource("TABLE pg_publication_rel")).isEqualTo(before);
+    }
+
+    @Test
+    void followsRandomChangesOfTableWithoutKey() throws SQLException {
+        createSite("""
+                CREATE TABLE log (kind int NOT NULL, ratio float8, price numeric, note text) PARTITION BY LIST (kind);
+                CREATE TABLE log_0 PARTITION OF log FOR VALUES IN (0, 1, 2)""");
+        assertThatThrownBy(site::start).hasMessageContaining("ALTER TABLE log_0 REPLICA IDENTITY FULL");
+        String insertSql = """
+                INSERT INTO log SELECT n %% 3, (ARRAY['0', '-0', 'NaN', NULL])[n %% 4 + 1]::float8, (ARRAY[1.0, 1.00])[n %% 5 + 1],
+                    (ARRAY[E'\\\\N\\t\\n\\r\\b\\f\\013é', '', %s])[n %% 7 + 1] FROM generate_series(1, 100) n, generate_series(1, 2) copies""".formatted(TOASTED_TEXT);
+        site.execute("ALTER TABLE log_0 REPLICA IDENTITY FULL; " + insertSql);
+        long incarnation = site.startAndAwait();
+        String rowsSql = "SELECT kind, replace(lower(CAST(ratio AS text)), '.0', ''), price, md5(note) FROM %s";
+        Random random = new Random(1);
+        Map<Long, List<List<String>>> snapshots = new HashMap<>();
+        for (int round = 0; round < 6; round++) {
+            for (int index = 0; index < 5; index++) {
+                String filter = " WHERE ctid IN (SELECT ctid FROM log ORDER BY ctid DESC OFFSET %d LIMIT %d)"
+                        .formatted(random.nextInt(150), random.nextInt(60));
+                site.execute(List.of(insertSql, "DELETE FROM log" + filter, "UPDATE log SET kind = 2 - kind" + filter)
+                        .get(random.nextInt(3)));
+            }
+            snapshots.put(site.awaitVersion(), site.querySource(rowsSql.formatted("log")));
+        }
+        site.execute("CREATE TABLE log_3 PARTITION OF log FOR VALUES IN (3); INSERT INTO log VALUES (3), (3)");
+        snapshots.put(site.awaitVersion(), site.querySource(rowsSql.formatted("log")));
+
+        snapshots.forEach((version, rows) ->
+                assertThat(site.querySite(rowsSql, "log", version)).containsExactlyInAnyOrderElementsOf(rows));
+        assertThat(site.getIncarnation()).isEqualTo(incarnation);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            id text PRIMARY KEY    | id int PRIMARY KEY        | ('8'), ('008')
+            id text PRIMARY KEY    | id char(3) PRIMARY KEY    | ('a'), ('a ')
+            id text                | id varchar(1)             | ('a ')
+            id float8              | id real                   | (1234567.89)
+            """)
+    void refusesInexactConversion(String sourceColumn, String declaredColumn, String rows) throws SQLException {
+        createSite(
+                "",
+                "CREATE TABLE t (%s); ALTER TABLE t REPLICA IDENTITY FULL".formatted(sourceColumn),
+                "CREATE TABLE t (%s)".formatted(declaredColumn));
+        site.execute("INSERT INTO t VALUES " + rows);
+        site.start();
+        site.awaitUnavailableReason("The last copy failed: column \"id\" of table \"t\"");
+        site.execute("DELETE FROM t");
+        site.awaitVersion();
+        site.execute("INSERT INTO t VALUES " + rows);
+        site.awaitUnavailableReason("column \"id\" of table \"t\"");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void migratesPositionOfFormatOne(boolean hasChangedColumn) throws Exception {
+        createSite("CREATE TABLE t (id int PRIMARY KEY, amount int)");
+        long incarnation = site.startAndAwait();
+        List<UUID> digests = site.querySource("""
+                SELECT format('[%s/id:1:23,amount:2:23/%s/%s/%s]', c.oid, p.xmin, p.oid, r.oid), format('[%1$s,%1$s]', a.xmin), format('[%s]', relfilenode)
+                FROM pg_class c, pg_publication p, pg_publication_rel r, pg_attribute a WHERE relname = 't' AND attrelid = c.oid AND attnum = 1""").getFirst().stream()
+                .map(text -> UUID.nameUUIDFromBytes(text.getBytes(UTF_8)))
+                .toList();
+        site.close();
+        site.replacePosition(position -> """
+                {"lsn":%s,"commit_micros":%s,"fingerprint":{"table_names":["t"],"structure":"%s","column_versions":"%s","files":"%s"}}""".formatted(
+                position.get("lsn"), position.get("commit_micros"), digests.get(0), digests.get(1), digests.get(2)));
+        site.execute("INSERT INTO t VALUES (1, 1)"
+                + (hasChangedColumn ? "; ALTER TABLE t ALTER amount TYPE int USING 2" : ""));
+        site.start();
+
+        site.assertEqualToSource("SELECT id, amount FROM %s", "t");
+        assertThat(site.getIncarnation() > incarnation).isEqualTo(hasChangedColumn);
+    }
+}
