@@ -13,7 +13,6 @@ import dev.carpool.bench.peer.StarQuery;
 import dev.carpool.bench.replay.ClusterEndpoints;
 import dev.carpool.bench.replay.ReplayOptions;
 import dev.carpool.bench.workload.TraceQuery;
-import dev.carpool.bench.workload.WorkloadGenerator;
 import dev.carpool.bench.workload.WorkloadSpec;
 import dev.carpool.cli.cluster.LocalCluster;
 import dev.carpool.cli.cluster.LocalClusterOptions;
@@ -98,7 +97,7 @@ final class BenchCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         Chain chain = new Chain(ChainSpec.read(dataDirectory));
         WorkloadSpec workloadSpec = workload.toSpec();
-        List<TraceQuery> trace = WorkloadGenerator.generate(chain, workloadSpec);
+        List<TraceQuery> trace = workload.generateTrace(dataDirectory);
         if (isPeerQueriesOnly || baselines.stream().anyMatch(Baseline::isPeer)) {
             trace = trace.stream()
                     .filter(query -> StarQuery.parse(query.sql()).isPresent())

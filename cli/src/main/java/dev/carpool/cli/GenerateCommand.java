@@ -3,6 +3,7 @@ package dev.carpool.cli;
 import dev.carpool.bench.Arguments;
 import dev.carpool.bench.data.ChainSpec;
 import dev.carpool.bench.data.DataGenerator;
+import dev.carpool.bench.data.HotelGenerator;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.LocalDate;
@@ -22,6 +23,12 @@ import picocli.CommandLine.Option;
 final class GenerateCommand implements Callable<Integer> {
     @Option(names = "--directory", required = true, paramLabel = "DIR")
     private Path directory = Path.of("");
+
+    @Option(
+            names = "--hotels",
+            description =
+                    "Writes a hotel group's star schema instead: --stores hotels, --products items and --lines-per-day charges.")
+    private boolean isHotelGroup;
 
     @Option(names = "--stores", paramLabel = "N")
     private int storeCount = 6;
@@ -77,7 +84,9 @@ final class GenerateCommand implements Callable<Integer> {
                 seed,
                 Objects.requireNonNullElse(largestStoreSize, Math.min(5, Math.sqrt(storeCount))),
                 shipmentDayCount);
-        long rowCount = new DataGenerator(spec, directory).generateSites(siteIds, System.err::println);
+        long rowCount = isHotelGroup
+                ? new HotelGenerator(spec, directory).generateSites(siteIds)
+                : new DataGenerator(spec, directory).generateSites(siteIds, System.err::println);
         System.out.printf("Wrote %,d rows to %s%n", rowCount, directory);
         return 0;
     }

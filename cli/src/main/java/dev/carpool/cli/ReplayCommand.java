@@ -4,15 +4,16 @@ import dev.carpool.bench.check.CheckResult;
 import dev.carpool.bench.check.HistoryChecker;
 import dev.carpool.bench.data.Chain;
 import dev.carpool.bench.data.ChainSpec;
+import dev.carpool.bench.data.DataGenerator;
 import dev.carpool.bench.data.SourceRows;
 import dev.carpool.bench.replay.ReplayOptions;
 import dev.carpool.bench.replay.ReplayReport;
 import dev.carpool.bench.replay.Replayer;
 import dev.carpool.bench.workload.TraceQuery;
-import dev.carpool.bench.workload.WorkloadGenerator;
 import dev.carpool.bench.workload.WorkloadSpec;
 import dev.carpool.cli.cluster.JsonFiles;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -38,7 +39,8 @@ final class ReplayCommand implements Callable<Integer> {
             names = "--data",
             required = true,
             paramLabel = "DATA_DIR",
-            description = "The generated chain that the cluster imported. It needs only its chain.json.")
+            description =
+                    "The data that the cluster imported. A generated chain needs only its chain.json. Other data needs schema.sql and the Parquet files, and gets no commits.")
     private Path dataDirectory = Path.of("");
 
     @Option(
@@ -94,7 +96,9 @@ final class ReplayCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException, SQLException {
-        Chain chain = new Chain(ChainSpec.read(dataDirectory));
+        boolean isOtherSchema = Files.exists(dataDirectory.resolve(DataGenerator.SCHEMA_FILE_NAME))
+                && !Files.exists(dataDirectory.resolve(ChainSpec.FILE_NAME));
+        Chain chain = isOtherSchema ? null : new Chain(ChainSpec.read(dataDirectory));
         WorkloadSpec spec = workload.toSpec();
         ReplayOptions options = new ReplayOptions(
                 speed,
@@ -105,8 +109,10 @@ final class ReplayCommand implements Callable<Integer> {
                 spec.seed());
         HistoryChecker.Options checkerOptions = check.toCheckerOptions(true);
         List<TraceQuery> trace =
-                traceFile == null ? WorkloadGenerator.generate(chain, spec) : TraceQuery.FILE_FORMAT.read(traceFile);
-        SourceRows sourceRows = SourceRows.countRows(chain.getSpec(), dataDirectory);
+                traceFile == null ? workload.generateTrace(dataDirectory) : TraceQuery.FILE_FORMAT.read(traceFile);
+        SourceRows sourceRows = chain == null
+                ? SourceRows.countFileRows(dataDirectory)
+                : SourceRows.countRows(chain.getSpec(), dataDirectory);
         Path history = Objects.requireNonNullElse(historyFile, clusterFile.resolveSibling("history.jsonl"));
         ReplayReport report = new Replayer(ClusterFiles.readEndpoints(clusterFile), chain, options, System.err::println)
                 .replayTrace(trace, history)

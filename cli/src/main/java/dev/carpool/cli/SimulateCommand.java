@@ -1,11 +1,8 @@
 package dev.carpool.cli;
 
-import dev.carpool.bench.data.Chain;
-import dev.carpool.bench.data.ChainSpec;
 import dev.carpool.bench.planning.PlanningSimulation;
 import dev.carpool.bench.planning.SimulatedChain;
 import dev.carpool.bench.workload.TraceQuery;
-import dev.carpool.bench.workload.WorkloadGenerator;
 import dev.carpool.core.config.Settings;
 import dev.carpool.planner.share.Mechanism;
 import java.io.IOException;
@@ -56,8 +53,7 @@ final class SimulateCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        List<TraceQuery> trace =
-                WorkloadGenerator.generate(new Chain(ChainSpec.read(dataDirectory)), workload.toSpec());
+        List<TraceQuery> trace = workload.generateTrace(dataDirectory);
         try (SimulatedChain chain = new SimulatedChain(dataDirectory, siteCount, linkMbit)) {
             Set<Mechanism> mechanisms = EnumSet.allOf(Mechanism.class);
             omittedMechanisms.forEach(mechanisms::remove);

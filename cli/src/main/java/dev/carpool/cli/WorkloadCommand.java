@@ -1,10 +1,7 @@
 package dev.carpool.cli;
 
-import dev.carpool.bench.data.Chain;
-import dev.carpool.bench.data.ChainSpec;
 import dev.carpool.bench.peer.StarQuery;
 import dev.carpool.bench.workload.TraceQuery;
-import dev.carpool.bench.workload.WorkloadGenerator;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -19,7 +16,11 @@ import picocli.CommandLine.Option;
         description = "Writes a seeded query trace for a generated chain, as JSON lines.",
         showDefaultValues = true)
 final class WorkloadCommand implements Callable<Integer> {
-    @Option(names = "--data", required = true, paramLabel = "DATA_DIR", description = "Only its chain.json is read.")
+    @Option(
+            names = "--data",
+            required = true,
+            paramLabel = "DATA_DIR",
+            description = "Only its chain.json or hotels.json is read.")
     private Path dataDirectory = Path.of("");
 
     @Option(names = "--output", required = true, paramLabel = "FILE")
@@ -33,11 +34,10 @@ final class WorkloadCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        List<TraceQuery> queries =
-                WorkloadGenerator.generate(new Chain(ChainSpec.read(dataDirectory)), workload.toSpec()).stream()
-                        .filter(query -> !isPeerQueriesOnly
-                                || StarQuery.parse(query.sql()).isPresent())
-                        .toList();
+        List<TraceQuery> queries = workload.generateTrace(dataDirectory).stream()
+                .filter(query ->
+                        !isPeerQueriesOnly || StarQuery.parse(query.sql()).isPresent())
+                .toList();
         TraceQuery.FILE_FORMAT.write(outputFile, queries);
         System.out.printf(
                 "Wrote %,d queries (%,d distinct) to %s%n",

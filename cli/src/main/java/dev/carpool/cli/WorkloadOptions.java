@@ -1,7 +1,13 @@
 package dev.carpool.cli;
 
 import dev.carpool.bench.workload.QueryTemplate;
+import dev.carpool.bench.workload.TracePhase;
+import dev.carpool.bench.workload.TraceQuery;
+import dev.carpool.bench.workload.WorkloadGenerator;
 import dev.carpool.bench.workload.WorkloadSpec;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
 import picocli.CommandLine.Option;
 
 /** The options that select a generated workload. */
@@ -23,6 +29,15 @@ final class WorkloadOptions {
 
     @Option(names = "--seed", paramLabel = "N")
     private long seed = 1;
+
+    @Option(names = "--without-bursts", description = "Keeps only the queries between bursts.")
+    private boolean isWithoutBursts;
+
+    List<TraceQuery> generateTrace(Path dataDirectory) throws IOException {
+        return WorkloadGenerator.generate(dataDirectory, toSpec()).stream()
+                .filter(query -> !isWithoutBursts || query.phase() == TracePhase.BETWEEN_BURSTS)
+                .toList();
+    }
 
     WorkloadSpec toSpec() {
         return new WorkloadSpec(kind, templates, durationSeconds, queriesPerHour, burstSize, seed);

@@ -1,7 +1,6 @@
 package dev.carpool.bench.check;
 
 import dev.carpool.bench.Arguments;
-import dev.carpool.bench.data.ChainSpec;
 import dev.carpool.bench.history.HistoryEvent;
 import dev.carpool.bench.history.HistoryEvent.Acknowledgement;
 import dev.carpool.bench.history.HistoryEvent.Answer;
@@ -21,6 +20,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a recorded history against Carpool's promises. It needs no running cluster. */
@@ -76,7 +76,7 @@ public final class HistoryChecker {
     private final Map<String, Write> writes = new HashMap<>();
     private final List<Commit> commits = new ArrayList<>();
     private final List<Violation> violations = new ArrayList<>();
-    private @Nullable ChainSpec chain;
+    private @Nullable RunStart lastRun;
 
     private HistoryChecker(Options options) {
         this.options = options;
@@ -87,8 +87,8 @@ public final class HistoryChecker {
             throws IOException, InterruptedException {
         HistoryChecker checker = new HistoryChecker(options);
         HistoryEvent.FILE_FORMAT.read(historyFile, checker::addEvent);
-        ChainSpec chain = checker.chain;
-        if (chain == null) {
+        RunStart lastRun = checker.lastRun;
+        if (lastRun == null) {
             throw Arguments.createError(historyFile + " has no RunStart event");
         }
         CommitHistory commitHistory = new CommitHistory(checker.writes, checker.commits);
@@ -97,7 +97,7 @@ public final class HistoryChecker {
                 .filter(query -> query.answer != null)
                 .map(query -> query.submission)
                 .toList();
-        OracleCheck oracleCheck = new OracleCheck(historyFile, chain, commitHistory, options);
+        OracleCheck oracleCheck = new OracleCheck(historyFile, lastRun.chain(), commitHistory, options);
         try {
             checker.violations.addAll(oracleCheck.findWrongAnswers(answeredQueries, dataDirectory));
         } catch (SQLException e) {
@@ -126,10 +126,11 @@ public final class HistoryChecker {
     }
 
     private void startRun(RunStart start) {
-        if (chain != null && !chain.equals(start.chain())) {
-            throw Arguments.createError("The history mixes runs on %s and %s".formatted(chain, start.chain()));
+        if (lastRun != null && !Objects.equals(lastRun.chain(), start.chain())) {
+            throw Arguments.createError(
+                    "The history mixes runs on %s and %s".formatted(lastRun.chain(), start.chain()));
         }
-        chain = start.chain();
+        lastRun = start;
         if (options.isLastRunOnly()) {
             queries.clear();
             violations.clear();

@@ -21,18 +21,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /** Samples a history's answers, generates the rows that they need, and compares them with the oracle. */
 final class OracleCheck {
     private final Path historyFile;
     private final Path scratchDirectory;
-    private final ChainSpec chain;
+    private final @Nullable ChainSpec chain;
     private final CommitHistory commits;
     private final HistoryChecker.Options options;
     private final AnswerSample sample = new AnswerSample();
     private final List<String> sampleDescription = new ArrayList<>();
 
-    OracleCheck(Path historyFile, ChainSpec chain, CommitHistory commits, HistoryChecker.Options options) {
+    OracleCheck(Path historyFile, @Nullable ChainSpec chain, CommitHistory commits, HistoryChecker.Options options) {
         this.historyFile = historyFile;
         this.scratchDirectory = historyFile.toAbsolutePath().resolveSibling(".");
         this.chain = chain;
@@ -50,21 +51,17 @@ final class OracleCheck {
         List<Submission> shuffled = new ArrayList<>(answeredQueries);
         Collections.shuffle(shuffled, random);
         List<Submission> candidates = shuffled.subList(0, (int) Math.ceil(options.sampleFraction() * shuffled.size()));
+        if (chain == null) {
+            return compareAnswers(addMissingShapes(shuffled, candidates.size()), dataDirectory);
+        }
         DataGenerator generator = new DataGenerator(chain, dataDirectory);
         if (generator.getExtents().estimateRowCount() <= options.maxRowCount()) {
             generator.generateMissingSites();
-            Set<String> shapes = new HashSet<>();
-            List<Submission> selected = new ArrayList<>();
-            for (Submission query : shuffled) {
-                if (shapes.add(query.query().getShape()) || selected.size() < candidates.size()) {
-                    selected.add(query);
-                }
-            }
-            return compareAnswers(selected, dataDirectory);
+            return compareAnswers(addMissingShapes(shuffled, candidates.size()), dataDirectory);
         }
         Path subsetDirectory = Files.createTempDirectory(scratchDirectory, "subset");
         try {
-            return compareAnswers(generateSubset(shuffled, candidates, subsetDirectory), subsetDirectory);
+            return compareAnswers(generateSubset(chain, shuffled, candidates, subsetDirectory), subsetDirectory);
         } finally {
             Directories.deleteRecursively(subsetDirectory);
         }
@@ -79,8 +76,21 @@ final class OracleCheck {
         return sampleDescription;
     }
 
+    /** Returns the first sampleSize queries, and the first query of each template and class that they lack. */
+    private static List<Submission> addMissingShapes(List<Submission> shuffled, int sampleSize) {
+        Set<String> shapes = new HashSet<>();
+        List<Submission> selected = new ArrayList<>();
+        for (Submission query : shuffled) {
+            if (shapes.add(query.query().getShape()) || selected.size() < sampleSize) {
+                selected.add(query);
+            }
+        }
+        return selected;
+    }
+
     /** Returns the queries whose rows it generated. */
-    private List<Submission> generateSubset(List<Submission> shuffled, List<Submission> candidates, Path directory)
+    private List<Submission> generateSubset(
+            ChainSpec chain, List<Submission> shuffled, List<Submission> candidates, Path directory)
             throws IOException, InterruptedException, SQLException {
         DataGenerator generator = new DataGenerator(chain, directory);
         generator.generateSites(Set.of(0), _ -> {});
@@ -115,7 +125,10 @@ final class OracleCheck {
                 }
             }
         });
-        try (Oracle oracle = new Oracle(BodegaSchema.SQL, dataDirectory, scratchDirectory)) {
+        String schemaSql = chain == null
+                ? Files.readString(dataDirectory.resolve(DataGenerator.SCHEMA_FILE_NAME))
+                : BodegaSchema.SQL;
+        try (Oracle oracle = new Oracle(schemaSql, dataDirectory, scratchDirectory)) {
             return sample.compareAnswers(oracle, commits);
         }
     }

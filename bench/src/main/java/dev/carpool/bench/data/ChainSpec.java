@@ -27,7 +27,7 @@ public record ChainSpec(
         double largestStoreSize,
         int shipmentDayCount) {
     public static final String DEFAULT_END_DATE = "2026-12-30";
-    private static final String FILE_NAME = "chain.json";
+    public static final String FILE_NAME = "chain.json";
     /** Changes whenever the same parameters generate different rows. */
     private static final int FORMAT_VERSION = 2;
     /** Version 1 has neither largestStoreSize nor shipmentDayCount, so both are read as 0. */
@@ -72,7 +72,10 @@ public record ChainSpec(
 
     /** Reads the parameters that {@code carpool generate} stored in dataDirectory. */
     public static ChainSpec read(Path dataDirectory) throws IOException {
-        Path file = dataDirectory.resolve(FILE_NAME);
+        return readFile(dataDirectory.resolve(FILE_NAME));
+    }
+
+    public static ChainSpec readFile(Path file) throws IOException {
         if (!Files.isRegularFile(file)) {
             throw Arguments.createError(file + " does not exist; create the data directory with carpool generate");
         }
@@ -90,17 +93,23 @@ public record ChainSpec(
 
     /** Stores the parameters, unless dataDirectory already holds parts of a different chain. */
     void write(Path dataDirectory) throws IOException {
-        Path file = dataDirectory.resolve(FILE_NAME);
+        if (Files.exists(dataDirectory.resolve(HotelGenerator.SPEC_FILE_NAME))) {
+            throw Arguments.createError(dataDirectory + " holds a hotel group; choose another directory");
+        }
+        writeFile(dataDirectory.resolve(FILE_NAME));
+    }
+
+    void writeFile(Path file) throws IOException {
         if (Files.exists(file)) {
-            if (read(dataDirectory).equals(this)) {
+            if (readFile(file).equals(this)) {
                 return;
             }
             throw Arguments.createError(
-                    "%s holds data for %s; choose another directory".formatted(dataDirectory, read(dataDirectory)));
+                    "%s holds data for %s; choose another directory".formatted(file.getParent(), readFile(file)));
         }
         // Several processes may generate their sites into one directory.
-        Path temporaryFile =
-                dataDirectory.resolve(FILE_NAME + "." + ProcessHandle.current().pid());
+        Path temporaryFile = file.resolveSibling(
+                file.getFileName() + "." + ProcessHandle.current().pid());
         Json.MAPPER
                 .writerWithDefaultPrettyPrinter()
                 .writeValue(temporaryFile.toFile(), new StoredSpec(FORMAT_VERSION, this));

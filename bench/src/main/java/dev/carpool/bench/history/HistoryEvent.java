@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 public sealed interface HistoryEvent {
     JsonLinesFormat<HistoryEvent> FILE_FORMAT = new JsonLinesFormat<>("carpool-history", 1, HistoryEvent.class);
 
-    /** Starts the events of one replay. A history holds every replay against one cluster. */
-    record RunStart(ChainSpec chain, long startedAtMs, double speed) implements HistoryEvent {}
+    /** Starts the events of one replay. A history holds every replay against one cluster. The chain is null for any other data. */
+    record RunStart(@Nullable ChainSpec chain, long startedAtMs, double speed) implements HistoryEvent {}
 
     /** A query that is about to be sent for the first time. The other events name it by its idempotency key. */
     record Submission(String key, TraceQuery query, long minVersion, long scheduledAtMs) implements HistoryEvent {}

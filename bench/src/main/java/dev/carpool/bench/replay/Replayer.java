@@ -14,7 +14,6 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.concurrent.ExecutorService;
@@ -37,21 +36,25 @@ public final class Replayer {
     private static final int MIN_REAL_SAMPLE_INTERVAL_MS = 1000;
 
     private final ClusterEndpoints cluster;
-    private final Chain chain;
+    private final @Nullable Chain chain;
     private final ReplayOptions options;
     private final Consumer<String> progress;
 
-    public Replayer(ClusterEndpoints cluster, Chain chain, ReplayOptions options, Consumer<String> progress) {
-        Set<Integer> chainSiteIds = IntStream.rangeClosed(0, chain.getSpec().getLastSiteId())
-                .boxed()
-                .collect(Collectors.toSet());
-        if (cluster.coordinators().isEmpty() || !cluster.sites().keySet().equals(chainSiteIds)) {
-            throw Arguments.createError(
-                    "The cluster has %d coordinators and the sites %s, but the chain needs a coordinator and the sites 0 to %d"
-                            .formatted(
-                                    cluster.coordinators().size(),
-                                    new TreeSet<>(cluster.sites().keySet()),
-                                    chain.getSpec().getLastSiteId()));
+    /** Without a chain, the cluster may hold any data, and nothing is committed. */
+    public Replayer(ClusterEndpoints cluster, @Nullable Chain chain, ReplayOptions options, Consumer<String> progress) {
+        if (cluster.coordinators().isEmpty()) {
+            throw Arguments.createError("The cluster has no coordinator");
+        }
+        if (chain != null
+                && !cluster.sites()
+                        .keySet()
+                        .equals(IntStream.rangeClosed(0, chain.getSpec().getLastSiteId())
+                                .boxed()
+                                .collect(Collectors.toSet()))) {
+            throw Arguments.createError("The cluster has the sites %s, but the chain needs the sites 0 to %d"
+                    .formatted(
+                            new TreeSet<>(cluster.sites().keySet()),
+                            chain.getSpec().getLastSiteId()));
         }
         this.cluster = cluster;
         this.chain = chain;
@@ -83,11 +86,12 @@ public final class Replayer {
             // Ids and keys follow the wall clock, so that they differ from those of earlier runs.
             long runId = System.currentTimeMillis();
             List<WriteSource> sources =
-                    options.writeMultiplier() == 0 ? List.of() : WriteSource.createAll(chain, runId);
+                    chain == null || options.writeMultiplier() == 0 ? List.of() : WriteSource.createAll(chain, runId);
             TraceClock clock = new TraceClock(options.speed());
             try (HistoryWriter history = new HistoryWriter(historyFile, statistics::addEvent);
                     LiveWriter writer = new LiveWriter(client, cluster.sites(), history, clock, Long.toString(runId))) {
-                history.append(new HistoryEvent.RunStart(chain.getSpec(), clock.toUnixTimeMs(0), options.speed()));
+                history.append(new HistoryEvent.RunStart(
+                        chain == null ? null : chain.getSpec(), clock.toUnixTimeMs(0), options.speed()));
                 writer.startSources(sources, options.writeMultiplier(), options.seed());
                 Thread monitor = Thread.ofVirtual().start(() -> monitorRun(clock, ledgers, statistics, trace.size()));
                 try {

@@ -31,7 +31,7 @@ final class ChainParameters extends QueryParameters {
     private final Promotions.@Nullable Promotion promotion;
 
     ChainParameters(Chain chain, Period period, SplittableRandom random) {
-        super(period, random);
+        super(chain.getSpec(), period, random);
         this.chain = chain;
         store = Randomness.choose(random, chain.getStores());
         // People ask about a product, and so about its category and supplier, in proportion to its sales.
@@ -60,11 +60,6 @@ final class ChainParameters extends QueryParameters {
                                 random.nextInt(2, 30),
                                 random.nextInt(100)));
         return parameters;
-    }
-
-    @Override
-    Period getHistory() {
-        return new Period(chain.getSpec().getFirstDate(), chain.getSpec().getLiveDate());
     }
 
     @Override

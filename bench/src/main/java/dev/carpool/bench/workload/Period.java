@@ -1,5 +1,6 @@
 package dev.carpool.bench.workload;
 
+import dev.carpool.bench.data.ChainSpec;
 import dev.carpool.bench.data.Randomness;
 import dev.carpool.bench.data.WeightedSampler;
 import java.time.DayOfWeek;
@@ -53,6 +54,11 @@ record Period(LocalDate first, LocalDate last) {
             case 4 -> new Period(today.withDayOfYear(1), today);
             default -> endOn(sunday, 52 * 7);
         };
+    }
+
+    /** Returns the dates on which the data has rows, the live date included. */
+    static Period getHistory(ChainSpec spec) {
+        return new Period(spec.getFirstDate(), spec.getLiveDate());
     }
 
     static Period endOn(LocalDate last, int dayCount) {

@@ -1,5 +1,6 @@
 package dev.carpool.bench.workload;
 
+import dev.carpool.bench.data.ChainSpec;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -8,9 +9,11 @@ import java.util.SplittableRandom;
 abstract class QueryParameters {
     final SplittableRandom random;
     private final Map<String, String> values = new HashMap<>();
+    private final Period history;
     private Period period;
 
-    QueryParameters(Period period, SplittableRandom random) {
+    QueryParameters(ChainSpec spec, Period period, SplittableRandom random) {
+        history = Period.getHistory(spec);
         this.period = period;
         this.random = random;
     }
@@ -18,8 +21,9 @@ abstract class QueryParameters {
     /** Returns the SQL text of a placeholder. The name of a placeholder that depends on the period contains "period". */
     abstract String drawValue(String placeholder);
 
-    /** Returns the dates on which the data has rows. */
-    abstract Period getHistory();
+    final Period getHistory() {
+        return history;
+    }
 
     final String getValue(String placeholder) {
         String value = values.get(placeholder);

@@ -1,9 +1,15 @@
 package dev.carpool.bench.workload;
 
+import dev.carpool.bench.Arguments;
 import dev.carpool.bench.data.BodegaSchema;
 import dev.carpool.bench.data.Chain;
+import dev.carpool.bench.data.ChainSpec;
+import dev.carpool.bench.data.HotelGenerator;
 import dev.carpool.bench.data.Randomness;
 import dev.carpool.bench.data.WeightedSampler;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -76,13 +82,31 @@ public final class WorkloadGenerator {
         random = new Randomness(spec.seed()).derive(spec.kind().name()).createRandom(0, 0);
     }
 
+    /** Generates the trace for the schema that {@code carpool generate} wrote to dataDirectory. */
+    public static List<TraceQuery> generate(Path dataDirectory, WorkloadSpec spec) throws IOException {
+        Path hotelFile = dataDirectory.resolve(HotelGenerator.SPEC_FILE_NAME);
+        if (!Files.exists(hotelFile)) {
+            return generate(new Chain(ChainSpec.read(dataDirectory)), spec);
+        }
+        if (spec.kind() == WorkloadSpec.Kind.LOW_OVERLAP || spec.templates() != QueryTemplate.Group.STANDARD) {
+            throw Arguments.createError("The hotel schema has no --workload=%s with --templates=%s"
+                    .formatted(spec.kind(), spec.templates()));
+        }
+        ChainSpec hotels = ChainSpec.readFile(hotelFile);
+        return new WorkloadGenerator(
+                        spec,
+                        HotelGenerator.SCHEMA_NAME,
+                        Period.getHistory(hotels),
+                        (period, random) -> new HotelParameters(hotels, period, random))
+                .generateQueries();
+    }
+
     /** Returns the queries in the order of their times. */
     public static List<TraceQuery> generate(Chain chain, WorkloadSpec spec) {
         return new WorkloadGenerator(
                         spec,
                         BodegaSchema.NAME,
-                        new Period(
-                                chain.getSpec().getFirstDate(), chain.getSpec().getLiveDate()),
+                        Period.getHistory(chain.getSpec()),
                         (period, random) -> spec.kind() == WorkloadSpec.Kind.LOW_OVERLAP
                                 ? ChainParameters.drawUnique(chain, random)
                                 : new ChainParameters(chain, period, random))

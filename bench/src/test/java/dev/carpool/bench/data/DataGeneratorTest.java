@@ -7,6 +7,7 @@ import dev.carpool.bench.TableDefinition;
 import dev.carpool.bench.oracle.Oracle;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
@@ -70,6 +71,25 @@ class DataGeneratorTest {
     void salesAreThoseOfFormatVersion1() throws SQLException {
         assertThat(oracle.queryRows("SELECT md5(string_agg(t::varchar, '' ORDER BY t)) FROM sales t"))
                 .containsExactly(List.of("393a79c3f27654aaccab4d7373375b3e"));
+    }
+
+    @Test
+    void readsTheSpecOfFormatVersion1() throws Exception {
+        Path oldDirectory = Files.createDirectory(directory.resolve("version-1"));
+        Files.writeString(oldDirectory.resolve("chain.json"), """
+    {"format_version": 1, "chain": {"store_count": 4, "warehouse_count": 2, "day_count": 120,
+     "product_count": 500, "lines_per_day": 200, "end_date": "2026-12-30", "seed": 3}}""");
+
+        assertThat(ChainSpec.read(oldDirectory)).isEqualTo(SPEC);
+    }
+
+    @Test
+    void largestStoreHasTheRequestedMultipleOfTheMeanSize() {
+        var sizes = new Chain(new ChainSpec(24, 2, 10, 10, 10, ChainSpec.DEFAULT_END_DATE, 1, 5, 10))
+                .getStores().stream().mapToDouble(Site::size).summaryStatistics();
+
+        assertThat(sizes.getAverage()).isBetween(0.999, 1.001);
+        assertThat(sizes.getMax()).isBetween(4.999, 5.001);
     }
 
     @Test
