@@ -7,14 +7,16 @@ import traceback
 from pathlib import Path
 
 from clock_faults import run_clock_faults
-from cluster import Environment
+from cluster import DEFAULT_LAUNCHER, Environment
 from hub_faults import run_hub_faults
 from link_faults import run_head_office_faults, run_long_outage_faults, run_offline_faults, run_slow_link_faults
 from replay import Case
 from restart_faults import run_coordinator_faults, run_disk_faults
 from slow_node_faults import run_slow_node_faults
+from smoke_faults import run_smoke_faults
 
 SCENARIOS = {
+    "smoke": run_smoke_faults,
     "hub": run_hub_faults,
     "coordinator": run_coordinator_faults,
     "disk": run_disk_faults,
@@ -40,7 +42,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(prog="python3 bench/faults", description=__doc__)
     parser.add_argument("scenarios", nargs="*", metavar="SCENARIO", help=f"{', '.join(SCENARIOS)}; default: all")
     parser.add_argument("--directory", type=Path, help="a new directory for logs and histories; default: temporary")
-    parser.add_argument("--launcher", type=Path, default=Path(__file__).resolve().parents[2] / "bin" / "carpool")
+    parser.add_argument("--launcher", type=Path, default=DEFAULT_LAUNCHER)
     parser.add_argument("--products", type=int, default=2000, help="default: 2000")
     parser.add_argument("--lines-per-day", type=int, default=300, help="sales lines of a store; default: 300")
     parser.add_argument("--burst-size", type=int, default=1000, help="distinct queries in a burst; default: 1000")

@@ -4,7 +4,6 @@ import bisect
 import itertools
 import json
 import os
-import subprocess
 import time
 from collections import Counter
 from collections.abc import Sequence
@@ -89,13 +88,12 @@ class Replay:
         chain = json.loads((cluster.data_directory / "chain.json").read_text())["chain"]
         write_multiplier = write_scale * WRITTEN_LINES_PER_DAY / chain["lines_per_day"]
         arguments = [
-            *(environment.launcher, "replay", "--cluster", cluster.directory / "cluster.json"),
-            *("--data", cluster.data_directory, "--trace", self.write_trace(duration_s, burst_times_s, probes)),
+            *("--trace", self.write_trace(duration_s, burst_times_s, probes)),
             *("--write-multiplier", write_multiplier, "--reread-fraction", 0.1, "--seed", environment.seed),
             *("--sample", environment.sample_fraction, "--report", self.report_file, *options),
         ]
         with self.output_file.open("w") as output:
-            self.process = subprocess.Popen(list(map(str, arguments)), stdout=output, stderr=subprocess.STDOUT)
+            self.process = cluster.start_replay(*arguments, output=output)
 
     def __enter__(self) -> Self:
         wait_until(lambda: not self.read_events() or self.started_at, "the start of the replay")
@@ -115,20 +113,12 @@ class Replay:
         }
         self.case.require(self.process.returncode == 0, f"the history check passes; see {self.output_file}")
 
-    def generate_workload(self, kind: str, duration_s: int) -> list[Json]:
-        environment = self.cluster.environment
-        file = self.cluster.data_directory / f"{kind}-{duration_s}-{environment.burst_size}.jsonl"
-        if not file.exists():
-            environment.run_command(
-                *("workload", "--data", self.cluster.data_directory, "--output", file, "--workload", kind),
-                *("--duration", duration_s, "--burst-size", environment.burst_size, "--seed", environment.seed),
-            )
-        return [json.loads(line) for line in file.read_text().splitlines()]
-
     def write_trace(self, duration_s: int, burst_times_s: Sequence[int], probes: Sequence[Probe]) -> Path:
-        header, *mixed = self.generate_workload("mixed", 400)
-        _, *burst = self.generate_workload("cold-burst", 1)
-        lines = [header, *(query for query in mixed if query["time_ms"] < duration_s * 1000)]
+        environment = self.cluster.environment
+        options = ("--seed", environment.seed, "--rate", environment.queries_per_hour, "--burst-size", environment.burst_size)
+        header, *mixed = self.cluster.generate_trace(*options, "--without-bursts", "--duration", duration_s)
+        _, *burst = self.cluster.generate_trace(*options, "--workload=cold-burst")
+        lines = [header, *mixed]
         for time_s, query in itertools.product(burst_times_s, burst):
             lines.append(query | {"time_ms": time_s * 1000, "template": BURST_PREFIX + query["template"]})
         for probe in probes:

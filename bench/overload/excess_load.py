@@ -129,7 +129,7 @@ def main() -> None:
         case_count = len(arguments.cases)
         duration_s = 120 + (arguments.warm_up_seconds + case_count * arguments.seconds if case_count else 0)
         options = [f"--rate={arguments.mixed_rate}", f"--write-multiplier={arguments.write_multiplier}"]
-        replay = cluster.start_replay(f"--duration={duration_s}", "--sample=0.05", *options)
+        replay = cluster.start_replay(f"--duration={duration_s}", "--without-bursts", "--sample=0.05", *options)
         try:
             asyncio.run(scenario.run_cases())
             print_figures("end", replay_exit_code=replay.wait())

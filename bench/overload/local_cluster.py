@@ -1,26 +1,24 @@
-"""A cluster on this machine, driven through the carpool command and the HTTP API."""
+"""What the overload scenarios add to the cluster driver: their options, queries and process sizes."""
 
 import argparse
 import contextlib
 import json
 import os
-import subprocess
 import sys
 import time
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Mapping
 from pathlib import Path
-from typing import TextIO
 
-sys.path.append(str(Path(__file__).resolve().parents[1] / "faults"))
+sys.path.append(str(Path(__file__).resolve().parents[1]))
 
-from cluster_handle import ClusterHandle, Json, wait_until
+from cluster_driver import DEFAULT_LAUNCHER, ClusterDriver, Json, parse_settings, wait_until
 
 
 def add_cluster_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--directory", type=Path, required=True, help="a new directory for the cluster")
     parser.add_argument("--data", type=Path, required=True, help="the output of carpool generate")
     parser.add_argument("--cpus", default=f"0-{min(4, os.cpu_count() or 1) - 1}", help="the nodes' CPUs, for taskset")
-    parser.add_argument("--carpool", type=Path, default=Path(__file__).resolve().parents[2] / "bin" / "carpool")
+    parser.add_argument("--carpool", type=Path, default=DEFAULT_LAUNCHER)
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", dest="settings")
 
 
@@ -38,32 +36,13 @@ def print_figures(name: str, **figures: object) -> None:
     print(json.dumps({"case": name, **figures, "load_average": round(os.getloadavg()[0])}), flush=True)
 
 
-class LocalCluster(ClusterHandle):
+class LocalCluster(ClusterDriver):
     def __init__(self, arguments: argparse.Namespace) -> None:
-        super().__init__(arguments.directory.resolve(), arguments.data.resolve())
-        self.cluster_file = self.directory / "cluster.json"
-        self.carpool: Path = arguments.carpool
-        self.cpus: str = arguments.cpus
-        self.settings: list[str] = arguments.settings
+        super().__init__(arguments.carpool, arguments.directory, arguments.data, arguments.cpus)
+        self.settings = parse_settings(arguments.settings)
 
-    @contextlib.contextmanager
-    def run_nodes(self, settings: Mapping[str, object], *options: str) -> Iterator[None]:
-        assignments = [f"{key}={value}" for key, value in settings.items()] + self.settings
-        try:
-            self.run_command(
-                "up",
-                f"--schema={self.data_directory / 'schema.sql'}",
-                f"--data={self.data_directory}",
-                *(f"--set={assignment}" for assignment in assignments),
-                *options,
-            )
-            yield
-        finally:
-            self.run_command("down")
-
-    def run_command(self, action: str, *arguments: object, variables: dict[str, str] | None = None) -> None:
-        command = ["taskset", "-c", self.cpus, self.carpool, "cluster", action, f"--directory={self.directory}", *arguments]
-        subprocess.run(list(map(str, command)), env=os.environ | (variables or {}), check=True)
+    def start_nodes(self, settings: Mapping[str, object], *options: object) -> None:
+        super().start_nodes({**settings, **self.settings}, *options)
 
     def add_analysts(self, *names: str) -> list[str]:
         """Restarts the cluster with these users, and returns their tokens."""
@@ -76,14 +55,8 @@ class LocalCluster(ClusterHandle):
         return [user["token"] for user in json.loads((self.directory / "users.json").read_text())["users"][1:]]
 
     def generate_distinct_queries(self, count: int, seed: int) -> list[str]:
-        trace_file = self.directory / f"trace-{seed}.jsonl"
-        options = [f"--data={self.data_directory}", f"--output={trace_file}", f"--burst-size={count}", f"--seed={seed}"]
-        subprocess.run([str(self.carpool), "workload", "--workload=cold-burst", *options], check=True)
-        return [json.loads(line)["sql"] for line in trace_file.read_text().splitlines()[1:]]
-
-    def start_replay(self, *options: str, output: TextIO | None = None) -> subprocess.Popen[bytes]:
-        command = [str(self.carpool), "replay", f"--cluster={self.cluster_file}", f"--data={self.data_directory}"]
-        return subprocess.Popen([*command, *options], stdout=output)
+        _, *queries = self.generate_trace("--workload=cold-burst", f"--burst-size={count}", f"--seed={seed}")
+        return [query["sql"] for query in queries]
 
     def replay_workload(self, workload: str, *options: str) -> tuple[bool, Json]:
         """Returns whether the history check passed, and the report. The replay's text goes to standard error."""
@@ -94,9 +67,6 @@ class LocalCluster(ClusterHandle):
 
     def get_cpu_seconds_by_node(self) -> dict[str, float]:
         return {node["name"]: self.get_cpu_seconds(node["name"]) for node in self.get_nodes()}
-
-    def get_nodes(self, role: str | None = None) -> list[Json]:
-        return [self.get_node(name) for name in self.get_names(role)]
 
     def get_memory_mib(self, name: str, field: str = "VmRSS") -> int:
         """Returns a field of the process's status, or 0 if the node is not running."""

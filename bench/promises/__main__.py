@@ -7,23 +7,24 @@ import threading
 import time
 from pathlib import Path
 
+sys.path.append(str(Path(__file__).resolve().parents[1]))
+
 import fast_paths
 import model
 from api import ClusterApi
 from check import History, find_violations, print_report
+from cluster_driver import DEFAULT_LAUNCHER, ClusterDriver, parse_settings
 from defects import check_defects
-from faults import FaultInjector, LocalCluster
+from faults import FaultInjector
 from load import Load, LoadOptions
 from queries import QUERY_MIXES
 from record import Recorder, read_record
 
-DEFAULT_LAUNCHER = Path(__file__).resolve().parents[2] / "bin/carpool"
 NODE_COUNT_PER_ROLE = 3
 
 
 def get_tuning(arguments: argparse.Namespace) -> dict[str, str]:
-    overrides = dict(setting.split("=", 1) for setting in arguments.set)
-    return ({} if arguments.default_settings else fast_paths.SETTINGS) | overrides
+    return ({} if arguments.default_settings else fast_paths.SETTINGS) | parse_settings(arguments.set)
 
 
 def create_load(api: ClusterApi, recorder: Recorder, arguments: argparse.Namespace) -> Load:
@@ -77,24 +78,19 @@ def run_locally(arguments: argparse.Namespace) -> bool:
     if directory.exists():
         sys.exit(f"--directory must not exist: directory={directory}")
     model.write_data(directory, arguments.scale)
-    cluster = LocalCluster(arguments.upgrade_from or arguments.launcher, directory / "cluster")
+    cluster = ClusterDriver(arguments.upgrade_from or arguments.launcher, directory / "cluster", directory / "data")
     tuning = get_tuning(arguments)
 
     def upgrade_cluster() -> None:
         if arguments.crash:
-            cluster.kill_nodes(list(api.roles))
+            cluster.kill(*api.roles)
         else:
             cluster.run_command("down")
         cluster.launcher = arguments.launcher
-        cluster.start(tuning)
+        cluster.start_nodes(tuning)
 
-    try:
-        cluster.start(
-            model.SCHEMA_SETTINGS | ({} if arguments.upgrade_from else tuning),
-            f"--schema={directory}/schema.sql",
-            f"--data={directory}/data",
-            f"--hubs={NODE_COUNT_PER_ROLE}",
-        )
+    settings = model.SCHEMA_SETTINGS | ({} if arguments.upgrade_from else tuning)
+    with cluster.run_nodes(settings, f"--hubs={NODE_COUNT_PER_ROLE}", schema_file=directory / "schema.sql"):
         api = ClusterApi(cluster.cluster_file)
         recorder = Recorder(directory / "record.jsonl")
         load_thread = threading.Thread(target=create_load(api, recorder, arguments).run, daemon=True)
@@ -106,9 +102,6 @@ def run_locally(arguments: argparse.Namespace) -> bool:
         elif not arguments.no_faults:
             injector.inject_faults(time.time() + arguments.seconds)
         load_thread.join()
-    finally:
-        if cluster.cluster_file.exists():
-            cluster.run_command("down")
     print(f"{fast_paths.count_slow_hub_exclusions(cluster.directory / 'logs'):>12} exclusions of a slow hub")
     return check_record(directory / "record.jsonl")
 

@@ -1,19 +1,13 @@
-"""Runs a cluster on this machine, and injects seeded faults into its processes."""
+"""Injects seeded faults into the processes of a cluster on this machine."""
 
-import contextlib
-import json
-import os
 import random
-import shutil
-import signal
-import subprocess
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from functools import partial
-from pathlib import Path
 
 import model
 from api import ClusterApi
+from cluster_driver import ClusterDriver
 from record import Exchange, Recorder
 
 # A hub replaces a lost copy of a result within about 35 s. Losing both copies is outside the promise.
@@ -21,59 +15,10 @@ RESULT_REPAIR_S = 60
 LONG_OUTAGE_S = 70
 
 
-class LocalCluster:
-    """Drives `carpool cluster` for one directory."""
-
-    def __init__(self, launcher: Path, directory: Path) -> None:
-        self.launcher = launcher
-        self.directory = directory
-        self.cluster_file = directory / "cluster.json"
-
-    def run_command(self, command: str, *arguments: str) -> None:
-        line = [str(self.launcher), "cluster", command, "--directory", str(self.directory), *arguments]
-        result = subprocess.run(line, capture_output=True, text=True, check=False)
-        if result.returncode != 0:
-            raise RuntimeError(f"Command failed: command={line}, output={result.stdout}{result.stderr}")
-
-    def start(self, settings: dict[str, str], *arguments: str) -> None:
-        self.run_command("up", *arguments, *(f"--set={key}={value}" for key, value in settings.items()))
-
-    def get_node(self, name: str) -> model.Row:
-        return next(node for node in json.loads(self.cluster_file.read_text())["nodes"] if node["name"] == name)
-
-    def kill_nodes(self, names: list[str]) -> None:
-        """Fails if a node has exited by itself."""
-        pids = [self.get_node(name)["pid"] for name in names]
-        for name, pid in zip(names, pids):
-            if not is_running(pid):
-                raise RuntimeError(f"Node exited without a fault: name={name}, pid={pid}")
-            os.kill(pid, signal.SIGKILL)
-        while any(map(is_running, pids)):
-            time.sleep(0.05)
-
-    @contextlib.contextmanager
-    def pause_node(self, name: str) -> Iterator[None]:
-        pid = self.get_node(name)["pid"]
-        os.kill(pid, signal.SIGSTOP)
-        try:
-            yield
-        finally:
-            os.kill(pid, signal.SIGCONT)
-
-
-def is_running(pid: int) -> bool:
-    """A killed process holds its ports and locks until its last thread has exited."""
-    try:
-        status = Path(f"/proc/{pid}/status").read_text()
-    except (FileNotFoundError, ProcessLookupError):
-        return False
-    return "State:\tZ" not in status or "Threads:\t1\n" not in status
-
-
 class FaultInjector:
     """Injects one fault at a time, and waits for the nodes to be healthy before the next."""
 
-    def __init__(self, cluster: LocalCluster, api: ClusterApi, recorder: Recorder, seed: int) -> None:
+    def __init__(self, cluster: ClusterDriver, api: ClusterApi, recorder: Recorder, seed: int) -> None:
         self._cluster = cluster
         self._api = api
         self._recorder = recorder
@@ -119,12 +64,12 @@ class FaultInjector:
         return self._api.site_names[0] if target == "site-0" else self._random.choice(self._api.get_names(target))
 
     def _kill(self, names: list[str], deletes_data: bool = False) -> None:
-        self._cluster.kill_nodes(names)
+        self._cluster.kill(*names)
         time.sleep(self._random.uniform(0, 6))
         for name in names:
             if deletes_data:
-                shutil.rmtree(self._cluster.get_node(name)["data_directory"])
-            self._cluster.run_command("start-node", name)
+                self._cluster.wipe_disk(name)
+            self._cluster.start(name)
 
     def _wipe(self, names: list[str]) -> None:
         is_hub = self._api.roles[names[0]] == "hub"
@@ -135,21 +80,21 @@ class FaultInjector:
             self._repair_time = time.time() + RESULT_REPAIR_S
 
     def _kill_all(self, _: list[str]) -> None:
-        self._cluster.kill_nodes(list(self._api.roles))
-        self._cluster.start({})
+        self._cluster.kill(*self._api.roles)
+        self._cluster.start_nodes({})
         # The first hub to return may have stored results alone.
         self._repair_time = time.time() + RESULT_REPAIR_S
 
     def _pause(self, names: list[str]) -> None:
-        with self._cluster.pause_node(names[0]):
+        with self._cluster.pause(names[0]):
             time.sleep(self._random.uniform(1, 12))
 
     def _pause_long(self, names: list[str]) -> None:
-        with self._cluster.pause_node(names[0]):
+        with self._cluster.pause(names[0]):
             time.sleep(LONG_OUTAGE_S)
 
     def _slow_down(self, names: list[str]) -> None:
         for _ in range(15):
-            with self._cluster.pause_node(names[0]):
+            with self._cluster.pause(names[0]):
                 time.sleep(0.85)
             time.sleep(0.15)
