@@ -3,12 +3,17 @@ package dev.carpool.cli;
 import dev.carpool.cli.cluster.ClusterDirectory;
 import dev.carpool.cli.cluster.ClusterSpec;
 import dev.carpool.cli.cluster.ClusterUsers;
+import dev.carpool.core.config.Privileges;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -50,9 +55,29 @@ abstract class UserCommands implements Callable<Integer> {
                 description = "A default of the user's sessions, such as carpool.on_stale=warning.")
         Map<String, String> settings = new LinkedHashMap<>();
 
+        @Option(
+                names = "--sites",
+                split = ",",
+                paramLabel = "SITE_ID",
+                description = "The only sites whose rows the user may read.")
+        @Nullable
+        List<Integer> sites;
+
+        @Option(
+                names = "--table",
+                mapFallbackValue = Privileges.ALL_COLUMNS,
+                paramLabel = "TABLE[=COLUMN,...]",
+                description =
+                        "A table that the user may read, or some of its columns. Without this option, all tables.")
+        Map<String, String> columnsByTable = new LinkedHashMap<>();
+
         @Override
         List<String> applyChange(ClusterUsers users) throws IOException, InterruptedException {
-            List<String> pendingNodes = users.setUser(new ClusterSpec.Account(name, role, siteId, settings));
+            Map<String, Set<String>> tables = new TreeMap<>();
+            columnsByTable.forEach(
+                    (table, columns) -> tables.put(table, new TreeSet<>(List.of(columns.split(",", -1)))));
+            List<String> pendingNodes = users.setUser(
+                    new ClusterSpec.Account(name, role, siteId, settings, sites, tables.isEmpty() ? null : tables));
             System.out.printf("The token and password of %s are in %s%n", name, users.getFile());
             return pendingNodes;
         }

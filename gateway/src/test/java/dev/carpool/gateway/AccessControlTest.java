@@ -4,7 +4,9 @@ import static dev.carpool.gateway.TestingCoordinators.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.carpool.core.IntRanges;
 import dev.carpool.core.Json;
+import dev.carpool.core.config.Privileges;
 import dev.carpool.core.config.User;
 import dev.carpool.core.config.User.UserRole;
 import dev.carpool.gateway.http.UserRoutes;
@@ -15,6 +17,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -105,6 +108,91 @@ class AccessControlTest {
     }
 
     @Test
+    void hiddenColumnsAndTablesDoNotExistForTheUser() throws SQLException {
+        setExtraUsers(
+                createAnalyst("clerk", Map.of(), new Privileges(null, Map.of("items", Set.of("name")))),
+                createAnalyst("guest", Map.of(), new Privileges(null, Map.of())));
+        try (Connection ann = connect("ann", "");
+                Connection clerk = connect("clerk", "");
+                Connection guest = connect("guest", "")) {
+            ann.createStatement().execute("""
+                    CREATE VIEW names AS SELECT b AS label FROM items i (a, b);
+                    CREATE VIEW cheap AS SELECT name FROM items WHERE price < 2;
+                    CREATE VIEW cheap_count AS SELECT count(*) FROM cheap""");
+            for (String sql : List.of(
+                    "SELECT price FROM items",
+                    "SELECT name FROM items ORDER BY price",
+                    "SELECT count(*) FROM items a JOIN items b USING (id)",
+                    "SELECT 1 WHERE EXISTS (SELECT 1 FROM public.items WHERE price > 1)",
+                    "EXPLAIN SELECT sum(price) FROM items",
+                    "SELECT * FROM cheap",
+                    "SELECT * FROM cheap_count")) {
+                assertThat(queryRows(ann, sql)).isNotEmpty();
+                assertThatThrownBy(() -> queryRows(clerk, sql), sql).hasMessageContaining("does not exist");
+                assertThat(cluster.post(1, "clerk", Map.of("sql", sql)).status())
+                        .isEqualTo(400);
+            }
+            for (String sql : List.of(
+                    "CREATE VIEW leak AS SELECT price FROM items",
+                    "CREATE TEMP TABLE leak AS SELECT price FROM items",
+                    "COPY items (price) TO STDOUT")) {
+                assertThatThrownBy(() -> clerk.createStatement().execute(sql), sql)
+                        .hasMessageContaining("does not exist");
+            }
+            assertThat(queryRows(clerk, "SELECT * FROM items ORDER BY 1 LIMIT 1"))
+                    .containsExactly("item 1");
+            assertThat(queryRows(clerk, "SELECT min(label) FROM names")).containsExactly("item 1");
+            assertThatThrownBy(() -> queryRows(guest, "SELECT count(*) FROM items"))
+                    .hasMessageContaining("does not exist");
+
+            String columns = "SELECT relname, attname FROM pg_attribute JOIN pg_class c ON c.oid = attrelid";
+            assertThat(queryRows(ann, columns)).contains("items|price", "items_pkey|id", "cheap|name");
+            assertThat(queryRows(clerk, columns)).containsExactlyInAnyOrder("items|name", "names|label");
+            assertThat(queryRows(clerk, "SELECT viewname FROM pg_views")).containsExactly("names");
+            assertThat(queryRows(guest, columns)).isEmpty();
+        }
+    }
+
+    @Test
+    void narrowingPrivilegesEndsConnectionsAndHidesEarlierResults() throws SQLException {
+        setExtraUsers(createAnalyst("kim", Map.of()));
+        String path = "/v1/queries/"
+                + cluster.post(1, "kim", Map.of("sql", "TABLE items"))
+                        .body()
+                        .get("query_id")
+                        .asText();
+        try (Connection connection = connect("kim", "")) {
+            setExtraUsers(createAnalyst("kim", Map.of(), new Privileges(IntRanges.of(3), null)));
+            assertThat(connection.isValid(60)).isFalse();
+        }
+        assertThat(cluster.send(1, "kim", "GET", path, "").status()).isEqualTo(404);
+        assertThat(cluster.send(1, "kim", "GET", "/metrics", "").status()).isEqualTo(403);
+    }
+
+    @Test
+    void viewIsCommittedToEveryCoordinatorAndChangedOnlyByItsOwner() throws SQLException {
+        try (Connection ann = cluster.connect(0, "");
+                Connection bob = connect("bob", "");
+                Connection operator = connect("operator", "")) {
+            for (int round = 0; round < 20; round++) {
+                ann.createStatement().execute("CREATE OR REPLACE VIEW latest AS SELECT " + round + " AS round");
+                assertThat(queryRows(bob, "TABLE latest")).containsExactly(Integer.toString(round));
+            }
+            for (String sql : List.of("DROP VIEW latest", "CREATE OR REPLACE VIEW latest AS SELECT 1 AS round")) {
+                assertThatThrownBy(() -> bob.createStatement().execute(sql)).hasMessageContaining("must be owner");
+            }
+            operator.createStatement().execute("DROP VIEW latest");
+
+            ann.createStatement().execute("BEGIN; CREATE VIEW other AS SELECT 1; CREATE VIEW latest AS SELECT 'ann'");
+            bob.createStatement().execute("CREATE VIEW latest AS SELECT 'bob'");
+            assertThatThrownBy(() -> ann.createStatement().execute("COMMIT")).hasMessageContaining("already exists");
+            assertThat(queryRows(ann, "TABLE latest")).containsExactly("bob");
+            assertThatThrownBy(() -> queryRows(ann, "TABLE other")).hasMessageContaining("does not exist");
+bob.createStatement().execute("DROP VIEW latest");
+        }
+    }
+
+    @Test
     void invalidChangeIsRefused() {
         List<User> configured = cluster.getConfig(0).users();
         assertThat(putUsers("ann", configured).status()).isEqualTo(403);
@@ -124,8 +212,12 @@ class AccessControlTest {
     }
 
     private static User createAnalyst(String name, Map<String, String> settings) {
+        return createAnalyst(name, settings, Privileges.ALL);
+    }
+
+    private static User createAnalyst(String name, Map<String, String> settings, Privileges privileges) {
         User user = Credentials.createUser(name, UserRole.ANALYST, 0, name, name);
-        return new User(name, user.role(), 0, user.tokenSha256(), user.scramVerifier(), null, settings);
+        return new User(name, user.role(), 0, user.tokenSha256(), user.scramVerifier(), null, settings, privileges);
     }
 
     private static void setExtraUsers(User... users) {

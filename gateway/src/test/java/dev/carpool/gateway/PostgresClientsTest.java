@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.carpool.core.testing.TestingPostgres;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -25,6 +27,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
 
 /** Runs real clients, and compares what they read from the catalog with a real PostgreSQL that has the same table. */
 class PostgresClientsTest {
@@ -113,6 +117,73 @@ class PostgresClientsTest {
         };
 
         assertThat(runClient(getCarpoolPort(), command)).isEqualTo(runClient(postgres.getPort(), command));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"views.sql", "temporary_tables.sql", "copy.sql"})
+    void scriptPrintsWhatItDoesInPostgres(String name) throws Exception {
+        String[] command = {
+            getPsql(),
+            "-XAe",
+            "-v",
+            "VERBOSITY=sqlstate",
+            "-c",
+            "SET client_min_messages = warning; SET timezone = 'UTC'",
+            "-f",
+            "src/test/clients/" + name
+        };
+        assertThat(runClient(getCarpoolPort(), command).text().lines().toList())
+                .containsExactlyElementsOf(
+                        runClient(postgres.getPort(), command).text().lines().toList());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"text", "csv", "binary"})
+    void jdbcCopiesPostgresOutputInAndOutUnchanged(String format) throws Exception {
+        String query =
+                "SELECT n, n / 7.0 AS ratio, nullif(chr(n), 'a') || 'ü' AS label, DATE '2026-01-01' + n AS day FROM generate_series(1, 300) n";
+        ByteArrayOutputStream expected = new ByteArrayOutputStream();
+        ByteArrayOutputStream actual = new ByteArrayOutputStream();
+        try (Connection reference = connectToPostgres();
+                Connection connection = cluster.connect(0, "")) {
+            reference
+                    .unwrap(PGConnection.class)
+                    .getCopyAPI()
+                    .copyOut("COPY (%s) TO STDOUT (FORMAT %s)".formatted(query, format), expected);
+            connection.createStatement().execute("CREATE TEMP TABLE t (n int, ratio numeric, label text, day date)");
+            CopyManager copy = connection.unwrap(PGConnection.class).getCopyAPI();
+            assertThat(copy.copyIn(
+                            "COPY t FROM STDIN (FORMAT %s)".formatted(format),
+                            new ByteArrayInputStream(expected.toByteArray()),
+                            7))
+                    .isEqualTo(300);
+            copy.copyOut("COPY (TABLE t ORDER BY n) TO STDOUT (FORMAT %s)".formatted(format), actual);
+        }
+        assertThat(actual.toByteArray()).isEqualTo(expected.toByteArray());
+    }
+
+    @Test
+    void temporaryTableTakesBatchesUpToItsLimit() throws Exception {
+        try (Connection connection = cluster.connect(0, "");
+                PreparedStatement insert = connection.prepareStatement("INSERT INTO t VALUES (?, ?)")) {
+            connection.createStatement().execute("CREATE TEMP TABLE t (id int PRIMARY KEY, note text)");
+            for (int id = 0; id < 10_000; id++) {
+                insert.setInt(1, id);
+                insert.setString(2, "it's " + id);
+                insert.addBatch();
+            }
+            assertThat(insert.executeBatch()).containsOnly(1);
+            insert.setInt(1, -1);
+            assertThatThrownBy(insert::execute).hasMessageContaining("at most 10000 rows");
+            assertThatThrownBy(() -> connection
+                            .unwrap(PGConnection.class)
+                            .getCopyAPI()
+                            .copyIn("COPY t FROM STDIN", new ByteArrayInputStream(new byte[5 << 20])))
+                    .hasMessageContaining("exceeds");
+            assertThat(TestingCoordinators.queryRows(
+                            connection, "SELECT count(*), min(note) FROM t JOIN items USING (id)"))
+                    .containsExactly("250|it's 1");
+        }
     }
 
     @Test

@@ -7,6 +7,7 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.query.CompiledQuery;
+import dev.carpool.core.query.Namespace;
 import dev.carpool.core.query.QueryContext;
 import dev.carpool.core.query.QueryContext.Parameter;
 import dev.carpool.sql.bind.Binder;
@@ -39,9 +40,11 @@ public final class SqlCompiler {
             .build();
 
     /** The component nowMicros is present only for a query that reads {@code now()}. */
-    private record CacheKey(String sql, String timeZone, List<Parameter> parameters, OptionalLong nowMicros) {
+    private record CacheKey(
+            String sql, String timeZone, List<Parameter> parameters, Namespace namespace, OptionalLong nowMicros) {
         int getLength() {
             return sql.length()
+                    + Math.toIntExact(namespace.getLength())
                     + parameters.stream()
                             .mapToInt(parameter ->
                                     String.valueOf(parameter.text()).length())
@@ -62,7 +65,9 @@ public final class SqlCompiler {
         try {
             BoundQuery bound = new Binder(catalog).bind(sql, context);
             CompiledQuery compiled = new BindingSession(context.timeZone(), context.nowMicros())
-                    .run(() -> decompose(bound, context.timeZone()));
+                    .run(() -> SiteRestriction.restrictQuery(
+                            decompose(bound, context.timeZone()),
+                            context.namespace().privileges().sites()));
             cache.put(createKey(sql, context, bound.dependsOnTime()), compiled);
             return compiled;
         } catch (StackOverflowError error) {
@@ -80,7 +85,10 @@ public final class SqlCompiler {
     public QueryDescription describe(String sql, QueryContext context) {
         BoundQuery bound = new Binder(catalog).describe(sql, context);
         return new QueryDescription(
-                bound.columns(), bound.parameterTypes(), SnapshotColumns.isAnySelected(bound.root()));
+                bound.columns(),
+                bound.parameterTypes(),
+                SnapshotColumns.isAnySelected(bound.root()),
+                bound.inputs().get());
     }
 
     private static CacheKey createKey(String sql, QueryContext context, boolean dependsOnTime) {
@@ -88,6 +96,7 @@ public final class SqlCompiler {
                 sql,
                 context.timeZone(),
                 context.parameters(),
+                context.namespace(),
                 dependsOnTime ? OptionalLong.of(context.nowMicros()) : OptionalLong.empty());
     }
 

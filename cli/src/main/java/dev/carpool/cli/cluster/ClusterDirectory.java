@@ -89,7 +89,10 @@ public final class ClusterDirectory {
     static Catalog parseCatalog(ClusterSpec spec) throws IOException {
         Settings settings = new Settings(spec.settings());
         SettingKeys.validate(settings, spec);
-        return SchemaParser.parse(Files.readString(spec.schema()), Set.copyOf(spec.referenceTables()), settings);
+        Catalog catalog =
+                SchemaParser.parse(Files.readString(spec.schema()), Set.copyOf(spec.referenceTables()), settings);
+        spec.users().forEach(account -> account.checkTables(catalog));
+        return catalog;
     }
 
     Path getNodeDirectory(String name) {

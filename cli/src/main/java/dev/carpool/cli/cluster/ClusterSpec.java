@@ -2,6 +2,10 @@ package dev.carpool.cli.cluster;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.core.config.Privileges;
 import dev.carpool.core.config.Role;
 import dev.carpool.core.config.User.UserRole;
 import dev.carpool.gateway.session.Session;
@@ -12,6 +16,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -91,8 +96,16 @@ public record ClusterSpec(
      *
      * @param siteId the site that a source writes to
      * @param settings the defaults of the user's PostgreSQL sessions
+     * @param sites the only sites whose rows an analyst may read; null for all
+     * @param tables the only columns that an analyst may read, by table; null for all tables
      */
-    public record Account(String name, String role, int siteId, Map<String, String> settings) {
+    public record Account(
+            String name,
+            String role,
+            int siteId,
+            Map<String, String> settings,
+            @Nullable List<Integer> sites,
+            @Nullable Map<String, Set<String>> tables) {
         public Account {
             settings = Objects.requireNonNullElse(settings, Map.<String, String>of()).entrySet().stream()
                     .collect(Collectors.toMap(entry -> entry.getKey().toLowerCase(Locale.ROOT), Map.Entry::getValue));
@@ -103,6 +116,31 @@ public record ClusterSpec(
             require(
                     Set.of("analyst", "source", "operator").contains(String.valueOf(role)),
                     "user role=" + role + " is not analyst, source or operator");
+            require(
+                    role.equals("analyst") || (sites == null && tables == null),
+                    "user " + name + " has sites or tables, which only an analyst can have");
+        }
+
+        Privileges getPrivileges() {
+            return new Privileges(
+                    sites == null ? null : IntRanges.from(sites.stream().mapToInt(Integer::intValue)), tables);
+        }
+
+        /** Throws if {@code tables} names something that the schema lacks. */
+        void checkTables(Catalog catalog) {
+            Objects.requireNonNullElse(tables, Map.<String, Set<String>>of()).forEach((tableName, columnNames) -> {
+                Optional<TableSchema> table = catalog.findDeclaredTable(tableName);
+                require(table.isPresent(), "user %s: the schema has no table %s".formatted(name, tableName));
+                require(
+                        columnNames != null && !columnNames.isEmpty(),
+                        "user %s: table %s needs columns, or [\"*\"]".formatted(name, tableName));
+                columnNames.forEach(column -> require(
+                        column.equals(Privileges.ALL_COLUMNS)
+                                || table.orElseThrow()
+                                        .findDeclaredColumn(column)
+                                        .isPresent(),
+                        "user %s: table %s has no column %s".formatted(name, tableName, column)));
+            });
         }
 
         UserRole getUserRole() {

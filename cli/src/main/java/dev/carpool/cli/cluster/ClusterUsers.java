@@ -76,6 +76,7 @@ public final class ClusterUsers {
                                     .filter(account -> !account.name().equals(name)),
                             Stream.ofNullable(replacement))
                     .toList();
+            ClusterDirectory.parseCatalog(spec.withUsers(accounts));
             commitUsers(UserFile.read(file).withAccounts(accounts));
             JsonFiles.write(directory.getSpecFile(), spec.withUsers(accounts));
         }

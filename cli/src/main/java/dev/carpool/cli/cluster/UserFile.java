@@ -39,7 +39,7 @@ record UserFile(int formatVersion, List<Entry> users) {
     /** Returns the operator, then the accounts. An account keeps its secrets while it keeps its role and site. */
     UserFile withAccounts(List<Account> accounts) {
         List<Entry> entries = Stream.concat(
-                        Stream.of(new Account(OPERATOR_NAME, "operator", 0, Map.of())), accounts.stream())
+                        Stream.of(new Account(OPERATOR_NAME, "operator", 0, Map.of(), null, null)), accounts.stream())
                 .map(this::createEntry)
                 .toList();
         ClusterSpec.require(
@@ -112,7 +112,8 @@ record UserFile(int formatVersion, List<Entry> users) {
                         user.tokenSha256(),
                         user.scramVerifier(),
                         user.previous(),
-                        account.settings()));
+                        account.settings(),
+                        account.getPrivileges()));
     }
 
     private static Entry generateSecrets(Account account) {

@@ -87,8 +87,64 @@ class AccessIT {
         assertThat(getStatusCodes(rotated)).containsOnly(200);
     }
 
+    @Test
+    void userLimitedToSitesSeesNoRowOfAnotherSite() throws Exception {
+        users.setUser(new Account("north", "analyst", 0, Map.of(), List.of(2), null));
+        users.setUser(new Account("nowhere", "analyst", 0, Map.of(), List.of(), null));
+        Map<String, Long> expectedBySql = Map.of(
+                SUM,
+                2L,
+                "SELECT total FROM totals",
+                2L,
+                "SELECT count(*) FROM sales WHERE site_id = 1",
+                0L,
+                "SELECT count(*) FROM sales a, sales b",
+                1L,
+                "SELECT sum(b.amount) FROM sales a JOIN sales b USING (sale_id)",
+                2L,
+                "SELECT site_id FROM sales GROUP BY site_id ORDER BY sum(amount) LIMIT 1",
+                2L,
+                "SELECT (SELECT min(amount) FROM sales) FROM (VALUES (1)) v",
+                2L);
+        try (Connection operator = testing.connect();
+                Connection north = connect(getEntry("north"));
+                Connection nowhere = connect(getEntry("nowhere"))) {
+            operator.createStatement().execute("CREATE VIEW totals (total) AS " + SUM);
+            for (Map.Entry<String, Long> expected : expectedBySql.entrySet()) {
+                // The operator's query runs first, so its transfers, result and compiled form are there to be reused.
+                assertThat(TestingCluster.queryLong(operator, expected.getKey()))
+                        .isNotEqualTo(expected.getValue());
+                assertThat(TestingCluster.queryLong(north, expected.getKey()))
+                        .as(expected.getKey())
+                        .isEqualTo(expected.getValue());
+            }
+            String failingAtSite1 = "SELECT count(*) FROM sales WHERE 1 / (amount - 1) > 0";
+            assertThatThrownBy(() -> TestingCluster.queryLong(operator, failingAtSite1))
+                    .hasMessageContaining("division by zero");
+            assertThat(TestingCluster.queryLong(north, failingAtSite1)).isEqualTo(1);
+            assertThat(TestingCluster.queryLong(nowhere, "SELECT count(*) FROM sales"))
+                    .isZero();
+        } finally {
+            users.removeUser("north");
+            users.removeUser("nowhere");
+        }
+    }
+
+    @Test
+    void temporaryTablesOfOneNameStayApartWhenJoinedWithSiteTables() throws Exception {
+        String sql = SUM + " JOIN picks ON pick = amount";
+        try (Connection first = testing.connect();
+                Connection second = testing.connect()) {
+            first.createStatement()
+                    .execute("CREATE TEMP TABLE picks (pick bigint); INSERT INTO picks VALUES (1), (1), (1)");
+            second.createStatement().execute("CREATE TEMP TABLE picks (pick) AS SELECT generate_series(2, 10001)");
+            assertThat(TestingCluster.queryLong(first, sql)).isEqualTo(3);
+            assertThat(TestingCluster.queryLong(second, sql)).isEqualTo(2);
+        }
+    }
+
     private static Account createAnalyst(String name) {
-        return new Account(name, "analyst", 0, Map.of());
+        return new Account(name, "analyst", 0, Map.of(), null, null);
     }
 
     private static UserFile.Entry getEntry(String name) throws IOException {

@@ -5,7 +5,6 @@ import dev.carpool.coordinator.log.Command;
 import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.coordinator.log.QueryRecord;
 import dev.carpool.coordinator.log.UserState;
-import dev.carpool.core.CarpoolException;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.SiteLink;
@@ -22,7 +21,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -105,11 +103,7 @@ public final class UserService implements AutoCloseable {
     }
 
     private UserState commit(Command command) {
-        try {
-            log.append(command).join();
-        } catch (CompletionException e) {
-            throw CarpoolException.from(e);
-        }
+        log.commit(command);
         return adoptLoggedUsers();
     }
 

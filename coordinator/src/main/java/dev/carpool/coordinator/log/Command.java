@@ -6,6 +6,7 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.Topology;
 import dev.carpool.core.config.User;
+import dev.carpool.core.query.View;
 import java.util.List;
 
 /** A change to the {@link QueryTable}. Every command is idempotent, so an unknown outcome is retried. */
@@ -15,6 +16,7 @@ import java.util.List;
     @JsonSubTypes.Type(Command.Finish.class),
     @JsonSubTypes.Type(Command.Cancel.class),
     @JsonSubTypes.Type(Command.ChangeUsers.class),
+    @JsonSubTypes.Type(Command.ChangeViews.class),
     @JsonSubTypes.Type(Command.Expire.class),
     @JsonSubTypes.Type(Command.ChangeMembership.class),
     @JsonSubTypes.Type(Command.Barrier.class)
@@ -46,6 +48,9 @@ public sealed interface Command {
 
     /** Replaces the users if they are at expectedVersion. The new version is at least minVersion. */
     record ChangeUsers(long expectedVersion, long minVersion, List<User> users) implements Command {}
+
+    /** Drops and stores views if they are at expectedVersion. */
+    record ChangeViews(long expectedVersion, List<String> droppedNames, List<View> storedViews) implements Command {}
 
     /** Removes the oldest finished queries, until expiredCount have been removed since the log began. */
     record Expire(long expiredCount) implements Command {}

@@ -18,6 +18,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
@@ -121,6 +122,15 @@ public final class QueryLog implements AutoCloseable {
                     }
                     throw CarpoolException.from(error);
                 });
+    }
+
+    /** Blocks until {@link #append} has completed, and throws its error. */
+    public void commit(Command command) {
+        try {
+            append(command).join();
+        } catch (CompletionException e) {
+            throw CarpoolException.from(e);
+        }
     }
 
     /** Returns the watch of a query that is active in this replica. */

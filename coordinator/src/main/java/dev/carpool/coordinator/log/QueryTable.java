@@ -25,6 +25,7 @@ public final class QueryTable {
     private final Map<String, Integer> activeSlotsByUser = new HashMap<>();
     private long nextQueryId = 1;
     private UserState users = UserState.INITIAL;
+    private ViewState views = ViewState.INITIAL;
     private long expiredCount;
     private long latestAnsweredVersion;
     private @Nullable Membership membership;
@@ -39,6 +40,7 @@ public final class QueryTable {
             List<Finished> finished,
             long latestAnsweredVersion,
             @Nullable UserState users,
+            @Nullable ViewState views,
             @Nullable Membership membership) {}
 
     /** Applies a command that committed in the given term, and returns the record that it created, if any. */
@@ -47,6 +49,7 @@ public final class QueryTable {
             case Command.Submit(Submission submission) ->
                 findQueryId(submission.userName(), submission.idempotencyKey()).isPresent()
                                 || !users.permits(submission)
+                                || !views.permits(submission)
                         ? Optional.empty()
                         : Optional.of(addActive(new Active(nextQueryId++, submission)));
             case Command.Finish finish ->
@@ -56,6 +59,10 @@ public final class QueryTable {
             case Command.Cancel cancel -> finishQuery(cancel.queryId(), new Outcome.Cancelled(cancel.cancelledAtMs()));
             case Command.ChangeUsers change -> {
                 users = users.apply(change, nextQueryId);
+                yield Optional.empty();
+            }
+            case Command.ChangeViews change -> {
+                views = views.apply(change);
                 yield Optional.empty();
             }
             case Command.Expire expire -> {
@@ -106,6 +113,10 @@ public final class QueryTable {
         return users;
     }
 
+    public synchronized ViewState getViews() {
+        return views;
+    }
+
     public synchronized int getActiveCount() {
         return activeQueries.size();
     }
@@ -128,6 +139,7 @@ public final class QueryTable {
                 List.copyOf(finishedQueries.values()),
                 latestAnsweredVersion,
                 users,
+                views,
                 membership);
     }
 
@@ -138,6 +150,7 @@ public final class QueryTable {
         activeSlotsByUser.clear();
         nextQueryId = snapshot.nextQueryId();
         users = Objects.requireNonNullElse(snapshot.users(), UserState.INITIAL);
+        views = Objects.requireNonNullElse(snapshot.views(), ViewState.INITIAL);
         expiredCount = snapshot.expiredCount();
         latestAnsweredVersion = snapshot.latestAnsweredVersion();
         membership = snapshot.membership();

@@ -31,7 +31,7 @@ public record Submission(
 
     /** Returns the query's weight at admission: 1 for an ordinary query, more for one whose text needs more memory. */
     public int getSlotCount() {
-        long length = sql.length();
+        long length = sql.length() + context.namespace().getLength();
         for (QueryContext.Parameter parameter : context.parameters()) {
             length += 32 + (parameter.text() == null ? 0 : parameter.text().length());
         }

@@ -1,5 +1,6 @@
 package dev.carpool.coordinator.log;
 
+import dev.carpool.core.config.Privileges;
 import dev.carpool.core.config.User;
 import dev.carpool.core.config.UserList;
 import java.util.LinkedHashMap;
@@ -33,7 +34,12 @@ public record UserState(long version, Map<String, Entry> entriesByName) {
     /** Returns whether a submission is authorized. The coordinator that accepted it may have had outdated users. */
     public boolean permits(Submission submission) {
         Entry entry = entriesByName.get(submission.userName());
-        return version == 0 || (entry != null && entry.user().role() != User.UserRole.SOURCE);
+        return version == 0
+                || (entry != null
+                        && entry.user().role() != User.UserRole.SOURCE
+                        && entry.user()
+                                .privileges()
+                                .equals(submission.context().namespace().privileges()));
     }
 
     UserState apply(Command.ChangeUsers change, long nextQueryId) {
@@ -43,7 +49,10 @@ public record UserState(long version, Map<String, Entry> entriesByName) {
         Map<String, Entry> entries = new LinkedHashMap<>();
         for (User user : change.users()) {
             Entry old = entriesByName.get(user.name());
-            long firstQueryId = old != null ? old.firstQueryId() : version == 0 ? 0 : nextQueryId;
+            boolean keepsQueries = old == null
+                    ? version == 0 && user.privileges().equals(Privileges.ALL)
+                    : old.user().privileges().equals(user.privileges());
+            long firstQueryId = !keepsQueries ? nextQueryId : old == null ? 0 : old.firstQueryId();
             entries.put(user.name(), new Entry(user, firstQueryId));
         }
         return new UserState(Math.max(change.minVersion(), version + 1), entries);

@@ -2,6 +2,8 @@ package dev.carpool.coordinator.query;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.carpool.coordinator.CoordinatorPeers;
+import dev.carpool.coordinator.access.Namespaces;
+import dev.carpool.coordinator.access.Requester;
 import dev.carpool.coordinator.log.Command;
 import dev.carpool.coordinator.log.Outcome;
 import dev.carpool.coordinator.log.QueryLog;
@@ -17,6 +19,7 @@ import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.Settings;
 import dev.carpool.core.config.User;
 import dev.carpool.core.config.User.UserRole;
+import dev.carpool.core.query.Namespace;
 import dev.carpool.core.query.QueryContext;
 import dev.carpool.sql.QueryDescription;
 import io.micrometer.core.instrument.Metrics;
@@ -33,6 +36,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -44,12 +48,15 @@ public final class QueryService implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(QueryService.class);
     private static final Duration BACKLOG_POLL_INTERVAL = Duration.ofMillis(250);
     private static final int HEAP_BYTES_PER_RETAINED_QUERY = 2048;
+    private static final Set<ErrorCode> OUTDATED_VIEW_ERRORS =
+            Set.of(ErrorCode.UNDEFINED_TABLE, ErrorCode.UNDEFINED_COLUMN, ErrorCode.SERIALIZATION_FAILURE);
     private static final Duration PAGE_RETRY_PERIOD = Duration.ofSeconds(5);
     private static final Duration PAGE_RETRY_INTERVAL = Duration.ofMillis(100);
 
     private final ScheduledExecutorService backlogPoller = Executors.newSingleThreadScheduledExecutor(
             Thread.ofVirtual().name("backlog-poller").factory());
     private final QueryLog log;
+    private final Namespaces namespaces;
     private final ResultReader resultReader;
     private final InstantSource clock;
     private final CompilerPool compiler;
@@ -71,6 +78,7 @@ public final class QueryService implements AutoCloseable {
             InstantSource clock) {
         Settings settings = config.settings();
         this.log = log;
+        namespaces = new Namespaces(config.catalog(), log);
         this.resultReader = resultReader;
         this.clock = clock;
         maxClockSkew = Duration.ofSeconds(settings.getLong("query.max_clock_skew_s", 600));
@@ -96,6 +104,10 @@ public final class QueryService implements AutoCloseable {
         return ChronoUnit.MICROS.between(Instant.EPOCH, clock.instant());
     }
 
+    public Namespaces getNamespaces() {
+        return namespaces;
+    }
+
     public SchedulerReports getReports() {
         return reports;
     }
@@ -104,13 +116,13 @@ public final class QueryService implements AutoCloseable {
      * Compiles a query, commits it to the log and returns its id. After CANNOT_CONNECT_NOW the query may exist; after
      * any other error it does not.
      */
-    public long submitQuery(User user, QueryRequest request) {
-        checkQueryPrivilege(user);
+    public long submitQuery(Requester requester, QueryRequest request) {
+        checkQueryPrivilege(requester.user());
         String key = request.idempotencyKey();
         if (key == null) {
-            return admitQuery(user, request, UUID.randomUUID().toString());
+            return admitQuery(requester, request, UUID.randomUUID().toString());
         }
-        long queryId = findOrAdmitQuery(user, request, key);
+        long queryId = findOrAdmitQuery(requester, request, key);
         ExplainPrefix prefix = ExplainPrefix.parse(request.sql());
         UUID digest = Submission.computeDigest(prefix.query(), prefix.mode(), request.minVersion());
         // The check follows the commit, because another coordinator may have admitted the same key meanwhile.
@@ -126,10 +138,11 @@ public final class QueryService implements AutoCloseable {
         return queryId;
     }
 
-    private long findOrAdmitQuery(User user, QueryRequest request, String key) {
+    private long findOrAdmitQuery(Requester requester, QueryRequest request, String key) {
+        User user = requester.user();
         Optional<Long> existing = log.hasCaughtUp() ? log.getTable().findQueryId(user.name(), key) : Optional.empty();
         try {
-            return existing.orElseGet(() -> admitQuery(user, request, key));
+            return existing.orElseGet(() -> admitQuery(requester, request, key));
         } catch (OverloadException e) {
             // The refusal states that the query does not exist, but this replica may lack an earlier attempt.
             synchronizeWithLeader();
@@ -138,13 +151,15 @@ public final class QueryService implements AutoCloseable {
     }
 
     /** Returns the columns and parameter types of a statement without running it. */
-    public QueryDescription describeQuery(String sql, QueryContext context) {
+    public QueryDescription describeQuery(Requester requester, String sql, QueryContext context) {
         ExplainPrefix prefix = ExplainPrefix.parse(sql);
-        QueryDescription description = join(compiler.describe(prefix.query(), context));
+        QueryDescription description = callInNamespace(
+                requester, sql, namespace -> join(compiler.describe(prefix.query(), context.withNamespace(namespace))));
         return new QueryDescription(
                 ExplainPrefix.getResultColumns(prefix.mode(), description.columns()),
                 description.parameterTypes(),
-                description.selectsSnapshot());
+                description.selectsSnapshot(),
+                description.inputs());
     }
 
     /**
@@ -227,7 +242,46 @@ public final class QueryService implements AutoCloseable {
         });
     }
 
-    private long admitQuery(User user, QueryRequest request, String key) {
+    /**
+     * Runs an action that compiles sql. This replica may lack a view change that another coordinator has acknowledged, so
+     * after a failure it catches up, and runs the action again if the names in sql now mean something else.
+     */
+    private <T> T callInNamespace(Requester requester, String sql, Function<Namespace, T> action) {
+        while (true) {
+            Namespace namespace = namespaces.createNamespace(requester, sql);
+            try {
+                return action.apply(namespace);
+            } catch (CarpoolException e) {
+                if (!OUTDATED_VIEW_ERRORS.contains(e.getCode())
+                        || log.findLeader().isEmpty()) {
+                    throw e;
+                }
+                synchronizeWithLeader();
+                if (namespaces.createNamespace(requester, sql).equals(namespace)) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    private long admitQuery(Requester requester, QueryRequest request, String key) {
+        return callInNamespace(
+                requester, request.sql(), namespace -> commitQuery(requester.user(), request, namespace, key));
+    }
+
+    private CarpoolException explainIgnoredSubmission(Submission submission) {
+        if (!log.getTable().getUsers().permits(submission)) {
+            return new CarpoolException(
+                    ErrorCode.INSUFFICIENT_PRIVILEGE,
+                    "User %s has just been removed or changed".formatted(submission.userName()));
+        }
+        return log.getTable().getViews().permits(submission)
+                ? new CarpoolException(
+                        ErrorCode.CANNOT_CONNECT_NOW, "The query with this idempotency_key has just expired")
+                : new CarpoolException(ErrorCode.SERIALIZATION_FAILURE, "A view has just changed");
+    }
+
+    private long commitQuery(User user, QueryRequest request, Namespace namespace, String key) {
         long latestVersion = getNowMicros() + TimeUnit.MICROSECONDS.convert(maxClockSkew);
         if (request.minVersion() > latestVersion) {
             throw new CarpoolException(
@@ -241,7 +295,7 @@ public final class QueryService implements AutoCloseable {
                 key,
                 prefix.query(),
                 prefix.mode(),
-                request.context(),
+                request.context().withNamespace(namespace),
                 request.minVersion(),
                 request.pinnedVersion(),
                 request.timeoutMs());
@@ -257,14 +311,7 @@ public final class QueryService implements AutoCloseable {
             admission.release(user.name(), submission.getSlotCount());
         }
         Metrics.counter("carpool.queries.admitted").increment();
-        return log.getTable()
-                .findQueryId(user.name(), key)
-                .orElseThrow(() -> log.getTable().getUsers().permits(submission)
-                        ? new CarpoolException(
-                                ErrorCode.CANNOT_CONNECT_NOW, "The query with this idempotency_key has just expired")
-                        : new CarpoolException(
-                                ErrorCode.INSUFFICIENT_PRIVILEGE,
-                                "User %s has just been removed or changed".formatted(user.name())));
+        return log.getTable().findQueryId(user.name(), key).orElseThrow(() -> explainIgnoredSubmission(submission));
     }
 
     private void reserveSlots(Submission submission) {

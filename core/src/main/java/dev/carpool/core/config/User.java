@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +25,8 @@ public record User(
         String tokenSha256,
         String scramVerifier,
         @Nullable Verifiers previous,
-        @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, String> settings) {
+        @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, String> settings,
+        Privileges privileges) {
     /** What a user may do. */
     public enum UserRole {
         /** Runs queries, and sees only its own. */
@@ -40,6 +42,7 @@ public record User(
 
     public User {
         settings = Map.copyOf(settings);
+        privileges = Objects.requireNonNullElse(privileges, Privileges.ALL);
     }
 
     /** Returns the current verifiers, then any previous ones. Their passwords have one salt, since SCRAM sends it first. */
@@ -49,6 +52,7 @@ public record User(
     }
 
     public User withVerifiers(Verifiers current, @Nullable Verifiers newPrevious) {
-        return new User(name, role, siteId, current.tokenSha256(), current.scramVerifier(), newPrevious, settings);
+        return new User(
+                name, role, siteId, current.tokenSha256(), current.scramVerifier(), newPrevious, settings, privileges);
     }
 }

@@ -33,6 +33,7 @@ public record UserList(long version, List<User> users) {
                 user.tokenSha256(),
                 "",
                 previous == null ? null : new User.Verifiers(previous.tokenSha256(), ""),
-                Map.of());
+                Map.of(),
+                new Privileges(user.privileges().sites(), null));
     }
 }

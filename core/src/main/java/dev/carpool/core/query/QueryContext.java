@@ -2,6 +2,7 @@ package dev.carpool.core.query;
 
 import dev.carpool.core.catalog.SqlType;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,7 +12,20 @@ import org.jspecify.annotations.Nullable;
  * @param timeZone the session's IANA time zone
  * @param parameters the values of {@code $1..}
  */
-public record QueryContext(long nowMicros, String timeZone, List<Parameter> parameters) {
+public record QueryContext(long nowMicros, String timeZone, List<Parameter> parameters, Namespace namespace) {
+    public QueryContext {
+        // Submissions in version 1 of the query log have no namespace.
+        namespace = Objects.requireNonNullElse(namespace, Namespace.TABLES);
+    }
+
+    public QueryContext(long nowMicros, String timeZone, List<Parameter> parameters) {
+        this(nowMicros, timeZone, parameters, Namespace.TABLES);
+    }
+
+    public QueryContext withNamespace(Namespace newNamespace) {
+        return new QueryContext(nowMicros, timeZone, parameters, newNamespace);
+    }
+
     /**
      * A parameter value.
      *

@@ -2,11 +2,12 @@ package dev.carpool.gateway.catalog;
 
 import static dev.carpool.core.SqlText.quoteLiteral;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import dev.carpool.coordinator.access.VisibleSchema;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.SqlText;
-import dev.carpool.core.catalog.Catalog;
-import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.syntax.Lexer;
 import dev.carpool.core.syntax.Token;
 import dev.carpool.gateway.types.Field;
@@ -25,25 +26,29 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers queries on pg_catalog and information_schema from a private DuckDB database, which is opened at the first
- * such query. It holds no user data, has no access to files, and runs each query in a read-only transaction.
+ * Answers queries on pg_catalog and information_schema from a private DuckDB database for each visible schema, so no
+ * query can find what its user may not see. A database is opened at its first query. It holds no user data, has no access to files, and runs each query in a read-only transaction.
  */
 public final class CatalogDatabase implements AutoCloseable {
     private static final int THREAD_COUNT = 2;
+    private static final int MAX_DATABASE_COUNT = 16;
     private static final int MEMORY_LIMIT_MIB = 256;
     private static final int TIMEOUT_SECONDS = 10;
     private static final int MAX_RESULT_LENGTH = 16 << 20;
@@ -67,10 +72,15 @@ public final class CatalogDatabase implements AutoCloseable {
 
     private final ExecutorService executor = Executors.newFixedThreadPool(
             THREAD_COUNT, Thread.ofPlatform().daemon().name("catalog-", 0).factory());
-    private final Catalog catalog;
-    private final Set<String> userNames;
-    private @Nullable Database database;
-    private Set<String> forbiddenNames = Set.of();
+    /** A statement holds the read lock from before it looks up its database, and an evicted one is closed under the write lock. */
+    private final ReadWriteLock closeLock = new ReentrantReadWriteLock();
+
+    private final LoadingCache<VisibleSchema, Database> databases = Caffeine.newBuilder()
+            .maximumSize(MAX_DATABASE_COUNT)
+            .<VisibleSchema, Database>removalListener(
+                    (_, database, _) -> closeDatabase(Objects.requireNonNull(database)))
+            .build(this::openDatabase);
+    private volatile Set<String> forbiddenNames = Set.of();
 
     /** The result of a catalog query, in PostgreSQL's text format. */
     public record Answer(List<Field> fields, List<List<@Nullable String>> rows) {}
@@ -79,20 +89,19 @@ public final class CatalogDatabase implements AutoCloseable {
         T read(PreparedStatement statement) throws SQLException;
     }
 
-    public CatalogDatabase(Catalog catalog) {
-        this.catalog = catalog;
-        userNames = catalog.tables().stream()
-                .flatMap(table -> Stream.concat(
-                        Stream.of(table.name()), table.columns().stream().map(ColumnSchema::name)))
-                .collect(Collectors.toSet());
-    }
-
     /**
      * Returns whether a query reads a catalog relation, or calls a session function and names none of the user's
      * tables. This database lacks those tables, so a query that is misrouted fails; it cannot see them as empty.
      */
-    public boolean isCatalogQuery(String sql) {
+    public boolean isCatalogQuery(String sql, Supplier<VisibleSchema> schema) {
         List<Token> tokens = Lexer.tokenize(sql);
+        // The user's names can only make a query an ordinary one, and most queries are that without them.
+        return isCatalogQuery(tokens, Set.of(), Set.of())
+                && isCatalogQuery(
+                        tokens, schema.get().getRelationNames(), schema.get().getColumnNames());
+    }
+
+    private static boolean isCatalogQuery(List<Token> tokens, Set<String> relationNames, Set<String> columnNames) {
         boolean hasSessionFunction = false;
         boolean hasUserTable = false;
         for (int index = 1; index < tokens.size(); index++) {
@@ -103,8 +112,8 @@ public final class CatalogDatabase implements AutoCloseable {
             }
             if (index + 1 < tokens.size() && tokens.get(index + 1).is("(")) {
                 hasSessionFunction |= SESSION_FUNCTION.matcher(name).matches();
-            } else if (userNames.contains(name)) {
-                hasUserTable |= catalog.findTable(name).isPresent();
+            } else if (relationNames.contains(name) || columnNames.contains(name)) {
+                hasUserTable |= relationNames.contains(name);
             } else if (name.equals("information_schema") || isCatalogRelation(name, tokens.get(index - 1))) {
                 return true;
             }
@@ -128,23 +137,40 @@ public final class CatalogDatabase implements AutoCloseable {
     }
 
     @Override
-    public synchronized void close() {
+    public void close() {
         executor.shutdown();
-        if (database != null) {
+        databases.invalidateAll();
+    }
+
+    private void closeDatabase(Database database) {
+        closeLock.writeLock().lock();
+        try {
             database.close();
+        } finally {
+            closeLock.writeLock().unlock();
         }
     }
 
     private static boolean isCatalogRelation(String name, Token previous) {
         return name.startsWith("pg_")
-                && !name.equals("pg_catalog")
+                && !name.matches("pg_catalog|pg_temp")
                 && Stream.of("from", "join", "table", ".").anyMatch(previous::is);
     }
 
     private <T> T runStatement(CatalogQuery query, StatementReader<T> reader) {
         try {
             return CompletableFuture.supplyAsync(
-                            () -> getDatabase().call(connection -> runStatement(connection, query, reader)), executor)
+                            () -> {
+                                closeLock.readLock().lock();
+                                try {
+                                    return databases
+                                            .get(query.schema())
+                                            .call(connection -> runStatement(connection, query, reader));
+                                } finally {
+                                    closeLock.readLock().unlock();
+                                }
+                            },
+                            executor)
                     .join();
         } catch (CompletionException e) {
             throw CarpoolException.from(e);
@@ -178,27 +204,24 @@ public final class CatalogDatabase implements AutoCloseable {
         return value;
     }
 
-    private synchronized Database getDatabase() {
-        if (database == null) {
-            Database opened = Database.open(new Database.Options(null, 1, MEMORY_LIMIT_MIB, null));
-            opened.run(connection -> {
-                setSessionVariables(connection, new CatalogQuery("", List.of(), "", 0, Map.of("", "")));
-                Database.execute(connection, CatalogLoader.createScript(catalog));
-            });
-            forbiddenNames = Set.copyOf(opened.query("""
+    private Database openDatabase(VisibleSchema schema) {
+        Database opened = Database.open(new Database.Options(null, 1, MEMORY_LIMIT_MIB, null));
+        opened.run(connection -> {
+            setSessionVariables(connection, new CatalogQuery("", List.of(), "", 0, Map.of("", ""), schema));
+            Database.execute(connection, CatalogLoader.createScript(schema));
+        });
+        forbiddenNames = Set.copyOf(opened.query("""
                     SELECT function_name FROM duckdb_functions()
                     WHERE function_type IN ('table', 'table_macro') AND database_name = 'system'
                         AND function_name NOT IN ('unnest', 'generate_series', 'range')
                     UNION SELECT view_name FROM duckdb_views() WHERE internal AND schema_name = 'main'
                     UNION VALUES ('system')""", row -> row.getString(1)));
-            opened.execute("""
+        opened.execute("""
                     SET GLOBAL integer_division = true;
                     SET GLOBAL default_null_order = 'nulls_last_on_asc_first_on_desc';
                     SET enable_external_access = false;
                     SET lock_configuration = true""");
-            database = opened;
-        }
-        return database;
+        return opened;
     }
 
     private static void setSessionVariables(Connection connection, CatalogQuery query) throws SQLException {

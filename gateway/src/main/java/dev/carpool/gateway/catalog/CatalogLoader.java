@@ -3,10 +3,11 @@ package dev.carpool.gateway.catalog;
 import static dev.carpool.core.SqlText.quoteIdentifier;
 import static dev.carpool.core.SqlText.quoteLiteral;
 
-import dev.carpool.core.catalog.Catalog;
+import dev.carpool.coordinator.access.VisibleSchema;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.core.query.View;
 import dev.carpool.gateway.types.ScalarType;
 import dev.carpool.gateway.types.WireType;
 import java.io.IOException;
@@ -15,6 +16,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +26,8 @@ import java.util.stream.Collectors;
 /** Builds the script that creates and fills the emulated catalog for a user's schema. */
 final class CatalogLoader {
     private static final int FIRST_USER_OID = 16_384;
+    private static final int USER_OID_COUNT = 1 << 30;
+    private static final int TEMPORARY_SCHEMA_OID = 16_382;
     private static final int VARIABLE_HEADER_SIZE = 4;
 
     private final StringBuilder script = new StringBuilder();
@@ -33,18 +37,27 @@ final class CatalogLoader {
     // The entries for OID 0 give each map a type even when the schema has no primary key.
     private final Map<Integer, String> definitions = new LinkedHashMap<>(Map.of(0, ""));
     private final Map<String, String> keyColumns = new LinkedHashMap<>(Map.of("0.0", ""));
-    private int nextOid = FIRST_USER_OID;
+    private final Map<Integer, String> roleNames = new LinkedHashMap<>(Map.of(0, ""));
+    private final Map<Integer, String> keysByOid = new HashMap<>();
 
     private CatalogLoader() {}
 
-    static String createScript(Catalog catalog) {
+    static String createScript(VisibleSchema schema) {
         CatalogLoader loader = new CatalogLoader();
         loader.script.append(readResource("tables.sql")
                 .replaceAll("(text) NOT NULL", "$1 DEFAULT ''")
                 .replaceAll("(\\[]) NOT NULL", "$1 DEFAULT []")
                 .replaceAll("(\\d|bool) NOT NULL", "$1 DEFAULT 0"));
         Arrays.stream(ScalarType.values()).forEach(loader::addType);
-        catalog.tables().forEach(loader::addTable);
+        schema.tables().forEach(loader::addTable);
+        schema.views().forEach(loader::addView);
+        schema.temporaryTables()
+                .forEach(table -> loader.updateRelation(
+                        loader.addRelation(table.name(), 'r', table.columns(), false),
+                        "relpersistence = 't', relnamespace = " + TEMPORARY_SCHEMA_OID));
+        if (!schema.temporaryTables().isEmpty()) {
+            loader.addRow("pg_namespace", "oid, nspname, nspowner", TEMPORARY_SCHEMA_OID, "pg_temp", 10);
+        }
         loader.addLookups();
         return loader.script.append(readResource("functions.sql")).toString();
     }
@@ -108,7 +121,7 @@ final class CatalogLoader {
                 .map(column -> table.columns().indexOf(column) + 1)
                 .toList();
         int indexOid = addRelation(keyName, 'i', columns, false);
-        int constraintOid = nextOid++;
+        int constraintOid = assignOid("constraint " + keyName);
         addRow(
                 "pg_index",
                 "indexrelid, indrelid, indnatts, indnkeyatts, indkey, indoption, indisunique, indisprimary, indimmediate,"
@@ -150,8 +163,29 @@ final class CatalogLoader {
         }
     }
 
+    private void addView(View view) {
+        int oid = addRelation(view.name(), 'v', VisibleSchema.toColumns(view.columns()), false);
+        int ownerOid = assignOid("role " + view.ownerName());
+        roleNames.put(ownerOid, view.ownerName());
+        definitions.put(oid, view.sql() + ";");
+        updateRelation(oid, "relowner = " + ownerOid);
+    }
+
+    private void updateRelation(int oid, String assignments) {
+        script.append("UPDATE pg_class SET %s WHERE oid = %d;\n".formatted(assignments, oid));
+    }
+
+    /** Derives an OID from a key, since a client uses it in later queries, when other objects may have come or gone. */
+    private int assignOid(String key) {
+        int oid = FIRST_USER_OID + Math.floorMod(key.hashCode(), USER_OID_COUNT);
+        while (!keysByOid.computeIfAbsent(oid, _ -> key).equals(key)) {
+            oid++;
+        }
+        return oid;
+    }
+
     private int addRelation(String name, char kind, List<ColumnSchema> columns, boolean hasIndex) {
-        int oid = nextOid++;
+        int oid = assignOid(kind + " " + name + (relationNames.containsValue(name) ? " " + relationNames.size() : ""));
         relationNames.put(oid, name);
         addRow(
                 "pg_class",
@@ -162,7 +196,7 @@ final class CatalogLoader {
                 kind,
                 columns.size(),
                 hasIndex,
-                kind == 'r' ? 2 : 403,
+                kind == 'r' ? 2 : kind == 'i' ? 403 : 0,
                 kind == 'r' ? 'd' : 'n',
                 2200,
                 10,
@@ -178,8 +212,8 @@ final class CatalogLoader {
                     oid,
                     column.name(),
                     index + 1,
-                    type.getOid(),
-                    type.getLength(),
+                    WireType.of(column.type()).getOid(),
+                    WireType.of(column.type()).getLength(),
                     getModifier(column.type()),
                     !column.isNullable(),
                     getStorage(type),
@@ -195,6 +229,7 @@ final class CatalogLoader {
         relationNames.forEach((oid, name) -> relationIds.put(name, oid));
         addLookup("get_relation_ids", relationIds, "text, uint32");
         addLookup("get_relation_names", relationNames, "uint32, text");
+        addLookup("get_role_names", roleNames, "uint32, text");
         addLookup("get_type_ids", typeIds, "text, uint32");
         addLookup("get_type_names", typeNames, "uint32, text");
         addLookup("get_definitions", definitions, "uint32, text");

@@ -1,5 +1,6 @@
 package dev.carpool.gateway.catalog;
 
+import dev.carpool.coordinator.access.VisibleSchema;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.syntax.Lexer;
@@ -14,7 +15,12 @@ import java.util.Map;
  * @param settings by display name
  */
 public record CatalogQuery(
-        String sql, List<Argument> arguments, String userName, int processId, Map<String, String> settings) {
+        String sql,
+        List<Argument> arguments,
+        String userName,
+        int processId,
+        Map<String, String> settings,
+        VisibleSchema schema) {
     private static final int MAX_PARAMETER_COUNT = 65_535;
 
     /** Returns the highest parameter number in the query. */

@@ -1,5 +1,6 @@
 package dev.carpool.gateway.http;
 
+import dev.carpool.coordinator.access.Requester;
 import dev.carpool.coordinator.log.Outcome;
 import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.coordinator.log.QueryRecord;
@@ -61,7 +62,8 @@ public final class QueryRoutes {
                 0);
         try {
             return HttpResponse.json(
-                    202, new SubmitResponse(Long.toString(service.submitQuery(request.getUser(), query))));
+                    202,
+                    new SubmitResponse(Long.toString(service.submitQuery(Requester.of(request.getUser()), query))));
         } catch (OverloadException e) {
             return HttpResponse.error(429, e).withHeader("Retry-After", Long.toString(e.getRetryAfterSeconds()));
         } catch (CarpoolException e) {

@@ -46,7 +46,7 @@ public final class PostgresServer implements AutoCloseable {
     private PostgresServer(CoordinatorNode.Services services) throws IOException {
         NodeConfig config = services.config();
         service = services.queries();
-        catalog = new CatalogDatabase(config.catalog());
+        catalog = new CatalogDatabase();
         cancelRouter = new CancelRouter(services.peers());
         users = services.users().getLiveUsers();
         logins = new OpenLogins(users);
@@ -174,7 +174,12 @@ public final class PostgresServer implements AutoCloseable {
         Session session = new Session(
                 service,
                 catalog,
-                new Session.Client(login.user(), key.processId(), parameters.settings(), stream::isClosedByPeer));
+                new Session.Client(
+                        login.user(),
+                        key.processId(),
+                        parameters.settings(),
+                        stream::isClosedByPeer,
+                        new CopyProtocol(stream)));
         cancelRouter.addSession(key, session);
         try {
             stream.write(new BackendMessage('K').addInt(key.processId()).addInt(key.secret()));

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +33,10 @@ final class QueryProtocol {
     private final Session session;
     private Map<String, String> reportedSettings = Map.of();
     private boolean isSkippingUntilSync;
+
+    private interface Action {
+        void run() throws IOException;
+    }
 
     QueryProtocol(MessageStream stream, Session session) {
         this.stream = stream;
@@ -48,6 +53,9 @@ final class QueryProtocol {
         for (FrontendMessage message = stream.readMessage(); message.getType() != 'X'; message = stream.readMessage()) {
             loginCheck.run();
             char type = message.getType();
+            if ("dcf".indexOf(type) >= 0) {
+                continue; // The client has not yet seen that its COPY failed.
+            }
             if ("QPBDECHS".indexOf(type) < 0) {
                 throw new CarpoolException(ErrorCode.PROTOCOL_VIOLATION, "invalid frontend message type " + (int) type);
             }
@@ -56,28 +64,33 @@ final class QueryProtocol {
             }
             isIdle = type == 'S' || (type == 'Q' && !isSkippingUntilSync);
             if (!isSkippingUntilSync) {
-                handleMessageOrReportError(message);
+                FrontendMessage request = message;
+                runOrReportError(() -> handleMessage(request));
             }
             if (isIdle) {
+                runOrReportError(session::commitImplicitTransaction);
                 isSkippingUntilSync = false;
-                session.commitImplicitTransaction();
                 sendReadyForQuery();
             }
         }
     }
 
-    private void handleMessageOrReportError(FrontendMessage message) throws IOException {
+    private void handleMessage(FrontendMessage message) throws IOException {
+        switch (message.getType()) {
+            case 'Q' -> handleQuery(message.readString());
+            case 'P' -> handleParse(message);
+            case 'B' -> handleBind(message);
+            case 'D' -> handleDescribe(message);
+            case 'E' -> handleExecute(message);
+            case 'C' -> handleClose(message);
+            case 'H' -> stream.flush();
+            default -> {} // The caller answers Sync.
+        }
+    }
+
+    private void runOrReportError(Action action) throws IOException {
         try {
-            switch (message.getType()) {
-                case 'Q' -> handleQuery(message.readString());
-                case 'P' -> handleParse(message);
-                case 'B' -> handleBind(message);
-                case 'D' -> handleDescribe(message);
-                case 'E' -> handleExecute(message);
-                case 'C' -> handleClose(message);
-                case 'H' -> stream.flush();
-                default -> {} // The caller answers Sync.
-            }
+            action.run();
         } catch (RuntimeException e) {
             CarpoolException error = CarpoolException.from(e);
             if (error.getCode() == ErrorCode.INTERNAL_ERROR) {
@@ -95,7 +108,7 @@ final class QueryProtocol {
         session.getPortals().remove("");
         for (SessionStatement statement : StatementParser.parseAll(sql)) {
             Result result = session.executeStatement(statement, List.of());
-            if (result.fields() != null) {
+            if (result.fields() != null && !(statement instanceof SessionStatement.CopyTo)) {
                 stream.write(BackendMessage.createRowDescription(result.fields(), new BitSet()));
             }
             sendResult(statement, result, result.fields(), new BitSet(), 0);
@@ -186,7 +199,10 @@ final class QueryProtocol {
             int maxRowCount)
             throws IOException {
         long limit = maxRowCount > 0 ? maxRowCount : Long.MAX_VALUE;
-        long rowCount = 0;
+        long rowCount = statement instanceof SessionStatement.CopyTo copy
+                ? new CopyProtocol(stream)
+                        .sendRows(copy.format(), Objects.requireNonNull(result.fields()), result.rows())
+                : 0;
         for (; fields != null && rowCount < limit && result.rows().hasNext(); rowCount++) {
             stream.write(BackendMessage.createDataRow(result.rows().next(), fields, binaryColumns));
         }

@@ -35,7 +35,11 @@ final class ScramExchange {
     record Login(User user, String scramVerifier) {
         /** Returns whether the same password would still give the same rights. */
         boolean isValid(Authenticator authenticator) {
-            return authenticator.findUser(user.name()).filter(current -> current.role() == user.role()).stream()
+            return authenticator
+                    .findUser(user.name())
+                    .filter(current -> current.role() == user.role()
+                            && current.privileges().equals(user.privileges()))
+                    .stream()
                     .flatMap(current -> current.listVerifiers().stream())
                     .anyMatch(verifiers -> verifiers.scramVerifier().equals(scramVerifier));
         }

@@ -49,12 +49,12 @@ final class ClusterQueries {
     }
 
     QueryDescription describeQuery(String sql, List<Argument> arguments) {
-        return service.describeQuery(sql, createContext(arguments));
+        return service.describeQuery(transaction.getRequester(), sql, createContext(arguments));
     }
 
     Result executeQuery(String sql, List<Argument> arguments) {
         long queryId = service.submitQuery(
-                user,
+                transaction.getRequester(),
                 new QueryRequest(
                         sql,
                         createContext(arguments),
@@ -71,7 +71,7 @@ final class ClusterQueries {
         };
     }
 
-    private QueryContext createContext(List<Argument> arguments) {
+    QueryContext createContext(List<Argument> arguments) {
         return new QueryContext(
                 transaction.getNowMicros(service.getNowMicros()),
                 settings.getValue("timezone"),

@@ -2,6 +2,7 @@ package dev.carpool.gateway.session;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.query.ResultColumn;
 import dev.carpool.gateway.session.SessionStatement.Execute;
 import dev.carpool.gateway.session.SessionStatement.Prepare;
 import dev.carpool.gateway.types.Argument;
@@ -21,13 +22,22 @@ final class ParameterLists {
     static List<@Nullable WireType> resolveTypes(ClusterQueries clusterQueries, Prepare prepare) {
         List<@Nullable WireType> declaredTypes = new ArrayList<>();
         if (!prepare.parameterTypes().isEmpty()) {
-            String sql = prepare.parameterTypes().stream()
-                    .map(type -> "CAST(NULL AS " + type + ")")
-                    .collect(Collectors.joining(", ", "SELECT ", ""));
-            Field.fromColumns(clusterQueries.describeQuery(sql, List.of()).columns())
+            Field.fromColumns(describeTypes(clusterQueries, prepare.parameterTypes()))
                     .forEach(field -> declaredTypes.add(field.type()));
         }
         return declaredTypes;
+    }
+
+    /** Returns one column for the source text of each type. */
+    static List<ResultColumn> describeTypes(ClusterQueries clusterQueries, List<String> typeSqls) {
+        String sql = typeSqls.stream()
+                .map(type -> "CAST(NULL AS " + type + ")")
+                .collect(Collectors.joining(", ", "SELECT ", ""));
+        return clusterQueries.describeQuery(sql, List.of()).columns();
+    }
+
+    static String formatType(WireType type) {
+        return type.scalar().getInternalName() + (type.isArray() ? "[]" : "");
     }
 
     /** The arguments are expressions, so a query of their own evaluates them first. */
@@ -45,11 +55,8 @@ final class ParameterLists {
         List<Argument> arguments = new ArrayList<>();
         if (!types.isEmpty()) {
             String sql = IntStream.range(0, types.size())
-                    .mapToObj(index -> "CAST((%s) AS %s%s)"
-                            .formatted(
-                                    execute.arguments().get(index),
-                                    types.get(index).scalar().getInternalName(),
-                                    types.get(index).isArray() ? "[]" : ""))
+                    .mapToObj(index ->
+                            "CAST((%s) AS %s)".formatted(execute.arguments().get(index), formatType(types.get(index))))
                     .collect(Collectors.joining(", ", "SELECT ", ""));
             Iterator<List<@Nullable String>> rows =
                     clusterQueries.executeQuery(sql, List.of()).rows();

@@ -26,4 +26,6 @@ public record Result(
     static Result ofSelect(List<Field> fields, Iterator<List<@Nullable String>> rows, List<Notice> notices) {
         return new Result(fields, rows, rowCount -> "SELECT " + rowCount, notices);
     }
+
+Result withTag(LongFunction<String> newTag) { return new Result(fields, rows, newTag, notices); }
 }

@@ -6,9 +6,11 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.config.User;
 import dev.carpool.gateway.catalog.CatalogDatabase;
 import dev.carpool.gateway.catalog.CatalogQuery;
+import dev.carpool.gateway.copy.CopyFormat;
 import dev.carpool.gateway.session.SessionStatement.Assign;
 import dev.carpool.gateway.session.SessionStatement.Begin;
 import dev.carpool.gateway.session.SessionStatement.Close;
+import dev.carpool.gateway.session.SessionStatement.CopyTo;
 import dev.carpool.gateway.session.SessionStatement.Deallocate;
 import dev.carpool.gateway.session.SessionStatement.Declare;
 import dev.carpool.gateway.session.SessionStatement.DiscardAll;
@@ -26,6 +28,8 @@ import dev.carpool.gateway.session.SessionStatement.Savepoint;
 import dev.carpool.gateway.session.SessionStatement.SetConfig;
 import dev.carpool.gateway.session.SessionStatement.Show;
 import dev.carpool.gateway.session.SessionStatement.ShowAll;
+import dev.carpool.gateway.session.SessionStatement.TableStatement;
+import dev.carpool.gateway.session.SessionStatement.ViewStatement;
 import dev.carpool.gateway.types.Argument;
 import dev.carpool.gateway.types.Field;
 import dev.carpool.gateway.types.WireType;
@@ -52,7 +56,9 @@ public final class Session {
     private final Client client;
     private final SessionSettings settings;
     private final SessionTransaction transaction;
+    private final SessionRelations relations;
     private final ClusterQueries clusterQueries;
+    private final TableCommands tableCommands;
 
     /** The transaction status that ReadyForQuery reports. */
     public enum Status {
@@ -67,7 +73,19 @@ public final class Session {
      * @param startupSettings by lower-case name
      * @param isGone returns whether the client has closed its connection
      */
-    public record Client(User user, int processId, Map<String, String> startupSettings, BooleanSupplier isGone) {}
+    public record Client(
+            User user,
+            int processId,
+            Map<String, String> startupSettings,
+            BooleanSupplier isGone,
+            CopyInput copyInput) {}
+
+    /** The client's side of COPY FROM STDIN. */
+    @FunctionalInterface
+    public interface CopyInput {
+        /** Asks the client for its data. It throws PROGRAM_LIMIT_EXCEEDED as soon as that exceeds maxByteCount. */
+        byte[] receiveData(CopyFormat format, int columnCount, int maxByteCount);
+    }
 
     public Session(QueryService service, CatalogDatabase catalog, Client client) {
         QueryService.checkQueryPrivilege(client.user());
@@ -77,8 +95,10 @@ public final class Session {
         Map<String, String> initialSettings = new HashMap<>(client.user().settings());
         initialSettings.putAll(client.startupSettings());
         settings = new SessionSettings(client.user().name(), initialSettings);
-        transaction = new SessionTransaction(settings);
+        relations = new SessionRelations(client.user(), service.getNamespaces());
+        transaction = new SessionTransaction(settings, relations);
         clusterQueries = new ClusterQueries(service, client.user(), settings, transaction, client.isGone());
+        tableCommands = new TableCommands(relations, clusterQueries, client.copyInput());
     }
 
     /** Throws the error of SET unless a session accepts all of the values. */
@@ -148,6 +168,16 @@ public final class Session {
             case Query query -> describeQuery(query, placeholders);
             case Declare declare ->
                 new Signature(describeQuery(declare.query(), placeholders).parameterTypes(), null);
+            case CopyTo copy ->
+                new Signature(describeQuery(copy.query(), placeholders).parameterTypes(), null);
+            case TableStatement command ->
+                new Signature(
+                        tableCommands
+                                .findSource(command)
+                                .map(source ->
+                                        describeQuery(source, placeholders).parameterTypes())
+                                .orElse(List.of()),
+                        null);
             case Execute execute ->
                 new Signature(List.of(), statements.get(execute.name()).fields());
             case SetConfig calls ->
@@ -188,6 +218,9 @@ public final class Session {
             case Empty _ -> Result.ofCommand("");
             case NoOperation command -> Result.ofCommand(command.tag());
             case Query query -> executeQuery(query, arguments);
+            case CopyTo copy -> executeQuery(copy.query(), arguments).withTag(rowCount -> "COPY " + rowCount);
+            case TableStatement command -> tableCommands.executeStatement(command, arguments);
+            case ViewStatement command -> runCommand(ViewCommands.getTag(command), () -> changeViews(command));
             case Assign assign -> runCommand(assign.tag(), () -> assignSettings(assign.values(), assign.isLocal()));
             case ResetAll _ -> runCommand("RESET", settings::resetAll);
             case Show(String name) ->
@@ -241,7 +274,7 @@ public final class Session {
             List<WireType> parameterTypes, @Nullable List<Field> fields) {}
 
     private Signature describeQuery(Query query, List<Argument> placeholders) {
-        if (catalog.isCatalogQuery(query.sql())) {
+        if (catalog.isCatalogQuery(query.sql(), relations::getVisibleSchema)) {
             CatalogQuery catalogQuery = createCatalogQuery(query, placeholders);
             return new Signature(
                     Collections.nCopies(catalogQuery.getParameterCount(), WireType.TEXT),
@@ -254,11 +287,20 @@ public final class Session {
     }
 
     private Result executeQuery(Query query, List<Argument> arguments) {
-        if (!catalog.isCatalogQuery(query.sql())) {
+        if (!catalog.isCatalogQuery(query.sql(), relations::getVisibleSchema)) {
             return clusterQueries.executeQuery(query.sql(), arguments);
         }
         CatalogDatabase.Answer answer = catalog.executeQuery(createCatalogQuery(query, arguments));
         return Result.ofSelect(answer.fields(), answer.rows().iterator(), List.of());
+    }
+
+    private void changeViews(ViewStatement command) {
+        if (settings.isReadOnly()) {
+            throw new CarpoolException(
+                    ErrorCode.READ_ONLY_SQL_TRANSACTION,
+                    "cannot execute %s in a read-only transaction".formatted(ViewCommands.getTag(command)));
+        }
+        relations.addViewChange(ViewCommands.createChange(service, relations.getRequester(), command));
     }
 
     private void addPreparedQuery(Prepare prepare) {
@@ -297,7 +339,12 @@ public final class Session {
 
     private CatalogQuery createCatalogQuery(Query query, List<Argument> arguments) {
         return new CatalogQuery(
-                query.sql(), arguments, client.user().name(), client.processId(), settings.getValues(false));
+                query.sql(),
+                arguments,
+                client.user().name(),
+                client.processId(),
+                settings.getValues(false),
+                relations.getVisibleSchema());
     }
 
     private void assignSettings(Map<String, Optional<String>> values, boolean isLocal) {
@@ -320,6 +367,7 @@ public final class Session {
                     ErrorCode.ACTIVE_SQL_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
         }
         settings.resetAll();
+        relations.changeTables(Map::clear);
         statements.removeOneOrAll(null);
         portals.removeOneOrAll(null);
     }

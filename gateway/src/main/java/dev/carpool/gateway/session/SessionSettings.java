@@ -44,9 +44,7 @@ final class SessionSettings {
         if (definition == null) {
             throw createUnknownSettingError(name);
         }
-        return name.equals("transaction_isolation")
-                ? getValue("default_transaction_isolation")
-                : definition.defaultValue();
+        return name.startsWith("transaction_") ? getValue("default_" + name) : definition.defaultValue();
     }
 
     /** Returns the values by display name, of all settings or only of those that the protocol reports. */
@@ -98,6 +96,10 @@ final class SessionSettings {
     void endTransaction(boolean isCommit) {
         committed = isCommit ? new State(current.sessionValues(), Map.of()) : committed;
         current = committed;
+    }
+
+    boolean isReadOnly() {
+        return getValue("transaction_read_only").matches("(?i)on|true|yes|1");
     }
 
     long getTimeoutMs() {

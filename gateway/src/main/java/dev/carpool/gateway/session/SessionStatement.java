@@ -1,5 +1,7 @@
 package dev.carpool.gateway.session;
 
+import dev.carpool.coordinator.access.ViewChange;
+import dev.carpool.gateway.copy.CopyFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -62,4 +64,51 @@ public sealed interface SessionStatement {
 
     /** A command that concerns only features which Carpool lacks, such as UNLISTEN. */
     record NoOperation(String tag) implements SessionStatement {}
+
+    /** COPY TO STDOUT. */
+    record CopyTo(Query query, CopyFormat format) implements SessionStatement {}
+
+    /** A statement that changes views. */
+    sealed interface ViewStatement extends SessionStatement {}
+
+    record CreateView(String name, List<String> columnNames, Query query, boolean allowsReplacement)
+            implements ViewStatement {}
+
+    record DropViews(ViewChange.Drop change) implements ViewStatement {}
+
+    /** A statement that changes temporary tables. An empty list of column names stands for all columns. */
+    sealed interface TableStatement extends SessionStatement {}
+
+    /** CREATE TEMPORARY TABLE. With a query, it has no column types, and may name only the first columns. */
+    record CreateTable(
+            String name,
+            boolean allowsExisting,
+            List<ColumnDefinition> columns,
+            List<String> primaryKey,
+            CommitAction commitAction,
+            @Nullable Query query)
+            implements TableStatement {}
+
+    /** A column of CREATE TEMPORARY TABLE, with the source text of its type. */
+    record ColumnDefinition(String name, String typeSql, boolean isNullable) {}
+
+    /** The ON COMMIT clause of a temporary table. */
+    enum CommitAction {
+        PRESERVE_ROWS,
+        DELETE_ROWS,
+        DROP
+    }
+
+    /** INSERT. If its source is a plain VALUES list, {@code rows} has the source text of each value; otherwise it is empty. */
+    record Insert(String tableName, List<String> columnNames, Query source, List<List<String>> rows)
+            implements TableStatement {}
+
+    /** COPY FROM STDIN. */
+    record CopyFrom(String tableName, List<String> columnNames, CopyFormat format) implements TableStatement {}
+
+    record DropTables(List<String> names, boolean allowsMissing) implements TableStatement {}
+
+    record Truncate(List<String> names) implements TableStatement {}
+
+    record DiscardTables() implements TableStatement {}
 }

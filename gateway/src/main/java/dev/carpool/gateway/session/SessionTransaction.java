@@ -1,24 +1,27 @@
 package dev.carpool.gateway.session;
 
+import dev.carpool.coordinator.access.Requester;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
-/** The transaction state of a session. Carpool only reads, so a transaction governs settings, now() and the snapshot. */
+/** The transaction state of a session. It governs settings, views, temporary tables, now() and the snapshot. */
 final class SessionTransaction {
     private static final int MAX_SAVEPOINT_COUNT = 1000;
 
     private final SessionSettings settings;
+    private final SessionRelations relations;
     private final List<Savepoint> savepoints = new ArrayList<>();
     private Session.Status status = Session.Status.IDLE;
     private long startMicros;
     private long firstSnapshotVersion;
 
-    private record Savepoint(String name, SessionSettings.State settings) {}
+    private record Savepoint(String name, SessionSettings.State settings, SessionRelations.State relations) {}
 
-    SessionTransaction(SessionSettings settings) {
+    SessionTransaction(SessionSettings settings, SessionRelations relations) {
+        this.relations = relations;
         this.settings = settings;
     }
 
@@ -40,11 +43,21 @@ final class SessionTransaction {
         status = Session.Status.FAILED;
     }
 
+    Requester getRequester() {
+        return relations.getRequester();
+    }
+
+    /** A commit can fail. The block has then ended, and the caller must roll back. */
     void endTransaction(boolean isCommit) {
-        settings.endTransaction(isCommit);
         savepoints.clear();
         status = Session.Status.IDLE;
         firstSnapshotVersion = 0;
+        if (isCommit) {
+            relations.commit();
+        } else {
+            relations.rollBack();
+        }
+        settings.endTransaction(isCommit);
     }
 
     /** Returns the value of now(): the start of the transaction block, if there is one. */
@@ -84,7 +97,7 @@ final class SessionTransaction {
         if (savepoints.size() == MAX_SAVEPOINT_COUNT) {
             savepoints.removeFirst();
         }
-        savepoints.add(new Savepoint(name, settings.getState()));
+        savepoints.add(new Savepoint(name, settings.getState(), relations.getState()));
     }
 
     void releaseSavepoint(String name) {
@@ -96,6 +109,7 @@ final class SessionTransaction {
         checkInBlock("ROLLBACK TO SAVEPOINT");
         savepoints.subList(getSavepointIndex(name) + 1, savepoints.size()).clear();
         settings.restoreState(savepoints.getLast().settings());
+        relations.restoreState(savepoints.getLast().relations());
         status = Session.Status.IN_TRANSACTION;
     }
 

@@ -5,7 +5,6 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.syntax.Lexer;
 import dev.carpool.core.syntax.Token;
-import dev.carpool.core.syntax.TokenCursor;
 import dev.carpool.gateway.session.SessionStatement.Assign;
 import dev.carpool.gateway.session.SessionStatement.Begin;
 import dev.carpool.gateway.session.SessionStatement.Close;
@@ -36,14 +35,10 @@ import java.util.stream.Stream;
 
 /** Splits a query string into statements and parses the session commands among them. */
 public final class StatementParser {
-    private final String sql;
-    private final List<Token> tokens;
-    private TokenCursor cursor;
+    private final StatementCursor cursor;
 
     private StatementParser(List<Token> tokens, String sql) {
-        this.sql = sql;
-        this.tokens = tokens;
-        cursor = new TokenCursor(sql, tokens);
+        cursor = new StatementCursor(sql, tokens);
     }
 
     /** Returns at least one statement. */
@@ -64,7 +59,7 @@ public final class StatementParser {
     }
 
     private SessionStatement parseStatement() {
-        Token first = readToken();
+        Token first = cursor.readToken();
         SessionStatement statement = switch (first.type() == Token.Type.WORD ? first.text() : "") {
             case "set" -> parseSet();
             case "reset" ->
@@ -81,20 +76,23 @@ public final class StatementParser {
             case "discard" ->
                 accept("all")
                         ? new DiscardAll()
-                        : new NoOperation("DISCARD " + readIdentifier().toUpperCase(Locale.ROOT));
+                        : accept("temp") || accept("temporary")
+                                ? new SessionStatement.DiscardTables()
+                                : new NoOperation("DISCARD " + readIdentifier().toUpperCase(Locale.ROOT));
             case "deallocate" ->
                 new Deallocate(accept("all") || accept("prepare", "all") ? null : readIdentifierAfter("prepare"));
             case "prepare" -> parsePrepare();
-            case "execute" -> new Execute(readIdentifier(), readOptionalList());
-            case "select" -> parseSetConfig().orElseGet(this::parseWholeQuery);
+            case "execute" -> new Execute(readIdentifier(), cursor.readOptionalList());
+            case "select" -> parseSetConfig().orElseGet(() -> cursor.readQueryFrom(first));
             case "declare" -> parseDeclare();
             case "fetch", "move" -> parseFetch(first.is("move"));
             case "close" -> new Close(accept("all") ? null : readIdentifier());
             case "unlisten" -> {
-                readToken();
+                cursor.readToken();
                 yield new NoOperation("UNLISTEN");
             }
-            default -> parseWholeQuery();
+            default ->
+                new RelationStatementParser(cursor).parseAfter(first).orElseGet(() -> cursor.readQueryFrom(first));
         };
         if (!cursor.isAtEnd()) {
             throw cursor.createSyntaxError();
@@ -102,13 +100,9 @@ public final class StatementParser {
         return statement;
     }
 
-    private SessionStatement parseWholeQuery() {
-        return readQueryFrom(tokens.getFirst());
-    }
-
     private Prepare parsePrepare() {
         String name = readIdentifier();
-        List<String> parameterTypes = readOptionalList();
+        List<String> parameterTypes = cursor.readOptionalList();
         cursor.expect("as");
         return new Prepare(name, parameterTypes, parseQuery());
     }
@@ -118,8 +112,9 @@ public final class StatementParser {
         List<String> columnNames = new ArrayList<>();
         List<String> casts = new ArrayList<>();
         do {
-            List<String> arguments =
-                    accept("set_config") || accept("pg_catalog", ".", "set_config") ? readOptionalList() : List.of();
+            List<String> arguments = accept("set_config") || accept("pg_catalog", ".", "set_config")
+                    ? cursor.readOptionalList()
+                    : List.of();
             if (arguments.size() != 3) {
                 return Optional.empty();
             }
@@ -132,39 +127,8 @@ public final class StatementParser {
                 : Optional.of(new SetConfig(columnNames, new Query("SELECT " + String.join(", ", casts))));
     }
 
-    /** Returns the source text of each item of a parenthesized list, or no items if no list comes next. */
-    private List<String> readOptionalList() {
-        List<String> items = new ArrayList<>();
-        if (accept("(")) {
-            do {
-                items.add(readListItem());
-            } while (accept(","));
-            cursor.expect(")");
-        }
-        return items;
-    }
-
-    private String readListItem() {
-        if (cursor.peek().isAnyOf(")", "]", ",")) {
-            throw cursor.createSyntaxError();
-        }
-        Token first = cursor.peek();
-        int depth = 0;
-        do {
-            Token token = readToken();
-            depth += token.isAnyOf(")", "]") ? -1 : token.isAnyOf("(", "[") ? 1 : 0;
-        } while (!cursor.isAtEnd() && (depth > 0 || !cursor.peek().isAnyOf(")", "]", ",")));
-        return cursor.getSourceFrom(first);
-    }
-
     private Query parseQuery() {
-        return readQueryFrom(readToken());
-    }
-
-    /** Consumes the rest of the statement. */
-    private Query readQueryFrom(Token first) {
-        cursor = new TokenCursor(sql, List.of());
-        return new Query(sql.substring(first.start(), tokens.getLast().end()));
+        return cursor.readQueryFrom(cursor.readToken());
     }
 
     private SessionStatement parseSet() {
@@ -203,7 +167,7 @@ public final class StatementParser {
         List<String> values = new ArrayList<>();
         do {
             String sign = !accept("+") && accept("-") ? "-" : "";
-            values.add(sign + readToken().text());
+            values.add(sign + cursor.readToken().text());
         } while (accept(","));
         return String.join(", ", values);
     }
@@ -280,7 +244,7 @@ public final class StatementParser {
             if (accept("all")) {
                 rowCount = Long.MAX_VALUE;
             } else if (cursor.peek().text().matches("[0-9]{1,18}")) {
-                rowCount = Long.parseLong(readToken().text());
+                rowCount = Long.parseLong(cursor.readToken().text());
             }
         }
         return new Fetch(accept("from") ? readIdentifier() : readIdentifierAfter("in"), rowCount, isMove);
@@ -297,12 +261,5 @@ public final class StatementParser {
 
     private String readIdentifier() {
         return cursor.expectLabel();
-    }
-
-    private Token readToken() {
-        if (cursor.isAtEnd()) {
-            throw cursor.createSyntaxError();
-        }
-        return cursor.next();
     }
 }

@@ -64,14 +64,16 @@ CREATE MACRO regtype(name VARCHAR) AS coalesce(try_cast(name AS uint32), to_regt
 CREATE MACRO regproc(name VARCHAR) AS MAP {'array_in': 750, 'array_recv': 2400}[strip_schema(name)],
     (object_id BIGINT) AS object_id;
 CREATE MACRO regnamespace(name VARCHAR) AS MAP {'pg_catalog': 11, 'public': 2200, 'information_schema': 13000}[name],
-    (object_id BIGINT) AS MAP {11: 'pg_catalog', 2200: 'public', 13000: 'information_schema'}[object_id::int4];
+    (object_id BIGINT) AS MAP {11: 'pg_catalog', 2200: 'public', 13000: 'information_schema', 16382: 'pg_temp'}[object_id::int4];
 CREATE MACRO format_type(type_id, modifier) AS get_type_names()[type_id::uint32] || CASE
     WHEN coalesce(modifier, -1) < 0 THEN ''
     WHEN type_id = 1700 THEN '(' || ((modifier - 4) >> 16) || ',' || ((modifier - 4) & 65535) || ')'
     ELSE '(' || (modifier - 4) || ')' END;
-CREATE MACRO pg_get_userbyid(role_id) AS getvariable('user_name');
+CREATE MACRO pg_get_userbyid(role_id) AS coalesce(get_role_names()[role_id::uint32], getvariable('user_name'));
 CREATE MACRO pg_get_constraintdef(object_id) AS get_definitions()[object_id::uint32],
     (object_id, is_pretty) AS get_definitions()[object_id::uint32];
+CREATE MACRO pg_get_viewdef(target) AS get_definitions()[regclass(target::text)],
+    (target, is_pretty) AS get_definitions()[regclass(target::text)];
 CREATE MACRO pg_get_indexdef(object_id) AS get_definitions()[object_id::uint32],
     (object_id, column_number, is_pretty) AS CASE WHEN column_number = 0 THEN get_definitions()[object_id::uint32]
         ELSE get_key_columns()[object_id::uint32 || '.' || column_number] END;
@@ -81,7 +83,7 @@ CREATE MACRO pg_function_is_visible(object_id) AS true;
 CREATE MACRO pg_collation_is_visible(object_id) AS true;
 CREATE MACRO pg_relation_is_publishable(object_id) AS false;
 
--- Every user who can connect can read every table, and change nothing.
+-- The catalog lists only what the user can read.
 
 CREATE MACRO is_read_privilege(privilege) AS regexp_matches(privilege, '(?i)select|usage|connect');
 CREATE MACRO has_table_privilege(target, privilege) AS is_read_privilege(privilege),
@@ -101,7 +103,6 @@ CREATE MACRO obj_description(object_id) AS NULL::text, (object_id, catalog_name)
 CREATE MACRO shobj_description(object_id, catalog_name) AS NULL::text;
 CREATE MACRO col_description(object_id, column_number) AS NULL::text;
 CREATE MACRO pg_get_expr(tree, object_id) AS NULL::text, (tree, object_id, is_pretty) AS NULL::text;
-CREATE MACRO pg_get_viewdef(object_id) AS NULL::text, (object_id, is_pretty) AS NULL::text;
 CREATE MACRO pg_get_triggerdef(object_id) AS NULL::text, (object_id, is_pretty) AS NULL::text;
 CREATE MACRO pg_get_ruledef(object_id) AS NULL::text, (object_id, is_pretty) AS NULL::text;
 CREATE MACRO pg_stat_get_numscans(object_id) AS NULL::int8;
@@ -143,7 +144,7 @@ CREATE MACRO standard_schema._pg_expandarray(elements) AS
 -- Views over the user's tables.
 
 CREATE VIEW pg_tables AS
-SELECT 'public' AS schemaname, relname AS tablename, getvariable('user_name') AS tableowner, NULL::text AS "tablespace",
+SELECT regnamespace(relnamespace) AS schemaname, relname AS tablename, getvariable('user_name') AS tableowner, NULL::text AS "tablespace",
     relhasindex AS hasindexes, false AS hasrules, false AS hastriggers, false AS rowsecurity
 FROM pg_class WHERE relkind = 'r';
 CREATE VIEW pg_indexes AS
@@ -154,9 +155,13 @@ FROM pg_index;
 INSERT INTO standard_schema.schemata (catalog_name, schema_name) SELECT 'carpool', nspname FROM pg_namespace;
 INSERT INTO standard_schema.character_sets (character_set_name, character_repertoire, form_of_use) VALUES ('UTF8', 'UCS', 'UTF8');
 INSERT INTO standard_schema.tables (table_catalog, table_schema, table_name, table_type, is_insertable_into, is_typed)
-SELECT 'carpool', 'public', relname, 'BASE TABLE', 'NO', 'NO' FROM pg_class WHERE relkind = 'r';
+SELECT 'carpool', regnamespace(relnamespace), relname,
+    CASE WHEN relkind = 'v' THEN 'VIEW' WHEN relpersistence = 't' THEN 'LOCAL TEMPORARY' ELSE 'BASE TABLE' END, 'NO', 'NO'
+FROM pg_class WHERE relkind <> 'i';
+INSERT INTO pg_views SELECT 'public', relname, pg_get_userbyid(relowner), pg_get_viewdef(oid) FROM pg_class WHERE relkind = 'v';
+INSERT INTO standard_schema.views SELECT 'carpool', 'public', viewname, definition, 'NONE', 'NO', 'NO', 'NO', 'NO', 'NO' FROM pg_views;
 INSERT INTO standard_schema.columns BY NAME
-SELECT 'carpool' AS table_catalog, 'public' AS table_schema, relname AS table_name, attname AS column_name,
+SELECT 'carpool' AS table_catalog, regnamespace(relnamespace) AS table_schema, relname AS table_name, attname AS column_name,
     attnum AS ordinal_position, if(attnotnull, 'NO', 'YES') AS is_nullable, format_type(atttypid, -1) AS data_type,
     CASE WHEN typname IN ('varchar', 'bpchar') THEN nullif(atttypmod, -1) - 4 END AS character_maximum_length,
     CASE typname WHEN 'numeric' THEN (nullif(atttypmod, -1) - 4) >> 16 WHEN 'float4' THEN 24 WHEN 'float8' THEN 53
@@ -167,7 +172,7 @@ SELECT 'carpool' AS table_catalog, 'public' AS table_schema, relname AS table_na
     'carpool' AS udt_catalog, 'pg_catalog' AS udt_schema, typname AS udt_name, 'NO' AS is_identity,
     'NEVER' AS is_generated, 'NO' AS is_updatable
 FROM pg_attribute JOIN pg_class ON pg_class.oid = attrelid JOIN pg_type ON pg_type.oid = atttypid
-WHERE relkind = 'r'
+WHERE relkind <> 'i'
 ORDER BY attrelid, attnum;
 INSERT INTO standard_schema.table_constraints
 SELECT 'carpool', 'public', conname, 'carpool', 'public', regclass(conrelid), 'PRIMARY KEY', 'NO', 'NO', 'YES', NULL

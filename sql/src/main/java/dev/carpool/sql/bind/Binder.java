@@ -35,10 +35,11 @@ public final class Binder {
     private BoundQuery bind(String sql, QueryContext context, boolean allowsMissingParameters) {
         BindingSession session = new BindingSession(context.timeZone(), context.nowMicros());
         BindContext bindContext = new BindContext(catalog, context.parameters(), allowsMissingParameters, session);
+        TableBinder tables = new TableBinder(bindContext, context.namespace(), null);
         try {
             Query query = SqlParser.parse(sql);
             Plan plan = session.run(
-                    () -> new QueryBinder(bindContext).bind(query, null).materialize(bindContext));
+                    () -> new QueryBinder(bindContext, tables).bind(query, null).materialize(bindContext));
             if (plan.values().isEmpty()) {
                 throw unsupported("a result without columns");
             }
@@ -46,7 +47,12 @@ public final class Binder {
                     .mapToObj(index -> new ResultColumn(
                             plan.names().get(index), plan.values().get(index).type()))
                     .toList();
-            return new BoundQuery(plan.relation(), columns, bindContext.getParameterTypes(), session.dependsOnTime());
+            return new BoundQuery(
+                    plan.relation(),
+                    columns,
+                    bindContext.getParameterTypes(),
+                    session.dependsOnTime(),
+                    () -> tables.getInputs(plan.relation()));
         } catch (StackOverflowError _) {
             throw fail(STATEMENT_TOO_COMPLEX, "stack depth limit exceeded");
         }

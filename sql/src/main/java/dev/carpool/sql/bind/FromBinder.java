@@ -4,16 +4,13 @@ import static dev.carpool.core.ErrorCode.AMBIGUOUS_COLUMN;
 import static dev.carpool.core.ErrorCode.DUPLICATE_ALIAS;
 import static dev.carpool.core.ErrorCode.INVALID_COLUMN_REFERENCE;
 import static dev.carpool.core.ErrorCode.UNDEFINED_COLUMN;
-import static dev.carpool.core.ErrorCode.UNDEFINED_TABLE;
 import static dev.carpool.sql.function.ExpressionFactory.cast;
 import static dev.carpool.sql.function.ExpressionFactory.coalesce;
 import static dev.carpool.sql.function.ExpressionFactory.compare;
 import static dev.carpool.sql.function.ExpressionFactory.literal;
 import static dev.carpool.sql.value.SqlErrors.fail;
 
-import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.SqlType;
-import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.sql.function.Conditionals;
 import dev.carpool.sql.function.TableFunctions;
@@ -21,7 +18,6 @@ import dev.carpool.sql.parser.FromItem;
 import dev.carpool.sql.parser.Node;
 import dev.carpool.sql.plan.Relation;
 import dev.carpool.sql.plan.Relation.JoinKind;
-import dev.carpool.sql.plan.Relation.ScanColumn;
 import dev.carpool.sql.plan.Relation.SortKey;
 import java.util.ArrayList;
 import java.util.List;
@@ -102,24 +98,8 @@ final class FromBinder {
         if (commonTable.isPresent()) {
             return expose(commonTable.get().project(context), alias, List.of());
         }
-        TableSchema schema = Scope.findTableName(parts)
-                .flatMap(context.getCatalog()::findDeclaredTable)
-                .orElseThrow(() -> fail(UNDEFINED_TABLE, "relation \"%s\" does not exist", String.join(".", parts)));
-        Relation scan = new Relation.Scan(
-                schema.name(),
-                schema.columns().stream()
-                        .map(column -> new ScanColumn(context.createColumn(column.type()), column.name()))
-                        .toList());
-        Plan plan = new Plan(
-                scan,
-                schema.columns().stream().map(ColumnSchema::declaredName).toList(),
-                List.copyOf(scan.getOutput()));
-        return expose(
-                plan,
-                alias,
-                schema.primaryKey().stream()
-                        .map(name -> plan.values().get(plan.names().indexOf(name)))
-                        .toList());
+        TableBinder.Reference reference = queries.getTables().bindName(parts);
+        return expose(reference.plan(), alias, reference.primaryKey());
     }
 
     private Input bindFunction(FromItem.FunctionTable function, @Nullable Scope lateral) {

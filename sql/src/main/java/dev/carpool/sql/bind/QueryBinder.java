@@ -29,21 +29,27 @@ import org.jspecify.annotations.Nullable;
 /** Binds queries. An instance knows the common table expressions that are visible at one point of the statement. */
 final class QueryBinder {
     private final BindContext context;
+    private final TableBinder tableBinder;
 
     /** Each supplier binds its query anew, since every reference needs its own column names. */
     private final Map<String, Supplier<Plan>> commonTables;
 
-    QueryBinder(BindContext context) {
-        this(context, Map.of());
+    QueryBinder(BindContext context, TableBinder tableBinder) {
+        this(context, tableBinder, Map.of());
     }
 
-    private QueryBinder(BindContext context, Map<String, Supplier<Plan>> commonTables) {
+    private QueryBinder(BindContext context, TableBinder tableBinder, Map<String, Supplier<Plan>> commonTables) {
+        this.tableBinder = tableBinder;
         this.context = context;
         this.commonTables = commonTables;
     }
 
     BindContext getContext() {
         return context;
+    }
+
+    TableBinder getTables() {
+        return tableBinder;
     }
 
     Optional<Plan> findCommonTable(String name) {
@@ -69,11 +75,12 @@ final class QueryBinder {
     private QueryBinder withTable(String name, Supplier<Plan> table) {
         Map<String, Supplier<Plan>> tables = new HashMap<>(commonTables);
         tables.put(name, table);
-        return new QueryBinder(context, tables);
+        return new QueryBinder(context, tableBinder, tables);
     }
 
     private QueryBinder addCommonTables(Query query, @Nullable Scope outer) {
-        QueryBinder binder = query.isRecursive() ? new QueryBinder(context, new HashMap<>(commonTables)) : this;
+        QueryBinder binder =
+                query.isRecursive() ? new QueryBinder(context, tableBinder, new HashMap<>(commonTables)) : this;
         Set<String> names = new HashSet<>();
         for (Query.CommonTable table : query.with()) {
             if (!names.add(table.name())) {

@@ -2,7 +2,10 @@ package dev.carpool.sql.plan;
 
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.query.ResultColumn;
+import dev.carpool.core.query.View;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
 
 /**
  * The binder's result.
@@ -10,6 +13,11 @@ import java.util.List;
  * @param columns the names and types of root's output, by position
  * @param parameterTypes the declared or inferred types of {@code $1..}
  * @param dependsOnTime whether the plan contains the context's {@code now()}, so that it must not be cached
+ * @param inputs computes the tables and views that the query names
  */
 public record BoundQuery(
-        Relation root, List<ResultColumn> columns, List<SqlType> parameterTypes, boolean dependsOnTime) {}
+        Relation root,
+        List<ResultColumn> columns,
+        List<SqlType> parameterTypes,
+        boolean dependsOnTime,
+        Supplier<Map<String, View.Input>> inputs) {}

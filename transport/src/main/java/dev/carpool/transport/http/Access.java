@@ -6,7 +6,7 @@ import dev.carpool.core.config.User;
 public enum Access {
     /** Needs no token. */
     PUBLIC,
-    /** Any user. */
+    /** Any user that is not limited to some sites, since metrics and ledgers show the volume of every site. */
     AUTHENTICATED,
     /** Analysts. */
     QUERY,
@@ -17,7 +17,8 @@ public enum Access {
     boolean isGranted(User user, int siteId) {
         return user.role() == User.UserRole.OPERATOR
                 || switch (this) {
-                    case PUBLIC, AUTHENTICATED -> true;
+                    case PUBLIC -> true;
+                    case AUTHENTICATED -> user.privileges().sites() == null;
                     case QUERY -> user.role() == User.UserRole.ANALYST;
                     case WRITE -> user.role() == User.UserRole.SOURCE && user.siteId() == siteId;
                     case OPERATOR -> false;

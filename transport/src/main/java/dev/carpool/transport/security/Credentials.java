@@ -1,5 +1,6 @@
 package dev.carpool.transport.security;
 
+import dev.carpool.core.config.Privileges;
 import dev.carpool.core.config.User;
 import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
@@ -29,7 +30,8 @@ public final class Credentials {
                 digestToken(token),
                 ScramVerifier.create(password, generateBytes(16)).toText(),
                 null,
-                Map.of());
+                Map.of(),
+                Privileges.ALL);
     }
 
     /** Returns the user with new secrets, and with its current ones as the previous ones. */

@@ -1,0 +1,155 @@
+package dev.carpool.coordinator.access;
+
+import dev.carpool.coordinator.log.Command;
+import dev.carpool.coordinator.log.QueryLog;
+import dev.carpool.coordinator.log.ViewState;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.ColumnSchema;
+import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.core.config.Privileges;
+import dev.carpool.core.query.InlineTable;
+import dev.carpool.core.query.Namespace;
+import dev.carpool.core.query.View;
+import dev.carpool.core.syntax.Lexer;
+import dev.carpool.core.syntax.Token;
+import dev.carpool.sql.value.SqlErrors;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** Decides which relations exist for a requester, and commits its changes of views. */
+public final class Namespaces {
+    private final Catalog catalog;
+    private final QueryLog log;
+
+    public Namespaces(Catalog catalog, QueryLog log) {
+        this.catalog = catalog;
+        this.log = log;
+    }
+
+    /** Returns the requester's privileges, with each visible view and temporary table whose name occurs in sql. */
+    public Namespace createNamespace(Requester requester, String sql) {
+        Privileges privileges = requester.user().privileges();
+        ViewState state = log.getTable().getViews();
+        Map<String, View> views = applyChanges(state, requester);
+        Map<String, View> usedViews = new HashMap<>();
+        Map<String, InlineTable> usedTables = new HashMap<>(requester.temporaryTables());
+        if (!views.isEmpty() || !usedTables.isEmpty()) {
+            Set<String> names = Lexer.tokenize(sql).stream()
+                    .filter(Token::isIdentifier)
+                    .map(Token::text)
+                    .collect(Collectors.toSet());
+            usedTables.keySet().retainAll(names);
+            names.forEach(name -> addIfVisible(name, views, privileges, usedViews));
+        }
+        return new Namespace(privileges, usedViews.isEmpty() ? 0 : state.version(), usedViews, usedTables);
+    }
+
+    public VisibleSchema getVisibleSchema(Requester requester) {
+        Privileges privileges = requester.user().privileges();
+        Map<String, View> views = applyChanges(log.getTable().getViews(), requester);
+        Map<String, View> visibleViews = new TreeMap<>();
+        views.keySet().forEach(name -> addIfVisible(name, views, privileges, visibleViews));
+        return new VisibleSchema(
+                catalog.tables().stream()
+                        .map(table -> restrictTable(table, privileges))
+                        .filter(table -> !table.columns().isEmpty())
+                        .toList(),
+                List.copyOf(visibleViews.values()),
+                new TreeMap<>(requester.temporaryTables())
+                        .entrySet().stream()
+                                .map(entry -> new TableSchema(
+                                        entry.getKey(),
+                                        VisibleSchema.toColumns(entry.getValue().columns()),
+                                        List.of(),
+                                        null))
+                                .toList());
+    }
+
+    /** Throws unless the requester's view changes apply to the latest views. */
+    public void checkViewChanges(Requester requester) {
+        applyChanges(commit(new Command.Barrier()), requester);
+        for (ViewChange change : requester.viewChanges()) {
+            if (change instanceof ViewChange.Create create
+                    && catalog.findDeclaredTable(create.view().name()).isPresent()) {
+                throw SqlErrors.fail(
+                        ErrorCode.DUPLICATE_TABLE,
+                        "relation \"%s\" already exists",
+                        create.view().name());
+            }
+        }
+    }
+
+    /** Commits all of the requester's view changes, or none. After CANNOT_CONNECT_NOW the outcome is unknown. */
+    public void commitViewChanges(Requester requester) {
+        ViewState state = log.getTable().getViews();
+        while (true) {
+            Map<String, View> before = state.viewsByName();
+            Map<String, View> after = applyChanges(state, requester);
+            List<String> droppedNames = before.keySet().stream()
+                    .filter(name -> !after.containsKey(name))
+                    .toList();
+            List<View> storedViews = after.values().stream()
+                    .filter(view -> !view.equals(before.get(view.name())))
+                    .toList();
+            state = commit(new Command.ChangeViews(state.version(), droppedNames, storedViews));
+            // The command has no effect if another change preceded it. It is then computed again from that change.
+            if (Collections.disjoint(state.viewsByName().keySet(), droppedNames)
+                    && state.viewsByName().values().containsAll(storedViews)) {
+                return;
+            }
+        }
+    }
+
+    private ViewState commit(Command command) {
+        log.commit(command);
+        return log.getTable().getViews();
+    }
+
+    private static Map<String, View> applyChanges(ViewState state, Requester requester) {
+        if (requester.viewChanges().isEmpty()) {
+            return state.viewsByName();
+        }
+        Map<String, View> views = new TreeMap<>(state.viewsByName());
+        requester.viewChanges().forEach(change -> change.applyTo(views, requester.user()));
+        return views;
+    }
+
+    /** Adds a view and the views that it reads, if the privileges cover every column that they use. */
+    private static boolean addIfVisible(
+            String name, Map<String, View> views, Privileges privileges, Map<String, View> visibleViews) {
+        View view = views.get(name);
+        if (view == null || visibleViews.containsKey(name)) {
+            return view != null;
+        }
+        for (Map.Entry<String, View.Input> input : view.inputs().entrySet()) {
+            if (input.getValue().isView()
+                    ? !addIfVisible(input.getKey(), views, privileges, visibleViews)
+                    : !privileges.allowsColumns(input.getKey(), input.getValue().usedColumnNames())) {
+                return false;
+            }
+        }
+        visibleViews.put(name, view);
+        return true;
+    }
+
+    private static TableSchema restrictTable(TableSchema table, Privileges privileges) {
+        List<ColumnSchema> columns = privileges.filterColumns(table);
+        List<ColumnSchema> key =
+                table.primaryKey().stream().map(table::getColumn).toList();
+        return new TableSchema(
+                table.declaredName(),
+                columns.stream()
+                        .map(column -> new ColumnSchema(column.declaredName(), column.type(), column.isNullable()))
+                        .toList(),
+                columns.containsAll(key)
+                        ? key.stream().map(ColumnSchema::declaredName).toList()
+                        : List.of(),
+                table.siteColumn());
+    }
+}

@@ -1,0 +1,31 @@
+package dev.carpool.core.query;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * A stored query. It runs with the privileges of the user who reads it.
+ *
+ * @param inputs the tables and views that sql names, by declared name
+ */
+public record View(String name, String ownerName, String sql, List<ResultColumn> columns, Map<String, Input> inputs) {
+    /**
+     * A relation as the view's owner saw it at the view's creation. The view is always bound against these columns, so
+     * {@code *} and unqualified names mean the same for every reader and after every schema change.
+     *
+     * @param usedColumnNames those of columnNames that the view's query refers to
+     */
+    public record Input(boolean isView, List<String> columnNames, Set<String> usedColumnNames) {}
+
+    public List<String> getColumnNames() {
+        return columns.stream().map(ResultColumn::name).toList();
+    }
+
+    public Stream<String> streamInputViewNames() {
+        return inputs.entrySet().stream()
+                .filter(entry -> entry.getValue().isView())
+                .map(Map.Entry::getKey);
+    }
+}

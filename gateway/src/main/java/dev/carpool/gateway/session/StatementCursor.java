@@ -1,0 +1,47 @@
+package dev.carpool.gateway.session;
+
+import dev.carpool.core.syntax.Token;
+import dev.carpool.core.syntax.TokenCursor;
+import dev.carpool.gateway.session.SessionStatement.Query;
+import java.util.List;
+
+/** The tokens of one statement. Its expressions and queries are kept as source text, for the compiler to parse. */
+final class StatementCursor extends TokenCursor {
+    StatementCursor(String sql, List<Token> tokens) {
+        super(sql, tokens);
+    }
+
+    Token readToken() {
+        if (isAtEnd()) {
+            throw createSyntaxError();
+        }
+        return next();
+    }
+
+    /** Consumes the rest of the statement. */
+    Query readQueryFrom(Token first) {
+        while (!isAtEnd()) {
+            next();
+        }
+        return new Query(getSourceFrom(first));
+    }
+
+    /** Returns the source text of each item of a parenthesized list, or no items if no list comes next. */
+    List<String> readOptionalList() {
+        return peek().is("(") ? parseParenthesizedList(() -> readTextUntil(",")) : List.of();
+    }
+
+    /** Reads at least one token, up to one of the terminators or a closing bracket outside any other brackets. */
+    String readTextUntil(String... terminators) {
+        Token first = peek();
+        int depth = 0;
+        while (depth > 0 || !(isAtEnd() || peek().isAnyOf(")", "]") || peek().isAnyOf(terminators))) {
+            Token token = readToken();
+            depth += token.isAnyOf(")", "]") ? -1 : token.isAnyOf("(", "[") ? 1 : 0;
+        }
+        if (peek().equals(first)) {
+            throw createSyntaxError();
+        }
+        return getSourceFrom(first);
+    }
+}

@@ -1,0 +1,54 @@
+package dev.carpool.gateway.session;
+
+import static dev.carpool.sql.value.SqlErrors.fail;
+
+import dev.carpool.coordinator.access.Requester;
+import dev.carpool.coordinator.access.ViewChange;
+import dev.carpool.coordinator.query.QueryService;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.query.QueryContext;
+import dev.carpool.core.query.View;
+import dev.carpool.gateway.session.SessionStatement.CreateView;
+import dev.carpool.gateway.session.SessionStatement.DropViews;
+import dev.carpool.gateway.session.SessionStatement.ViewStatement;
+import dev.carpool.sql.QueryDescription;
+import dev.carpool.sql.parser.SqlParser;
+import java.util.List;
+
+/** Turns CREATE VIEW and DROP VIEW into changes of the cluster's views. */
+public final class ViewCommands {
+    private ViewCommands() {}
+
+    /** Binds a new view's query as the requester, who therefore cannot name anything that it may not read. */
+    public static ViewChange createChange(QueryService service, Requester requester, ViewStatement statement) {
+        return switch (statement) {
+            case DropViews drop -> drop.change();
+            case CreateView create ->
+                new ViewChange.Create(describeView(service, requester, create), create.allowsReplacement());
+        };
+    }
+
+    public static String getTag(ViewStatement statement) {
+        return statement instanceof CreateView ? "CREATE VIEW" : "DROP VIEW";
+    }
+
+    private static View describeView(QueryService service, Requester requester, CreateView create) {
+        String sql = create.query().sql();
+        // The service would accept an EXPLAIN prefix.
+        var _ = SqlParser.parse(sql);
+        QueryDescription description =
+                service.describeQuery(requester, sql, new QueryContext(service.getNowMicros(), "UTC", List.of()));
+        if (!description.parameterTypes().isEmpty()) {
+            throw fail(ErrorCode.UNDEFINED_PARAMETER, "a view cannot have parameters");
+        }
+        if (description.inputs().keySet().stream().anyMatch(requester.temporaryTables()::containsKey)) {
+            throw fail(ErrorCode.FEATURE_NOT_SUPPORTED, "a view cannot read a temporary table");
+        }
+        return new View(
+                create.name(),
+                requester.user().name(),
+                sql,
+                ColumnLists.renameColumns(ColumnLists.removeModifiers(description.columns()), create.columnNames()),
+                description.inputs());
+    }
+}

@@ -1,0 +1,44 @@
+CREATE TEMPORARY TABLE t (id integer PRIMARY KEY, code varchar(3), padded char(3), amount numeric(5, 2) NOT NULL, ratio numeric);
+SELECT * FROM t;
+INSERT INTO t VALUES (1, 'abc  ', 'a', 1.005, 1.50), (1 + 1, NULL, 'b ', '2', 1e-3), (2.6, 12, DEFAULT, -3, NULL);
+INSERT INTO t (amount, id) SELECT i / 3.0, i FROM generate_series(4, 5) i;
+INSERT INTO t (id, amount) VALUES ((SELECT max(id) + 1 FROM t), 0);
+SELECT *, padded = 'b' AS is_b FROM t ORDER BY id;
+SELECT sum(amount), sum(ratio), count(code) FROM pg_temp.t;
+INSERT INTO t VALUES (7, 'abcd', '', 0, 0);
+INSERT INTO t VALUES (7, '', '', 1000, 0);
+INSERT INTO t VALUES (7, '', '', 0, 0), (1, '', '', 0, 0);
+INSERT INTO t VALUES (7);
+INSERT INTO t VALUES ('x');
+INSERT INTO t (id) VALUES (7, 8);
+INSERT INTO t (id, missing) VALUES (7, 8);
+INSERT INTO missing VALUES (1);
+SELECT count(*) FROM t;
+SELECT column_name, data_type FROM information_schema.columns WHERE table_name = 't' ORDER BY ordinal_position;
+CREATE TEMP TABLE t (a int);
+CREATE TEMP TABLE IF NOT EXISTS t (a int);
+CREATE TEMP TABLE u (a int, a int);
+
+SET timezone = 'Asia/Tokyo';
+CREATE LOCAL TEMP TABLE "#kinds" (a boolean, b date, c timestamp(0), d timestamp with time zone, e interval, f real, g uuid, h int[], i time) ON COMMIT PRESERVE ROWS;
+INSERT INTO "#kinds" VALUES ('yes', '2026-03-01'::date, '2026-03-01 10:00:00.6', '2026-03-01 10:00', '1 month -2 days 3 hours', 0.1,
+    'A0EEBC99-9C0B-4EF8-BB6D-6BB9BD380A11', '{1,NULL}', '23:59:59.5');
+SET timezone = 'UTC';
+CREATE TEMP TABLE derived (flag) AS SELECT k.*, padded, amount FROM "#kinds" k, t WHERE id = 1;
+SELECT * FROM derived;
+
+BEGIN;
+CREATE TEMP TABLE dropped (a int) ON COMMIT DROP;
+CREATE TEMP TABLE emptied (a int) ON COMMIT DELETE ROWS;
+INSERT INTO emptied VALUES (1);
+SAVEPOINT s;
+TRUNCATE emptied, t;
+ROLLBACK TO s;
+SELECT count(*) FROM emptied, t;
+COMMIT;
+SELECT * FROM emptied;
+SELECT * FROM dropped;
+DROP TABLE emptied, missing;
+DROP TABLE IF EXISTS emptied, missing;
+DISCARD TEMP;
+SELECT * FROM t;

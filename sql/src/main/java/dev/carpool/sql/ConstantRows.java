@@ -1,0 +1,41 @@
+package dev.carpool.sql;
+
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.expression.Expression;
+import dev.carpool.core.query.QueryContext;
+import dev.carpool.core.syntax.Lexer;
+import dev.carpool.sql.bind.Binder;
+import dev.carpool.sql.function.Literals;
+import dev.carpool.sql.plan.Relation;
+import dev.carpool.sql.value.DateTimes;
+import dev.carpool.sql.value.Values;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Evaluates a SELECT of constants by binding it, which folds them. */
+public final class ConstantRows {
+    private static final Binder BINDER = new Binder(Catalog.of(List.of()));
+
+    private ConstantRows() {}
+
+    /** Returns the values of a select list in PostgreSQL's text format, unless a query must compute one of them. */
+    public static Optional<List<@Nullable String>> evaluateRow(String selectList, QueryContext context) {
+        boolean hasSubquery = Lexer.tokenize(selectList).stream().anyMatch(token -> token.isAnyOf("select", "table"));
+        if (hasSubquery || !(BINDER.bind("SELECT " + selectList, context).root() instanceof Relation.Project project)) {
+            return Optional.empty();
+        }
+        ZoneId zone = DateTimes.parseSessionZone(context.timeZone());
+        List<@Nullable String> row = new ArrayList<>();
+        for (Relation.Assignment assignment : project.assignments()) {
+            if (!(assignment.value() instanceof Expression.Literal literal)) {
+                return Optional.empty();
+            }
+            Object value = Literals.findValue(literal);
+            row.add(value == null ? null : Values.formatOutput(value, literal.type(), zone));
+        }
+        return Optional.of(row);
+    }
+}
