@@ -110,6 +110,9 @@ public final class LocalCluster {
 
     /** Returns when the nodes are healthy. If one exits, it stops those that it started and throws CANNOT_CONNECT_NOW. */
     void startNodes(List<Node> nodes) throws IOException, InterruptedException {
+        LocalSlots slots = new LocalSlots(
+                directory, nodes.stream().filter(node -> !isRunning(node)).toList(), progress);
+        slots.recordNewSlots();
         List<String> wrapper = wan.start();
         Deque<Node> queued = new ArrayDeque<>(nodes);
         Map<Node, ProcessHandle> starting = new LinkedHashMap<>();
@@ -141,6 +144,7 @@ public final class LocalCluster {
         } catch (CarpoolException e) {
             if (e.getCode() == ErrorCode.CANNOT_CONNECT_NOW) {
                 Processes.stop(started);
+                slots.dropNewSlots();
                 if (findProcesses().isEmpty()) {
                     wan.stop();
                 }
@@ -191,16 +195,20 @@ public final class LocalCluster {
     }
 
     public void stop() throws IOException, InterruptedException {
+        List<Node> running =
+                readClusterFile().nodes().stream().filter(this::isRunning).toList();
         Processes.stop(findProcesses());
         wan.stop();
+        new LocalSlots(directory, running, progress).reportSlots();
     }
 
     boolean isRunning(Node node) {
         return findProcess(node).isPresent();
     }
 
-    void stopNode(Node node) throws InterruptedException {
+    void stopNode(Node node) throws IOException, InterruptedException {
         Processes.stop(findProcess(node).stream().toList());
+        new LocalSlots(directory, List.of(node), progress).reportSlots();
     }
 
     /** Gives one site's link a new profile, which takes effect within a second. */

@@ -4,9 +4,11 @@ import dev.carpool.coordinator.log.Outcome;
 import dev.carpool.coordinator.log.QueryRecord;
 import dev.carpool.coordinator.query.QueryRequest;
 import dev.carpool.coordinator.query.QueryService;
+import dev.carpool.coordinator.query.SchedulerReports;
 import dev.carpool.coordinator.schedule.QueryScheduler.QueryOutcome;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.IntRanges;
 import dev.carpool.core.config.User;
 import dev.carpool.core.query.QueryContext;
 import dev.carpool.gateway.types.Argument;
@@ -18,11 +20,13 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one session's queries on the cluster, one at a time. */
 final class ClusterQueries {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+    private static final int MAX_DESCRIBED_STALL_COUNT = 5;
 
     private final QueryService service;
     private final User user;
@@ -97,6 +101,7 @@ final class ClusterQueries {
                             message,
                             answer.stalenessMs(),
                             answer.laggingSites().stream().boxed().toList());
+            message += describeStalls(answer.laggingSites());
             if (settings.getValue("carpool.on_stale").equals("error") && !selectsSnapshot.getAsBoolean()) {
                 throw new CarpoolException(
                         ErrorCode.SNAPSHOT_TOO_OLD,
@@ -113,6 +118,26 @@ final class ClusterQueries {
                 Field.fromColumns(success.columns()),
                 new RowIterator(success),
                 isHidden ? List.of() : List.of(new Notice(success.isStale(), message)));
+    }
+
+    private String describeStalls(IntRanges siteIds) {
+        try {
+            return service.getReports()
+                    .getReport(SchedulerReports.Topic.STATUS, 0)
+                    .path("sites")
+                    .valueStream()
+                    .filter(site -> site.hasNonNull("stall_cause")
+                            && siteIds.contains(site.path("site_id").asInt()))
+                    .limit(MAX_DESCRIBED_STALL_COUNT)
+                    .map(site -> " (site %s is stalled: %s)"
+                            .formatted(
+                                    site.path("site_id"),
+                                    site.path("stall_cause").asText()))
+                    .collect(Collectors.joining());
+        } catch (CarpoolException e) {
+            // Without a leader the causes are unknown, and the message still names the sites.
+            return "";
+        }
     }
 
     private static CarpoolException createCancellation() {
