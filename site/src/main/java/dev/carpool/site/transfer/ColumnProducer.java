@@ -12,6 +12,7 @@ import dev.carpool.storage.transfer.ColumnCostSampler;
 import dev.carpool.storage.transfer.ColumnTransferEncoder;
 import dev.carpool.storage.version.StoreReader;
 import dev.carpool.storage.version.VersionedStore;
+import dev.carpool.transport.codec.multiset.TablePlan;
 import dev.carpool.transport.protocol.ColumnCosts;
 import dev.carpool.transport.protocol.ColumnRequest;
 import dev.carpool.transport.protocol.SiteRequest;
@@ -54,7 +55,7 @@ final class ColumnProducer {
 
     private record Key(long incarnation, ColumnRequest request) {}
 
-    private record MeasuredCosts(TableSchema table, TableStatistics statistics, ColumnCosts costs) {}
+    private record MeasuredCosts(TableSchema table, long incarnation, long rowCount, ColumnCostSampler.Sample sample) {}
 
     ColumnProducer(Catalog catalog, Database database, VersionedStore store, ScanPools pools, Spool spool) {
         this.catalog = catalog;
@@ -81,7 +82,7 @@ final class ColumnProducer {
         return new PayloadProducer.Result(key, task.payload.join());
     }
 
-    /** Measures a table again only when its schema or statistics have changed. */
+    /** Measures a table again only when its schema or the incarnation has changed, or its row count by a tenth. */
     ColumnCosts getCosts(String tableName, long incarnation) {
         TableSchema table = catalog.getTable(tableName);
         long version = Math.max(store.getOldestVersion(), store.getLatestCommitVersion());
@@ -94,12 +95,16 @@ final class ColumnProducer {
             MeasuredCosts measured = costsByTable.get(tableName);
             if (measured == null
                     || !measured.table().equals(table)
-                    || !measured.statistics().equals(statistics)) {
+                    || measured.incarnation() != incarnation
+                    || Math.abs(statistics.rowCount() - measured.rowCount()) > measured.rowCount() / 10) {
                 measured = new MeasuredCosts(
-                        table, statistics, ColumnCostSampler.measureCosts(database, table, snapshotSql, statistics));
+                        table,
+                        incarnation,
+                        statistics.rowCount(),
+                        ColumnCostSampler.measureSample(database, table, snapshotSql, statistics));
                 costsByTable.put(tableName, measured);
             }
-            return measured.costs();
+            return measured.sample().costs();
         }
     }
 
@@ -144,9 +149,12 @@ final class ColumnProducer {
 
         private void encodeRanges(Consumer<byte[]> output) {
             ColumnRequest request = key.request();
+            MeasuredCosts measured = costsByTable.get(request.table());
+            TablePlan plan =
+                    measured == null ? TablePlan.EMPTY : measured.sample().plan();
             try (StoreReader reader = SiteScanner.openReader(store, request.version(), key.incarnation())) {
                 ColumnTransferEncoder encoder =
-                        new ColumnTransferEncoder(database, catalog.getTable(request.table()), request, chunk -> {
+                        new ColumnTransferEncoder(database, catalog.getTable(request.table()), request, plan, chunk -> {
                             output.accept(chunk);
                             yieldToQueries();
                             checkRequired();

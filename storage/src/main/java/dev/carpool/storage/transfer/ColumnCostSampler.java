@@ -1,75 +1,130 @@
 package dev.carpool.storage.transfer;
 
-import static dev.carpool.core.SqlText.quoteIdentifier;
-
 import dev.carpool.core.IntRanges;
-import dev.carpool.core.aggregate.DateRanges;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.statistics.TableStatistics;
 import dev.carpool.storage.ChunkIo;
 import dev.carpool.storage.Database;
-import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.codec.ColumnBatch;
-import dev.carpool.transport.codec.Compression;
+import dev.carpool.transport.codec.ColumnVector;
+import dev.carpool.transport.codec.multiset.MultisetCodec;
+import dev.carpool.transport.codec.multiset.TablePlan;
 import dev.carpool.transport.protocol.ColumnCosts;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
-/** Measures the {@link ColumnCosts} of a site's table on its latest rows. */
+/** Chooses the plan of a site's table on its latest rows, and measures its {@link ColumnCosts} by encoding them. */
 public final class ColumnCostSampler {
-    private static final int SAMPLE_ROWS = 20_000;
+    private static final int SAMPLE_ROWS = 1 << 17;
+    private static final int BATCH_ROWS = 1 << 13;
+
+    /** The number of distinct keys grows ever more slowly, so its exponent in the sample is raised to this power. */
+    private static final int SATURATION_POWER = 2;
+
+    /** The costs of a table's columns under a plan. */
+    public record Sample(TablePlan plan, ColumnCosts costs) {}
 
     private ColumnCostSampler() {}
 
-    /** {@code snapshotSql} is the table at a recent version. */
     public static ColumnCosts measureCosts(
             Database database, TableSchema table, String snapshotSql, TableStatistics statistics) {
-        List<ColumnSchema> columns = table.columns().stream()
-                .filter(column -> !column.name().equals(table.siteColumn()))
-                .toList();
-        String sql = "SELECT %s FROM %s AS t WHERE %s LIMIT %d"
-                .formatted(
-                        columns.stream()
-                                .map(column -> quoteIdentifier(column.name()))
-                                .collect(Collectors.joining(", ")),
-                        snapshotSql,
-                        table.findDateColumn()
-                                .map(date -> DateRanges.toPredicateSql(
-                                        quoteIdentifier(date.name()), getSampleDates(statistics)))
-                                .orElse("true"),
-                        SAMPLE_ROWS);
-        long[] byteCounts = new long[columns.size()];
-        long rowCount = database.call(connection -> ChunkIo.exportBatches(
-                connection, sql, columns.stream().map(ColumnSchema::type).toList(), batch -> {
-                    for (int index = 0; index < byteCounts.length; index++) {
-                        byteCounts[index] += ChunkCodec.encode(
-                                        new ColumnBatch(
-                                                batch.rowCount(),
-                                                List.of(batch.columns().get(index))),
-                                        Compression.COMPACT)
-                                .length;
-                    }
-                }));
-        Map<String, ColumnCosts.ColumnCost> costs = new LinkedHashMap<>();
-        for (int index = 0; index < byteCounts.length; index++) {
-            costs.put(
-                    columns.get(index).name(),
-                    new ColumnCosts.ColumnCost(
-                            8.0 * (double) byteCounts[index] / (double) Math.max(1, rowCount), List.of()));
-        }
-        return new ColumnCosts(costs);
+        return measureSample(database, table, snapshotSql, statistics).costs();
     }
 
-    private static IntRanges getSampleDates(TableStatistics statistics) {
+    /** {@code snapshotSql} is the table at a recent version. */
+    public static Sample measureSample(
+            Database database, TableSchema table, String snapshotSql, TableStatistics statistics) {
+        List<String> names = table.columns().stream()
+                .map(ColumnSchema::name)
+                .filter(name -> !name.equals(table.siteColumn()))
+                .toList();
+        TransferColumns columns = TransferColumns.of(table, names, 0);
+        int maxRowCount = Math.min(
+                SAMPLE_ROWS,
+                ColumnTransferEncoder.CHUNK_VALUES / 2 / table.columns().size());
+        List<ColumnBatch> batches = List.of();
+        // A few outlying dates can leave the latest ones nearly empty.
+        for (IntRanges dates : List.of(getLatestDates(statistics, maxRowCount), IntRanges.ALL)) {
+            if (!names.isEmpty()
+                    && batches.stream().mapToInt(ColumnBatch::rowCount).sum() < maxRowCount / 2) {
+                batches = readBatches(
+                        database, columns, columns.getSelectSql(table, snapshotSql, dates) + " LIMIT " + maxRowCount);
+            }
+        }
+        if (batches.isEmpty() || batches.getFirst().rowCount() < 2) {
+            return new Sample(
+                    TablePlan.EMPTY,
+                    new ColumnCosts(names.stream()
+                            .collect(Collectors.toMap(
+                                    name -> name, _ -> new ColumnCosts.ColumnCost(Byte.SIZE, List.of())))));
+        }
+        ColumnBatch rows = columns.concatenate(batches);
+        int middle = findMiddle(rows, columns.dateIndex());
+        MultisetCodec.Measurement measurement = MultisetCodec.measureSample(
+                columns.getSchema(),
+                List.of(
+                        rows.selectRows(IntStream.range(0, middle).toArray()),
+                        rows.selectRows(IntStream.range(middle, rows.rowCount()).toArray())));
+        return new Sample(measurement.plan(), extrapolateCosts(names, measurement.sizes(), middle, rows.rowCount()));
+    }
+
+    /** The second part of the sample shows the recurring costs, and both parts the growth of the first occurrences. */
+    private static ColumnCosts extrapolateCosts(
+            List<String> names, List<MultisetCodec.ChunkSize> sizes, int middle, int rowCount) {
+        Map<String, ColumnCosts.ColumnCost> costs = new LinkedHashMap<>();
+        for (int index = 0; index < names.size(); index++) {
+            MultisetCodec.ColumnSize second = sizes.getLast().columns().get(index);
+            double earlyBits = 1 + sizes.getFirst().columns().get(index).firstOccurrenceBits();
+            double totalBits = earlyBits + second.firstOccurrenceBits();
+            double exponent = Math.pow(
+                    Math.min(1, Math.log(totalBits / earlyBits) / Math.log((double) rowCount / middle)),
+                    SATURATION_POWER);
+            costs.put(
+                    names.get(second.column()),
+                    new ColumnCosts.ColumnCost(
+                            Math.max(1, second.bits() - second.firstOccurrenceBits()) / (rowCount - middle),
+                            second.inputs().stream().map(names::get).toList(),
+                            second.orderBits() / (rowCount - middle),
+                            totalBits / Math.pow(rowCount, exponent),
+                            exponent));
+        }
+        return new ColumnCosts(costs, sizes.getLast().rowOrderBits() / (rowCount - middle));
+    }
+
+    /** Returns the start of a date near the middle, if there is one. */
+    private static int findMiddle(ColumnBatch rows, int dateIndex) {
+        for (int row = rows.rowCount() / 2; dateIndex >= 0 && row > rows.rowCount() / 4; row--) {
+            ColumnVector.Longs dates = (ColumnVector.Longs) rows.columns().get(dateIndex);
+            if (dates.get(row) != dates.get(row - 1)) {
+                return row;
+            }
+        }
+        return rows.rowCount() / 2;
+    }
+
+    private static List<ColumnBatch> readBatches(Database database, TransferColumns columns, String sql) {
+        List<ColumnBatch> batches = new ArrayList<>();
+        AtomicLong textLength = new AtomicLong();
+        database.run(connection -> ChunkIo.exportBatches(connection, sql, columns.getTypes(), BATCH_ROWS, batch -> {
+            if (textLength.getAndAdd(TransferColumns.getTextLength(batch)) < ColumnTransferEncoder.CHUNK_TEXT_LENGTH) {
+                batches.add(batch);
+            }
+        }));
+        return batches;
+    }
+
+    private static IntRanges getLatestDates(TableStatistics statistics, int rowCount) {
         IntRanges dates = statistics.dates();
-        if (statistics.rowCount() <= SAMPLE_ROWS || dates.isEmpty()) {
+        if (statistics.rowCount() <= rowCount || dates.isEmpty()) {
             return IntRanges.ALL;
         }
         int end = dates.getEnd(dates.getRangeCount() - 1);
-        return IntRanges.range(
-                (int) (end - Math.ceilDiv(SAMPLE_ROWS * dates.getSize(), statistics.rowCount()) - 1), end);
+        return IntRanges.range((int) (end - Math.ceilDiv(rowCount * dates.getSize(), statistics.rowCount()) - 1), end);
     }
 }

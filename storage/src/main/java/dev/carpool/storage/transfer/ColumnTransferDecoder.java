@@ -39,7 +39,7 @@ public final class ColumnTransferDecoder {
                 .orElse(null);
         this.request = request;
         this.columns = TransferColumns.of(table, request);
-        this.codec = new MultisetCodec(columns.getTypes(), columns.givenCount());
+        this.codec = MultisetCodec.createDecoder(columns.getSchema());
         this.chunks = chunks.iterator();
     }
 

@@ -1,27 +1,22 @@
 package dev.carpool.storage.transfer;
 
-import static dev.carpool.core.SqlText.quoteIdentifier;
-
 import dev.carpool.core.IntRanges;
-import dev.carpool.core.aggregate.DateRanges;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.storage.ChunkIo;
 import dev.carpool.storage.Database;
 import dev.carpool.transport.codec.ColumnBatch;
-import dev.carpool.transport.codec.ColumnVector;
 import dev.carpool.transport.codec.multiset.MultisetCodec;
+import dev.carpool.transport.codec.multiset.TablePlan;
 import dev.carpool.transport.protocol.ColumnRequest;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 
 /** Reads the ranges of one column transfer from a site's table, and encodes them. It holds one chunk at a time. */
 public final class ColumnTransferEncoder {
     private static final int CHUNK_ROWS = 1 << 18;
-    private static final int CHUNK_VALUES = 1 << 22;
-    private static final int CHUNK_TEXT_LENGTH = 8 << 20;
+    static final int CHUNK_VALUES = 1 << 22;
+    static final int CHUNK_TEXT_LENGTH = 8 << 20;
     private static final int BATCH_ROWS = 1 << 14;
 
     private final Database database;
@@ -35,35 +30,39 @@ public final class ColumnTransferEncoder {
     private long bufferedTextLength;
 
     public ColumnTransferEncoder(Database database, TableSchema table, ColumnRequest request, Consumer<byte[]> output) {
+        this(database, table, request, TablePlan.EMPTY, output);
+    }
+
+    /** Uses the plan that {@link ColumnCostSampler} has found for the table, where it applies. */
+    public ColumnTransferEncoder(
+            Database database, TableSchema table, ColumnRequest request, TablePlan plan, Consumer<byte[]> output) {
         this(
                 database,
                 table,
                 request,
+                plan,
                 output,
                 Math.min(CHUNK_ROWS, CHUNK_VALUES / request.getColumns().size()));
     }
 
     ColumnTransferEncoder(
-            Database database, TableSchema table, ColumnRequest request, Consumer<byte[]> output, int chunkRowCount) {
+            Database database,
+            TableSchema table,
+            ColumnRequest request,
+            TablePlan plan,
+            Consumer<byte[]> output,
+            int chunkRowCount) {
         this.database = database;
         this.table = table;
         this.columns = TransferColumns.of(table, request);
-        this.codec = new MultisetCodec(columns.getTypes(), columns.givenCount());
+        this.codec = MultisetCodec.createEncoder(columns.getSchema(), plan);
         this.output = output;
         this.chunkRowCount = chunkRowCount;
     }
 
     /** Encodes the request's next range. {@code snapshotSql} is the table at the request's version. */
     public void encodeRange(String snapshotSql, IntRanges dates) {
-        String sql = "SELECT %s FROM %s AS t WHERE %s"
-                .formatted(
-                        columns.columns().stream()
-                                .map(column -> quoteIdentifier(column.name()))
-                                .collect(Collectors.joining(", ")),
-                        snapshotSql,
-                        table.findDateColumn()
-                                .map(date -> DateRanges.toPredicateSql(quoteIdentifier(date.name()), dates))
-                                .orElse("true"));
+        String sql = columns.getSelectSql(table, snapshotSql, dates);
         if (columns.givenCount() == 0) {
             readRows(sql, this::addBatch);
         } else if (!tryBufferRange(sql)) {
@@ -105,14 +104,7 @@ public final class ColumnTransferEncoder {
     private void bufferBatch(ColumnBatch batch) {
         batches.add(batch);
         bufferedRowCount += batch.rowCount();
-        for (ColumnVector column : batch.columns()) {
-            if (column instanceof ColumnVector.Texts texts) {
-                for (int row = 0; row < batch.rowCount(); row++) {
-                    bufferedTextLength +=
-                            Objects.requireNonNullElse(texts.get(row), "").length();
-                }
-            }
-        }
+        bufferedTextLength += TransferColumns.getTextLength(batch);
     }
 
     private void writeChunk(boolean endsRange) {

@@ -2,11 +2,14 @@ package dev.carpool.storage.transfer;
 
 import static dev.carpool.core.SqlText.quoteIdentifier;
 
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.DateRanges;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.ColumnVector;
+import dev.carpool.transport.codec.multiset.MultisetCodec;
 import dev.carpool.transport.protocol.ColumnRequest;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -16,13 +19,22 @@ import java.util.Objects;
 import java.util.stream.Collectors;
 
 /** The columns of a column transfer, the given ones first, and the rules for their rows that both ends share. */
-record TransferColumns(List<Column> columns, int givenCount) {
+record TransferColumns(List<Column> columns, int givenCount, int dateIndex) {
     static TransferColumns of(TableSchema table, ColumnRequest request) {
+        return of(table, request.getColumns(), request.givenColumns().size());
+    }
+
+    static TransferColumns of(TableSchema table, List<String> names, int givenCount) {
         return new TransferColumns(
-                request.getColumns().stream()
+                names.stream()
                         .map(name -> new Column(name, table.getColumn(name).type()))
                         .toList(),
-                request.givenColumns().size());
+                givenCount,
+                table.findDateColumn().map(date -> names.indexOf(date.name())).orElse(-1));
+    }
+
+    MultisetCodec.Schema getSchema() {
+        return new MultisetCodec.Schema(columns, givenCount, dateIndex);
     }
 
     List<Column> getGivenColumns() {
@@ -41,6 +53,30 @@ record TransferColumns(List<Column> columns, int givenCount) {
         return getGivenColumns().stream()
                 .map(column -> column.type().toIdentitySql(quoteIdentifier(column.name())))
                 .collect(Collectors.joining(", ", " ORDER BY ", ""));
+    }
+
+    String getSelectSql(TableSchema table, String snapshotSql, IntRanges dates) {
+        return "SELECT %s FROM %s AS t WHERE %s"
+                .formatted(
+                        columns.stream()
+                                .map(column -> quoteIdentifier(column.name()))
+                                .collect(Collectors.joining(", ")),
+                        snapshotSql,
+                        table.findDateColumn()
+                                .map(date -> DateRanges.toPredicateSql(quoteIdentifier(date.name()), dates))
+                                .orElse("true"));
+    }
+
+    static long getTextLength(ColumnBatch batch) {
+        long length = 0;
+        for (ColumnVector column : batch.columns()) {
+            if (column instanceof ColumnVector.Texts texts) {
+                for (int row = 0; row < batch.rowCount(); row++) {
+                    length += Objects.requireNonNullElse(texts.get(row), "").length();
+                }
+            }
+        }
+        return length;
     }
 
     /** Concatenates batches of the leading columns. A wide decimal is text only if one of these rows exceeds 64 bits. */

@@ -16,6 +16,7 @@ import dev.carpool.storage.ChunkScan;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.segment.Segment;
 import dev.carpool.transport.codec.ColumnBatch;
+import dev.carpool.transport.codec.multiset.TablePlan;
 import dev.carpool.transport.protocol.ColumnRequest;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -117,7 +118,8 @@ class ColumnTransferTest {
 
     private ColumnTransferDecoder transfer(TableSchema table, ColumnRequest request, int chunkRowCount) {
         List<byte[]> chunks = new ArrayList<>();
-        ColumnTransferEncoder encoder = new ColumnTransferEncoder(database, table, request, chunks::add, chunkRowCount);
+        ColumnTransferEncoder encoder =
+                new ColumnTransferEncoder(database, table, request, TablePlan.EMPTY, chunks::add, chunkRowCount);
         request.ranges().forEach(dates -> encoder.encodeRange("t", dates));
         return new ColumnTransferDecoder(database, table, request, chunks);
     }

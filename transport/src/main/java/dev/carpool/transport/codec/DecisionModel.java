@@ -5,7 +5,7 @@ package dev.carpool.transport.codec;
  * weight has a variance and is updated as in a Kalman filter, so a rare context starts from what the common ones have
  * learned. Java's floating-point arithmetic is reproducible, so the decoder computes the same probabilities.
  */
-final class DecisionModel {
+public final class DecisionModel {
     private static final float MAX_LOGIT = 11;
     private static final int TABLE_SIZE = 1024;
     private static final int ONE = 1 << RangeCoder.PROBABILITY_BITS;
@@ -32,7 +32,7 @@ final class DecisionModel {
     private final float[] weights;
 
     /** A weight is always either the first of a decision or one of the others, whose initial variances differ. */
-    DecisionModel(RangeCoder coder, int weightCount, float firstVariance, float otherVariance) {
+    public DecisionModel(RangeCoder coder, int weightCount, float firstVariance, float otherVariance) {
         this.coder = coder;
         this.firstVariance = firstVariance;
         this.otherVariance = otherVariance;
@@ -40,7 +40,7 @@ final class DecisionModel {
     }
 
     /** Codes a bit with two weights. {@code bias} is the log odds before any learning. */
-    boolean codeBit(boolean bit, float bias, int first, int second) {
+    public boolean codeBit(boolean bit, float bias, int first, int second) {
         float[] table = weights;
         int probability = getProbability(bias + table[2 * first] + table[2 * second]);
         boolean result = coder.codeBit(bit, probability);
@@ -57,7 +57,7 @@ final class DecisionModel {
     }
 
     /** Codes a bit with four weights. */
-    boolean codeBit(boolean bit, float bias, int first, int second, int third, int fourth) {
+    public boolean codeBit(boolean bit, float bias, int first, int second, int third, int fourth) {
         float[] table = weights;
         int probability =
                 getProbability((bias + table[2 * first] + table[2 * second]) + (table[2 * third] + table[2 * fourth]));

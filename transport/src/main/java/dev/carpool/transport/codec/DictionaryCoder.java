@@ -11,7 +11,7 @@ import java.util.List;
  * Codes a sorted dictionary of texts in either direction. A text is the number of bytes that it drops from the previous
  * one, and then its own bytes, each predicted from the bytes before it and from the byte that it replaces.
  */
-final class DictionaryCoder {
+public final class DictionaryCoder {
     /** Above this size zstd is used, which finds long repeats and is about ten times faster. */
     private static final int MAX_MODELLED_BYTES = 48 * 1024;
 
@@ -33,7 +33,7 @@ final class DictionaryCoder {
     }
 
     /** The decoder passes an empty list. */
-    static List<String> codeDictionary(RangeCoder coder, List<String> dictionary) {
+    public static List<String> codeDictionary(RangeCoder coder, List<String> dictionary) {
         ByteArrayOutputStream serialized = new ByteArrayOutputStream();
         IntegerColumn.writeDictionary(serialized, dictionary);
         if (coder.codeBit(serialized.size() > MAX_MODELLED_BYTES, 1 << (RangeCoder.PROBABILITY_BITS - 4))) {

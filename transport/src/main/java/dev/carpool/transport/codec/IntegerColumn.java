@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * A column reduced to small integers, which is what both chunk formats encode: numbers divided by their greatest
  * common divisor, or indexes into a dictionary of texts.
  */
-final class IntegerColumn {
+public final class IntegerColumn {
     private static final int MIN_ROWS_FOR_STRIDE = 8;
 
     final long[] values;
@@ -104,7 +104,7 @@ final class IntegerColumn {
     }
 
     /** Returns the greatest common divisor, which is 0 for two zeros, and 1 if a magnitude does not fit a long. */
-    static long findCommonDivisor(long left, long right) {
+    public static long findCommonDivisor(long left, long right) {
         if (left == Long.MIN_VALUE || right == Long.MIN_VALUE) {
             return 1;
         }

@@ -3,72 +3,206 @@ package dev.carpool.transport.codec.multiset;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.SqlType;
-import dev.carpool.transport.codec.ChunkCodec;
+import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.ColumnVector;
-import dev.carpool.transport.codec.Compression;
+import dev.carpool.transport.codec.RangeCoder;
+import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.IntStream;
 
 /**
  * Encodes, or decodes, a sequence of multisets of rows for a reader that has their leading columns, in any row order.
- * An instance serves one transfer in one direction.
+ * An instance serves one transfer in one direction, and its models learn from chunk to chunk. docs/transfers.md
+ * describes the method.
  */
 public final class MultisetCodec {
-    private final int givenCount;
+    private static final int REPLAN_FACTOR = 4;
 
-    public MultisetCodec(List<SqlType> types, int givenCount) {
-        this.givenCount = Objects.checkIndex(givenCount, types.size());
+    private final RangeCoder coder;
+    private final Schema schema;
+    private final TablePlan tablePlan;
+    private final List<ColumnMapping> mappings;
+    private List<PartitionModel> models = List.of();
+    private int plannedRowCount;
+
+    /**
+     * The columns of a transfer.
+     *
+     * @param givenCount the number of leading columns that the reader has
+     * @param dateIndex the column by which successive chunks ascend, or -1
+     */
+    public record Schema(List<Column> columns, int givenCount, int dateIndex) {
+        public List<SqlType> getTypes() {
+            return columns.stream().map(Column::type).toList();
+        }
+    }
+
+    /**
+     * What one column of a chunk costs, apart from assigning its values to rows.
+     *
+     * @param firstOccurrenceBits the part of {@code bits} that was spent on new keys and values
+     * @param orderBits the cost of that assignment if all rows were distinguishable
+     */
+    public record ColumnSize(
+            int column, List<Integer> inputs, double bits, double firstOccurrenceBits, double orderBits) {}
+
+    /** The sizes of a chunk's added columns, and the bits that the free row order saves. */
+    public record ChunkSize(List<ColumnSize> columns, double rowOrderBits) {}
+
+    /** The plan for a sample, and the size of each of its chunks. */
+    public record Measurement(TablePlan plan, List<ChunkSize> sizes) {}
+
+    private MultisetCodec(RangeCoder coder, Schema schema, TablePlan tablePlan) {
+        this.coder = coder;
+        this.schema = schema;
+        this.tablePlan = tablePlan;
+        this.mappings = schema.getTypes().stream().map(ColumnMapping::new).toList();
+    }
+
+    public static MultisetCodec createEncoder(Schema schema, TablePlan tablePlan) {
+        return new MultisetCodec(RangeCoder.createEncoder(), schema, tablePlan);
+    }
+
+    public static MultisetCodec createDecoder(Schema schema) {
+        return new MultisetCodec(RangeCoder.createDecoder(ByteBuffer.allocate(0)), schema, TablePlan.EMPTY);
     }
 
     /** {@code rows} has at least one row, with the given columns and then the added ones. */
     public byte[] encode(ColumnBatch rows) {
-        List<ColumnVector> sorted = sortRows(rows).columns();
-        List<ColumnVector> given = sorted.subList(0, givenCount);
-        List<ColumnVector> added = sorted.subList(givenCount, sorted.size());
         MultisetDigest digest = new MultisetDigest(rows.rowCount());
-        byte[] body = ChunkCodec.encode(new ColumnBatch(rows.rowCount(), added), Compression.COMPACT, given);
-        return ByteBuffer.allocate(2 * Long.BYTES + body.length)
-                .putLong(digest.addColumns(given))
-                .putLong(digest.addColumns(added))
-                .put(body)
-                .array();
+        if (schema.givenCount() > 0) {
+            codeDigest("given", digest.addColumns(rows.columns().subList(0, schema.givenCount())));
+        }
+        long[][] columns = toIntegers(rows);
+        codeColumns(columns, choosePlans(columns));
+        codeDigest("decoded", digest.addColumns(rows.columns().subList(schema.givenCount(), columns.length)));
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        coder.finish(output);
+        return output.toByteArray();
     }
 
     /** Returns all columns, in any row order. Throws DATA_CORRUPTED if {@code given} differs from the encoder's rows. */
     public ColumnBatch decode(byte[] chunk, ColumnBatch given) {
-        ByteBuffer input = ByteBuffer.wrap(chunk);
-        List<ColumnVector> columns = new ArrayList<>(sortRows(given).columns());
+        coder.startReading(ByteBuffer.wrap(chunk));
         MultisetDigest digest = new MultisetDigest(given.rowCount());
-        verifyDigest("given", input.getLong(), digest.addColumns(columns));
-        ColumnBatch added = ChunkCodec.decode(Arrays.copyOfRange(chunk, 2 * Long.BYTES, chunk.length), columns);
-        verifyDigest("decoded", input.getLong(), digest.addColumns(added.columns()));
-        columns.addAll(added.columns());
-        return new ColumnBatch(given.rowCount(), columns);
-    }
-
-    private ColumnBatch sortRows(ColumnBatch rows) {
-        Comparator<Integer> order = (_, _) -> 0;
-        for (ColumnVector column : rows.columns().subList(0, givenCount)) {
-            order = order.thenComparing(column::isNull);
-            order = switch (column) {
-                case ColumnVector.Longs longs -> order.thenComparingLong(longs::get);
-                case ColumnVector.Texts texts -> order.thenComparing(row -> String.valueOf(texts.get(row)));
-            };
+        if (schema.givenCount() > 0) {
+            codeDigest("given", digest.addColumns(given.columns()));
         }
-        return rows.selectRows(IntStream.range(0, rows.rowCount())
-                .boxed()
-                .sorted(order)
-                .mapToInt(row -> row)
-                .toArray());
+        long[][] columns = toIntegers(given);
+        codeColumns(columns, List.of());
+        List<ColumnVector> vectors = new ArrayList<>(given.columns());
+        for (int column = schema.givenCount(); column < columns.length; column++) {
+            vectors.add(mappings.get(column).toVector(columns[column]));
+        }
+        codeDigest("decoded", digest.addColumns(vectors.subList(schema.givenCount(), columns.length)));
+        return new ColumnBatch(given.rowCount(), vectors);
     }
 
-    private static void verifyDigest(String kind, long expected, long actual) {
+    /** Plans on all of some successive chunks, and returns the size of each. No chunk may be empty. */
+    public static Measurement measureSample(Schema schema, List<ColumnBatch> chunks) {
+        ColumnBatch rows = ColumnBatch.concatenate(chunks);
+        MultisetCodec planner = createEncoder(schema, TablePlan.EMPTY);
+        List<StagePlan> plans = planner.choosePlans(planner.toIntegers(rows));
+        MultisetCodec codec = createEncoder(schema, TablePlan.EMPTY);
+        codec.codePlans(plans);
+        return new Measurement(
+                new TablePlan(
+                        schema.columns(), plans.stream().map(StagePlan::stage).toList(), rows.rowCount()),
+                chunks.stream().map(codec::measureSize).toList());
+    }
+
+    private ChunkSize measureSize(ColumnBatch rows) {
+        StageCoder stages = new StageCoder(coder, toIntegers(rows), rows.rowCount());
+        List<ColumnSize> sizes = new ArrayList<>();
+        for (PartitionModel model : models) {
+            Stage stage = model.plan.stage();
+            double startBits = coder.getBitCount();
+            mappings.get(stage.column()).codeParameters(coder);
+            model.firstOccurrenceBits = coder.getBitCount() - startBits;
+            stages.codeMultisets(model);
+            sizes.add(new ColumnSize(
+                    stage.column(),
+                    stage.getInputs(),
+                    coder.getBitCount() - startBits,
+                    model.firstOccurrenceBits,
+                    stages.getOrderBits()));
+        }
+        return new ChunkSize(
+                sizes,
+                stages.getRowOrderBits(sizes.stream().map(ColumnSize::column).toList()));
+    }
+
+    /** Columns that the batch lacks are zeros. */
+    private long[][] toIntegers(ColumnBatch rows) {
+        long[][] columns = new long[mappings.size()][];
+        Arrays.setAll(
+                columns,
+                column -> column < rows.columns().size()
+                        ? mappings.get(column).toIntegers(rows.columns().get(column))
+                        : new long[rows.rowCount()]);
+        return columns;
+    }
+
+    /** Returns nothing if the plans stay, which they do until a chunk is far larger than the one they were chosen on. */
+    private List<StagePlan> choosePlans(long[][] columns) {
+        int rowCount = columns[0].length;
+        if (rowCount <= REPLAN_FACTOR * plannedRowCount) {
+            return List.of();
+        }
+        plannedRowCount = rowCount;
+        long[] dates = schema.dateIndex() < 0 ? new long[1] : columns[schema.dateIndex()];
+        long[] varyingDates =
+                Arrays.mismatch(dates, 1, dates.length, dates, 0, dates.length - 1) < 0 ? new long[0] : dates;
+        List<ColumnProfile> profiles = IntStream.range(0, columns.length)
+                .mapToObj(column ->
+                        new ColumnProfile(columns[column], mappings.get(column).findNullValue(), varyingDates))
+                .toList();
+        return tablePlan
+                .findStages(schema)
+                .filter(_ -> rowCount <= REPLAN_FACTOR * tablePlan.getRowCount())
+                .orElseGet(() ->
+                        StageSearch.chooseStages(schema.getTypes(), profiles, schema.givenCount(), schema.dateIndex()))
+                .stream()
+                .map(stage -> StagePlan.create(stage, profiles))
+                .toList();
+    }
+
+    private void codeColumns(long[][] columns, List<StagePlan> newPlans) {
+        codePlans(newPlans);
+        StageCoder stages = new StageCoder(coder, columns, columns[0].length);
+        BitSet knownColumns = new BitSet();
+        knownColumns.set(0, schema.givenCount());
+        for (PartitionModel model : models) {
+            int column = model.plan.stage().column();
+            mappings.get(column).codeParameters(coder);
+            stages.codeColumn(model, knownColumns);
+            knownColumns.set(column);
+        }
+    }
+
+    /** A model whose plan is unchanged keeps what it has learned. */
+    private void codePlans(List<StagePlan> newPlans) {
+        if (coder.codeFlag(!newPlans.isEmpty())) {
+            List<PartitionModel> newModels = new ArrayList<>();
+            for (int index = 0; index < mappings.size() - schema.givenCount(); index++) {
+                StagePlan plan =
+                        (coder.isDecoder() ? StagePlan.PLACEHOLDER : newPlans.get(index)).code(coder, mappings.size());
+                newModels.add(models.stream()
+                        .filter(model -> model.plan.equals(plan))
+                        .findFirst()
+                        .orElseGet(() -> plan.createModel(coder)));
+            }
+            models = newModels;
+        }
+    }
+
+    private void codeDigest(String kind, long actual) {
+        long expected = coder.codeUniform(actual, -1);
         if (actual != expected) {
             throw new CarpoolException(
                     ErrorCode.DATA_CORRUPTED,

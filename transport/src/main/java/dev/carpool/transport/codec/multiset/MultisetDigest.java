@@ -33,6 +33,11 @@ final class MultisetDigest {
         for (int row = nulls.nextSetBit(0); row >= 0; row = nulls.nextSetBit(row + 1)) {
             rowHashes[row] = mix(rowHashes[row], NULL_HASH);
         }
+        addValues(rowHashes, values);
+    }
+
+    /** Appends one value to each row's hash. */
+    static void addValues(long[] rowHashes, long[] values) {
         for (int row = 0; row < values.length; row++) {
             rowHashes[row] = mix(rowHashes[row], values[row]);
         }

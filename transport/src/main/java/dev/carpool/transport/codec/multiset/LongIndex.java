@@ -1,0 +1,54 @@
+package dev.carpool.transport.codec.multiset;
+
+import java.util.Arrays;
+
+/** Numbers distinct values in the order of their first occurrence. */
+final class LongIndex {
+    private long[] values = new long[16];
+
+    /** An open-addressing table of indexes plus 1. */
+    private int[] slots = new int[32];
+
+    private int size;
+
+    int getSize() {
+        return size;
+    }
+
+    long getValue(int index) {
+        return values[index];
+    }
+
+    /** Returns -1 for an absent value. */
+    int findIndex(long value) {
+        return slots[findSlot(value)] - 1;
+    }
+
+    /** Returns the value's index, after adding it if it is absent. */
+    int add(long value) {
+        int index = findIndex(value);
+        return index >= 0 ? index : append(value);
+    }
+
+    private int append(long value) {
+        if (size == values.length) {
+            values = Arrays.copyOf(values, 2 * size);
+            slots = new int[4 * size];
+            for (int index = 0; index < size; index++) {
+                slots[findSlot(values[index])] = index + 1;
+            }
+        }
+        values[size++] = value;
+        slots[findSlot(value)] = size;
+        return size - 1;
+    }
+
+    private int findSlot(long value) {
+        int mask = slots.length - 1;
+        int slot = (int) ((value * 0x9E3779B97F4A7C15L) >>> Long.numberOfLeadingZeros(mask));
+        while (slots[slot] != 0 && values[slots[slot] - 1] != value) {
+            slot = (slot + 1) & mask;
+        }
+        return slot;
+    }
+}

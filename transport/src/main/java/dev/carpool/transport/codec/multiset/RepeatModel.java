@@ -1,0 +1,112 @@
+package dev.carpool.transport.codec.multiset;
+
+import dev.carpool.transport.codec.RangeCoder;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Codes identifiers: a common value, one of the key's last values, or else any value by its frequency. */
+final class RepeatModel extends PartitionModel {
+    private static final int CANDIDATE_COUNT = 4;
+    private static final int HISTORY_MASK = ShareModel.CONTEXT_COUNT - 1;
+
+    private final StateTable<State> states = new StateTable<>(State::new);
+    private final ShareModel commonShares;
+    private final ShareModel firstShares;
+    private final ShareModel laterShares;
+    private final ValueDictionary dictionary;
+
+    private static final class State {
+        /** The most recent first. */
+        final ValueDictionary.@Nullable Entry[] candidates = new ValueDictionary.Entry[CANDIDATE_COUNT];
+
+        int history;
+        int time;
+        int hitTime;
+    }
+
+    RepeatModel(RangeCoder coder, StagePlan plan) {
+        super(coder, plan);
+        commonShares = new ShareModel(coder);
+        firstShares = new ShareModel(coder);
+        laterShares = new ShareModel(coder);
+        dictionary = new ValueDictionary(coder);
+    }
+
+    @Override
+    void codePartition(Runs runs, int rowCount) {
+        State state = states.getState(stateIndex);
+        int remaining = rowCount;
+        int outcome = 1;
+        ValueDictionary.Entry latest = state.candidates[0];
+        // A value that has failed for its last keys, such as a promotion that has ended, is tried after the common
+        // ones.
+        boolean isLatestFirst = latest != null && latest.history != 0x5555 && stateIndex >= 2;
+        if (latest != null && isLatestFirst) {
+            int count = firstShares.codeCandidate(
+                    runs,
+                    latest.value,
+                    remaining,
+                    latest.history & HISTORY_MASK,
+                    state.history,
+                    getBucket(time - state.hitTime) * CONTEXT_COUNT + context);
+            outcome = ShareModel.getOutcome(count, remaining);
+            latest.history = (4 * latest.history + outcome) & 0xFFFF;
+            remaining -= count;
+        }
+        for (int index = 0; index < commonValues.length && remaining > 0; index++) {
+            remaining -= commonShares.codeCandidate(
+                    runs,
+                    commonValues[index],
+                    remaining,
+                    (2 * index + outcome - 1) * CONTEXT_COUNT + context,
+                    state.history,
+                    time % 7 * BUCKET_COUNT + getBucket(time - state.time));
+        }
+        if (remaining > 0) {
+            outcome = ShareModel.getOutcome(remaining, rowCount);
+            codeOtherValues(runs, remaining, state, isLatestFirst ? 1 : 0);
+        }
+        state.history = (4 * state.history + outcome) & HISTORY_MASK;
+        state.hitTime = outcome > 1 ? time : state.hitTime;
+        state.time = time;
+    }
+
+    private void codeOtherValues(Runs runs, int rowCount, State state, int firstRank) {
+        int remaining = rowCount;
+        int candidateCount = 0;
+        while (candidateCount < CANDIDATE_COUNT && state.candidates[candidateCount] != null) {
+            candidateCount++;
+        }
+        for (int rank = firstRank; rank < candidateCount && remaining > 0; rank++) {
+            ValueDictionary.Entry entry = Objects.requireNonNull(state.candidates[rank]);
+            int identity = (int) entry.value & 15;
+            int count = laterShares.codeCandidate(
+                    runs,
+                    entry.value,
+                    remaining,
+                    candidateCount * CANDIDATE_COUNT + rank,
+                    identity * CONTEXT_COUNT + context,
+                    identity * BUCKET_COUNT + getBucket(remaining));
+            if (count > 0) {
+                moveToFront(state, entry, rank);
+                remaining -= count;
+            }
+        }
+        for (int rank = 0; remaining > 0; rank++) {
+            int run = runs.removeFirst();
+            double startBits = coder.getBitCount();
+            ValueDictionary.Entry entry = dictionary.codeValue(runs.values[run], time);
+            firstOccurrenceBits += ValueDictionary.isNew(entry) ? coder.getBitCount() - startBits : 0;
+            int count = laterShares.codeCount(runs.counts[run], remaining, rank);
+            runs.add(entry.value, count);
+            moveToFront(state, entry, CANDIDATE_COUNT - 1);
+            remaining -= count;
+        }
+    }
+
+    private static void moveToFront(State state, ValueDictionary.Entry entry, int rank) {
+        System.arraycopy(state.candidates, 0, state.candidates, 1, rank);
+        state.candidates[0] = entry;
+        entry.history = (4 * entry.history + 3) & 0xFFFF;
+    }
+}

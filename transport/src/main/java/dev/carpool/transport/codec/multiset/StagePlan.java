@@ -1,0 +1,58 @@
+package dev.carpool.transport.codec.multiset;
+
+import dev.carpool.transport.codec.RangeCoder;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A stage, with the constants that the encoder has measured for its model.
+ *
+ * @param commonValues the values that are coded before any other, such as 0 and NULL
+ * @param unit a divisor of most values of the base if there is one, and otherwise of the column
+ * @param usualContext the most frequent value of the context column
+ * @param contextMask the bits that tell its other values apart; 0 if there are too many
+ */
+record StagePlan(Stage stage, List<Long> commonValues, long unit, long usualContext, int contextMask) {
+    static final StagePlan PLACEHOLDER =
+            new StagePlan(Stage.of(0, Stage.Kind.DELTA, Stage.NONE, Stage.NONE), List.of(), 1, 0, 0);
+    static final int FULL_CONTEXT_MASK = 7;
+
+    static StagePlan create(Stage stage, List<ColumnProfile> profiles) {
+        ColumnProfile column = profiles.get(stage.column());
+        List<Long> commonValues = stage.offset() != Stage.NONE || stage.kind() == Stage.Kind.HISTOGRAM
+                ? List.of()
+                : stage.kind() == Stage.Kind.DISTRIBUTION ? column.getFrequentValues() : column.getSpecialValues();
+        ColumnProfile context = stage.context() == Stage.NONE ? null : profiles.get(stage.context());
+        return new StagePlan(
+                stage,
+                commonValues,
+                stage.base() == Stage.NONE ? column.unit : profiles.get(stage.base()).unit,
+                context == null ? 0 : context.mode,
+                context != null && context.distinctCount <= 16 ? StagePlan.FULL_CONTEXT_MASK : 0);
+    }
+
+    /** Writes this plan, or ignores it and returns the one read. */
+    StagePlan code(RangeCoder coder, int columnCount) {
+        Stage codedStage = stage.code(coder, columnCount);
+        List<Long> values = new ArrayList<>();
+        while (coder.codeFlag(values.size() < commonValues.size())) {
+            values.add(coder.codeNumber(coder.isDecoder() ? 0 : commonValues.get(values.size())));
+        }
+        return new StagePlan(
+                codedStage,
+                values,
+                coder.codeNumber(unit - 1) + 1,
+                coder.codeNumber(usualContext),
+                coder.codeFlag(contextMask != 0) ? FULL_CONTEXT_MASK : 0);
+    }
+
+    PartitionModel createModel(RangeCoder coder) {
+        return switch (stage.kind()) {
+            case DELTA -> new DeltaModel(coder, this);
+            case HISTOGRAM -> new HistogramModel(coder, this);
+            case DISTRIBUTION -> new DistributionModel(coder, this);
+            case REPEAT -> new RepeatModel(coder, this);
+            case RATIO -> new RatioModel(coder, this);
+        };
+    }
+}

@@ -1,0 +1,228 @@
+package dev.carpool.transport.codec.multiset;
+
+import dev.carpool.core.catalog.SqlType;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+
+/**
+ * Chooses the order of the added columns, and a stage for each. The date comes first, then identifiers by descending
+ * distinct count, since a column can determine only those with fewer values, and then measures.
+ */
+final class StageSearch {
+    private static final int MAX_KEY_COUNT = 6;
+    private static final int MAX_INPUT_COUNT = 6;
+
+    /** An input makes a column depend on another and costs time, so it must save this many bits per row, and 2%. */
+    private static final double INPUT_BITS = 0.015;
+
+    private final List<SqlType> types;
+    private final List<ColumnProfile> profiles;
+    private final StageEstimator estimator;
+    private final int date;
+    private final BitSet measures = new BitSet();
+    private final List<Integer> knownColumns = new ArrayList<>();
+    private final List<Stage> chosenStages = new ArrayList<>();
+
+    private StageSearch(List<SqlType> types, List<ColumnProfile> profiles, int date) {
+        this.types = types;
+        this.profiles = profiles;
+        this.estimator = new StageEstimator(profiles);
+        this.date = date;
+    }
+
+    static List<Stage> chooseStages(List<SqlType> types, List<ColumnProfile> profiles, int givenCount, int date) {
+        StageSearch search = new StageSearch(types, profiles, date);
+        search.findMeasures();
+        List<Integer> pending = new ArrayList<>();
+        for (int column = 0; column < types.size(); column++) {
+            (column < givenCount ? search.knownColumns : pending).add(column);
+        }
+        if (pending.removeIf(column -> column == date)) {
+            search.addStage(Stage.of(date, Stage.Kind.DELTA, Stage.NONE, Stage.NONE));
+        }
+        pending.sort(search.getDistinctCountOrder());
+        for (int column : pending) {
+            if (!search.measures.get(column)) {
+                search.addStage(search.chooseStage(column));
+            }
+        }
+        pending.removeAll(search.knownColumns);
+        search.addMeasures(pending.reversed());
+        return List.copyOf(search.chosenStages);
+    }
+
+    private void addStage(Stage stage) {
+        chosenStages.add(stage);
+        knownColumns.add(stage.column());
+    }
+
+    /** The measure that best predicts the others comes first, and the others by ascending cost. */
+    private void addMeasures(List<Integer> columns) {
+        Map<Integer, Stage> stages = new LinkedHashMap<>();
+        columns.forEach(column -> stages.put(column, chooseKey(column)));
+        List<Integer> ordered = new ArrayList<>(columns);
+        ordered.sort(Comparator.comparingDouble(column -> getCost(Objects.requireNonNull(stages.get(column)))));
+        List<Integer> bases = ordered.subList(0, Math.min(ordered.size(), 3));
+        bases.stream()
+                .min(Comparator.comparingDouble(base -> stages.values().stream()
+                        .mapToDouble(stage -> getCost(
+                                stage.column() == base
+                                        ? stage
+                                        : selectBetter(
+                                                stage,
+                                                createStage(stage.column(), Stage.Kind.RATIO, stage.key())
+                                                        .withBase(base))))
+                        .sum()))
+                .ifPresent(base -> {
+                    ordered.removeIf(base::equals);
+                    ordered.addFirst(base);
+                });
+        ordered.forEach(column -> addStage(chooseStage(column)));
+    }
+
+    private Stage chooseStage(int column) {
+        Stage best = chooseKey(column);
+        List<Integer> operands = findKnownColumns(input -> measures.get(column)
+                ? measures.get(input)
+                : isTime(column) && types.get(input).equals(types.get(column)));
+        Stage difference = createStage(column, Stage.Kind.DISTRIBUTION, Stage.NONE);
+        if (measures.get(column)) {
+            Stage ratio = createStage(column, Stage.Kind.RATIO, best.key());
+            for (int base : operands) {
+                ratio = selectBetter(ratio, ratio.withBase(base));
+            }
+            for (int key : ratio.base() == Stage.NONE ? List.<Integer>of() : findKeys()) {
+                ratio = selectBetter(
+                        ratio, createStage(column, Stage.Kind.RATIO, key).withBase(ratio.base()));
+            }
+            Stage plain = ratio;
+            for (int offset : operands) {
+                if (offset != plain.base()) {
+                    ratio = selectBetter(
+                            selectBetter(ratio, plain.withOffset(offset)),
+                            plain.withOffset(offset).toggleOption(Stage.ADD_OFFSET));
+                }
+            }
+            best = selectBetter(best, ratio);
+        }
+        for (int offset : operands) {
+            best = selectBetter(best, difference.withOffset(offset));
+        }
+        int key = best.key();
+        for (int context : findKnownColumns(input -> input != date && input != key && isContext(input))) {
+            best = selectBetter(best, best.withContext(context));
+        }
+        for (int option = 0; option < best.kind().optionCount; option++) {
+            best = selectBetter(best, best.toggleOption(1 << option));
+        }
+        return best;
+    }
+
+    private Stage chooseKey(int column) {
+        ColumnProfile profile = profiles.get(column);
+        Stage best = selectBetter(
+                createStage(column, Stage.Kind.HISTOGRAM, Stage.NONE),
+                Stage.of(column, Stage.Kind.HISTOGRAM, Stage.NONE, Stage.NONE));
+        best = selectBetter(best, createStage(column, Stage.Kind.DISTRIBUTION, Stage.NONE));
+        for (int key : findKeys()) {
+            if (getCost(best) < 0.15 * profile.entropyBits + INPUT_BITS) {
+                break;
+            }
+            best = selectBetter(best, createStage(column, Stage.Kind.REPEAT, key));
+            best = selectBetter(best, createStage(column, Stage.Kind.DELTA, key));
+            if (measures.get(column) || profile.distinctCount <= DistributionModel.MAX_COMMON_VALUES) {
+                best = selectBetter(best, createStage(column, Stage.Kind.DISTRIBUTION, key));
+            }
+            if (profiles.get(key).distinctCount < profile.values.length / 256) {
+                best = selectBetter(best, createStage(column, Stage.Kind.HISTOGRAM, key));
+            }
+        }
+        return best;
+    }
+
+    private Stage createStage(int column, Stage.Kind kind, int key) {
+        Stage stage = Stage.of(column, kind, date, key);
+        return key != Stage.NONE && (kind == Stage.Kind.HISTOGRAM || !profiles.get(key).isRecurring)
+                ? stage.toggleOption(Stage.SHARED_STATE)
+                : stage;
+    }
+
+    private Stage selectBetter(Stage first, Stage second) {
+        return getCost(second) < getCost(first) ? second : first;
+    }
+
+    private double getCost(Stage stage) {
+        int inputCount = stage.getInputs().size() - (stage.date() == Stage.NONE ? 0 : 1);
+        return estimator.estimateBits(stage) * (1 + 0.02 * inputCount) + INPUT_BITS * inputCount;
+    }
+
+    private List<Integer> findKeys() {
+        return knownColumns.stream()
+                .filter(column -> column != date
+                        && profiles.get(column).distinctCount > 1
+                        && (!measures.get(column) || profiles.get(column).distinctCount <= 16))
+                .sorted(getDistinctCountOrder())
+                .limit(MAX_KEY_COUNT)
+                .toList();
+    }
+
+    /** Returns the latest ones that match. */
+    private List<Integer> findKnownColumns(Predicate<Integer> filter) {
+        return knownColumns.reversed().stream()
+                .filter(filter)
+                .limit(MAX_INPUT_COUNT)
+                .toList();
+    }
+
+    private Comparator<Integer> getDistinctCountOrder() {
+        return Comparator.comparingInt(column -> -profiles.get(column).distinctCount);
+    }
+
+    private boolean isContext(int column) {
+        ColumnProfile profile = profiles.get(column);
+        return profile.distinctCount > 1
+                && (profile.distinctCount <= 16 || profile.getCount(profile.mode) > profile.values.length / 5);
+    }
+
+    private boolean isTime(int column) {
+        return List.of(SqlType.Kind.DATE, SqlType.Kind.TIMESTAMP, SqlType.Kind.TIMESTAMPTZ)
+                .contains(types.get(column).kind());
+    }
+
+    /** Fractional types are measures. So are two integer columns of which one divides the other, like a quantity and an amount. */
+    private void findMeasures() {
+        for (int column = 0; column < types.size(); column++) {
+            if (List.of(SqlType.Kind.NUMERIC, SqlType.Kind.REAL, SqlType.Kind.DOUBLE)
+                    .contains(types.get(column).kind())) {
+                measures.set(column);
+            }
+            for (int factor = 0; factor < types.size(); factor++) {
+                if (factor != column
+                        && types.get(factor).isInteger()
+                        && (measures.get(column) || types.get(column).isInteger())
+                        && isMultiple(column, factor)) {
+                    measures.set(column);
+                    measures.set(factor);
+                }
+            }
+        }
+    }
+
+    private boolean isMultiple(int column, int factor) {
+        long[] values = profiles.get(column).values;
+        long[] factors = profiles.get(factor).values;
+        int balance = 0;
+        for (int row = 0; row < values.length && balance > -16; row += 1 + values.length / 512) {
+            if (factors[row] > 2 && values[row] != 0 && values[row] != factors[row]) {
+                balance += values[row] % factors[row] == 0 ? 1 : -1;
+            }
+        }
+        return balance > 8;
+    }
+}
