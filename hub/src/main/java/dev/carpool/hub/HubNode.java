@@ -7,12 +7,15 @@ import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.Settings;
+import dev.carpool.hub.compute.FragmentEvaluator;
+import dev.carpool.hub.compute.WorkerPool;
 import dev.carpool.hub.execute.HubExecutor;
 import dev.carpool.hub.execute.ObservedSiteGateway;
 import dev.carpool.hub.link.ReferenceStore;
 import dev.carpool.hub.link.SiteLinks;
 import dev.carpool.hub.link.UserRelay;
-import dev.carpool.hub.store.HubAggregateStore;
+import dev.carpool.hub.memory.MemoryPool;
+import dev.carpool.hub.store.HubStore;
 import dev.carpool.protocol.HubConnections;
 import dev.carpool.sql.function.PostgresFunctions;
 import dev.carpool.storage.Database;
@@ -100,8 +103,16 @@ public final class HubNode implements Node {
         SiteLinks links = addComponent(new SiteLinks(config, topology, database, handlers, peers::getClient));
         ObservedSiteGateway gateway = new ObservedSiteGateway(links.getGateway());
         ReferenceStore references = gateway.observeReferences(links.getReferenceStore());
-        HubAggregateStore store = addComponent(
-                new HubAggregateStore(config, topology, database, gateway, references, handlers, peers::getClient));
+        WorkerPool workers = addComponent(new WorkerPool(Math.toIntExact(settings.getLong(
+                "retention.worker_count", Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 16)))));
+        FragmentEvaluator evaluator = addComponent(
+                new FragmentEvaluator(config::catalog, database, workers, MemoryPool.create(settings), settings));
+        HubStore store = addComponent(HubStore.start(
+                config,
+                topology,
+                new HubStore.Dependencies(database, gateway, references, workers, evaluator),
+                handlers,
+                peers::getClient));
         HubExecutor executor = addComponent(new HubExecutor(
                 config,
                 topology,

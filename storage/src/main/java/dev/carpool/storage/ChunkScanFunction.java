@@ -84,7 +84,12 @@ final class ChunkScanFunction
 
     private static void moveCursor(Cursor cursor, ChunkScan.LazyBatch next, int expectedColumnCount) {
         cursor.labels = next.labels();
-        cursor.batch = next.supplier().get();
+        try {
+            cursor.batch = next.supplier().get();
+        } catch (CarpoolException e) {
+            // Only the message passes through DuckDB, and DuckDbErrors reads the code from it.
+            throw new IllegalStateException(e.getCode().getSqlState() + ": " + e.getMessage(), e);
+        }
         cursor.row = 0;
         int columnCount = cursor.labels.size() + cursor.batch.columns().size();
         if (columnCount != expectedColumnCount && cursor.batch.rowCount() > 0) {

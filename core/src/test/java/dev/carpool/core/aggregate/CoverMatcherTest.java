@@ -14,7 +14,7 @@ import dev.carpool.core.expression.Expression.Lookup;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Pairs of covers and targets. The hub's RandomHistoryTest checks the values that accepted pairs compute. */
+/** Pairs of covers and targets. The hub's StoreSimulationTest checks the values that accepted pairs compute. */
 class CoverMatcherTest {
     private static final Column PRODUCT = new Column("product", SqlType.INTEGER);
     private static final Column CHANNEL = new Column("channel", SqlType.INTEGER);

@@ -20,6 +20,9 @@ public interface AggregateStore {
      */
     List<CoverLease> acquire(List<CoverDemand> covers, long version);
 
+    /** Closes a version at those sites of which the hub holds data, and copies their changes. It never fails. */
+    CompletableFuture<?> advanceSites(IntRanges sites, long version);
+
     /** Returns the retained columns, for the planner. */
     List<HeldColumns> getHeldColumns();
 

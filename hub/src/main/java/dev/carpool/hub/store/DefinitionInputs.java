@@ -11,11 +11,9 @@ import dev.carpool.core.expression.Expressions;
 import dev.carpool.hub.link.ReferenceStore.ReferenceSnapshot;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -76,7 +74,7 @@ record DefinitionInputs(
     }
 
     /** Returns the looked-up columns, by table name. */
-    static Map<String, Set<String>> findLookups(Stream<Expression> expressions) {
+    private static Map<String, Set<String>> findLookups(Stream<Expression> expressions) {
         return expressions
                 .flatMap(Expressions::streamLookups)
                 .collect(Collectors.groupingBy(
@@ -85,20 +83,14 @@ record DefinitionInputs(
                         Collectors.mapping(Lookup::column, Collectors.toCollection(TreeSet::new))));
     }
 
-    /** Returns the last version of a snapshot that changed one of the columns; 0 if there are no columns. */
-    static long getLastChangeVersion(Map<String, Set<String>> columns, @Nullable ReferenceSnapshot snapshot) {
+    /** Returns the last version of a snapshot that changed one of the reference columns. */
+    long getLastChangeVersion(ReferenceSnapshot snapshot) {
         long version = 0;
-        for (Map.Entry<String, Set<String>> entry : columns.entrySet()) {
+        for (Map.Entry<String, Set<String>> entry : referenceColumns.entrySet()) {
             for (String column : entry.getValue()) {
-                version = Math.max(
-                        version, Objects.requireNonNull(snapshot).getLastChangeVersion(entry.getKey(), column));
+                version = Math.max(version, snapshot.getLastChangeVersion(entry.getKey(), column));
             }
         }
         return version;
-    }
-
-    /** Returns the relations for {@link Rollup#toSql}. The snapshot is null only if nothing is looked up. */
-    static UnaryOperator<String> getTableSql(@Nullable ReferenceSnapshot snapshot) {
-        return table -> Objects.requireNonNull(snapshot).getRelationSql(table);
     }
 }

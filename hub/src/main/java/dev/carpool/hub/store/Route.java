@@ -1,88 +1,81 @@
 package dev.carpool.hub.store;
 
 import dev.carpool.core.IntRanges;
-import dev.carpool.hub.store.ChangeHistory.LogPart;
-import dev.carpool.hub.store.Partition.Revision;
-import java.util.Arrays;
-import java.util.List;
+import dev.carpool.hub.store.AggregateRevision.ReferenceVersion;
+import dev.carpool.hub.store.table.ChangedDates;
+import dev.carpool.hub.store.table.TableReplica;
+import java.util.Comparator;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** The cheapest way to a partition's cells at a version. */
 sealed interface Route {
     /** The source has them: nothing changed on the dates that are read. */
-    record Held(Revision source) implements Route {}
+    record Held(AggregateRevision source) implements Route {}
 
     /** The source plus the change log, or minus it for an older version. This costs no bytes. */
-    record Replay(Revision source, IntRanges changedDates, List<LogPart> log) implements Route {}
+    record Replay(AggregateRevision source, IntRanges changedDates, TableReplica table) implements Route {}
 
     /** The source plus the site's cell diff. */
-    record Diff(Revision source, IntRanges changedDates) implements Route {}
+    record Diff(AggregateRevision source, IntRanges changedDates) implements Route {}
 
     /** All cells from the site. */
     record Fetch() implements Route {}
-
-    /** Chooses the route to {@code readDates}, a subset of the partition's dates. */
-    static Route find(
-            Partition partition,
-            IntRanges readDates,
-            long version,
-            long referenceVersion,
-            DefinitionInputs inputs,
-            SiteTimeline timeline) {
-        Revision exact = partition.revisions.get(version);
-        if (exact != null) {
-            return new Held(exact);
-        }
-        Route best = new Fetch();
-        for (Long sourceVersion :
-                Arrays.asList(partition.revisions.floorKey(version), partition.revisions.ceilingKey(version))) {
-            Revision source = sourceVersion == null ? null : partition.revisions.get(sourceVersion);
-            if (source != null && best.isRemote()) {
-                boolean hasReferenceChange = source.version() < version
-                        ? referenceVersion > source.version()
-                        : source.referenceVersion() > version;
-                Route route = hasReferenceChange
-                        ? new Diff(source, partition.dates)
-                        : timeline.readHistory(
-                                partition.incarnation,
-                                history -> findFrom(source, partition.dates, readDates, version, inputs, history));
-                best = best instanceof Fetch || !route.isRemote() ? route : best;
-            }
-        }
-        return best;
-    }
 
     /** Returns whether the route needs the site. */
     default boolean isRemote() {
         return this instanceof Diff || this instanceof Fetch;
     }
 
-    private static Route findFrom(
-            Revision source,
-            IntRanges partitionDates,
-            IntRanges readDates,
-            long version,
-            DefinitionInputs inputs,
-            ChangeHistory history) {
-        long low = Math.min(source.version(), version);
-        long high = Math.max(source.version(), version);
-        if (inputs.joinedSiteTables().stream()
-                .anyMatch(table -> !history.getChangedDates(table, low, high).isEmpty())) {
-            return new Diff(source, partitionDates);
+    /** Chooses the routes to readDates at a version. */
+    record Finder(
+            SiteState state, DefinitionInputs inputs, IntRanges readDates, long version, ReferenceVersion references)
+            implements SiteAggregates.Router {
+        @Override
+        public Route findRoute(IntRanges dates, NavigableMap<Long, AggregateRevision> revisions) {
+            return Stream.of(revisions.floorEntry(version), revisions.ceilingEntry(version))
+                    .filter(Objects::nonNull)
+                    .map(entry -> findRouteFrom(entry.getValue(), dates))
+                    .min(Comparator.comparing(Route::isRemote).thenComparing(route -> route instanceof Fetch))
+                    .orElse(new Fetch());
         }
-        String table = inputs.table();
-        IntRanges changedDates = table == null
-                ? IntRanges.EMPTY
-                : history.getChangedDates(table, low, high).intersect(partitionDates);
-        if (table == null || changedDates.intersect(readDates).isEmpty()) {
-            return new Held(source);
+
+        private Route findRouteFrom(AggregateRevision source, IntRanges dates) {
+            ReferenceVersion sourceReferences = source.description.references();
+            if (sourceReferences.incarnation() != references.incarnation()) {
+                return new Fetch();
+            }
+            if (source.getVersion() == version) {
+                return new Held(source);
+            }
+            long earlierVersion = Math.min(source.getVersion(), version);
+            ReferenceVersion laterReferences = source.getVersion() < version ? references : sourceReferences;
+            ChangedDates changes = Math.max(source.getVersion(), version) <= state.headVersion()
+                    ? state.changedDates()
+                    : ChangedDates.UNKNOWN;
+            if (laterReferences.lastChangeVersion() > earlierVersion
+                    || inputs.joinedSiteTables().stream()
+                            .anyMatch(table -> !changes.getDatesChangedAfter(table, earlierVersion)
+                                    .isEmpty())) {
+                return new Diff(source, dates);
+            }
+            String table = inputs.table();
+            IntRanges changedDates = table == null
+                    ? IntRanges.EMPTY
+                    : changes.getDatesChangedAfter(table, earlierVersion).intersect(dates);
+            // A cell without the date as a key is computed from all dates of its partition.
+            if (table == null || !changedDates.intersects(inputs.dateKey() == null ? dates : readDates)) {
+                return new Held(source);
+            }
+            Set<String> logColumns = inputs.logColumns();
+            if (logColumns != null
+                    && !changes.equals(ChangedDates.UNKNOWN)
+                    && state.getTable(table).getLog().getStartVersion(logColumns) <= earlierVersion) {
+                return new Replay(source, changedDates, state.getTable(table));
+            }
+            return new Diff(source, inputs.dateKey() == null ? dates : changedDates);
         }
-        Set<String> logColumns = inputs.logColumns();
-        List<LogPart> log = logColumns == null ? null : history.findLog(table, logColumns, changedDates, low, high);
-        if (log != null) {
-            return new Replay(source, changedDates, log);
-        }
-        // A replacement cell without the date as a key is computed from all dates of its partition.
-        return new Diff(source, inputs.dateKey() == null ? partitionDates : changedDates);
     }
 }

@@ -3,239 +3,143 @@ package dev.carpool.hub.store;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
-import dev.carpool.core.aggregate.AggregateDefinition;
-import dev.carpool.hub.store.Partition.Revision;
-import dev.carpool.hub.store.StandbyProtocol.AggregateOffer;
-import dev.carpool.hub.store.StandbyProtocol.CellRequest;
-import dev.carpool.hub.store.StandbyProtocol.Cursor;
-import dev.carpool.hub.store.StandbyProtocol.OfferList;
-import dev.carpool.hub.store.StandbyProtocol.OfferRequest;
-import dev.carpool.hub.store.StandbyProtocol.PartitionOffer;
-import dev.carpool.hub.store.StoredAggregate.Pin;
-import dev.carpool.transport.codec.ChunkCodec;
+import dev.carpool.hub.compute.WorkerPool;
+import dev.carpool.hub.store.StandbyProtocol.ManifestRequest;
+import dev.carpool.hub.store.StandbyProtocol.SegmentPage;
+import dev.carpool.hub.store.StandbyProtocol.SegmentRequest;
+import dev.carpool.hub.store.StandbyProtocol.StampedManifest;
+import dev.carpool.storage.segment.Segment;
 import dev.carpool.transport.rpc.RpcCaller;
+import java.lang.foreign.MemorySegment;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Deque;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.locks.ReentrantLock;
+import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Copies, over the backbone, the partitions that one peer hub holds of the sites that both serve. Both hubs run one
- * for each other, so a standby follows its primary, and a restarted hub refills. Only missing segments are copied.
+ * Copies, over the backbone, what one other hub holds of this hub's sites. Every hub runs one for each other hub, so a
+ * standby follows its primary, and a hub that is new or has lost its disk fills itself. It copies the bytes of the
+ * segments that it lacks, and decodes no rows. One thread at a time calls it.
  */
 final class StandbyCopier {
     private static final Logger LOG = LoggerFactory.getLogger(StandbyCopier.class);
-    private static final Duration LIST_TIMEOUT = Duration.ofSeconds(2);
-    private static final Duration IDLE_DELAY = Duration.ofMillis(250);
-    private static final Duration ACTIVE_DELAY = Duration.ofMillis(20);
-    private static final Duration ACTIVE_PERIOD = Duration.ofSeconds(2);
-    private static final Duration PAGE_TIMEOUT = Duration.ofMinutes(2);
+    private static final Duration LIST_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(30);
 
-    private final StoreContext store;
-    private final AggregateRegistry registry;
+    /** Unchanged manifests are listed again at this interval, since this hub may have lost segments or gained space. */
+    private static final Duration FULL_LISTING_INTERVAL = Duration.ofSeconds(20);
+
+    private final StoreServices services;
+    private final SiteRegistry sites;
+    private final DiskBudget diskBudget;
     private final Supplier<RpcCaller> peer;
-    private final IntRanges sharedSites;
-    private final Map<AggregateDefinition, PendingOffers> pending = new ConcurrentHashMap<>();
-    private volatile Cursor cursor = Cursor.START;
-    private volatile long offeredAtNanos = System.nanoTime();
-    private volatile long listingNanos;
+    private final Map<Integer, Long> stamps = new HashMap<>();
 
-    private record PartitionKey(int siteId, IntRanges dates) {}
+    /** The aggregates in each site's last manifest. One that this hub has dropped since is not copied again. */
+    private final Map<Integer, Set<List<Long>>> listedAggregates = new HashMap<>();
 
-    private record PendingOffers(Map<PartitionKey, PartitionOffer> offers, ReentrantLock copyLock) {}
+    private long fullListingNanos;
+    private volatile IntRanges unfilledSites = IntRanges.ALL;
 
-    StandbyCopier(StoreContext store, AggregateRegistry registry, Supplier<RpcCaller> peer, IntRanges sharedSites) {
-        this.store = store;
-        this.registry = registry;
+    StandbyCopier(StoreServices services, SiteRegistry sites, DiskBudget diskBudget, Supplier<RpcCaller> peer) {
+        this.services = services;
+        this.sites = sites;
+        this.diskBudget = diskBudget;
         this.peer = peer;
-        this.sharedSites = sharedSites;
+        this.fullListingNanos = services.getNanos();
     }
 
-    /**
-     * Learns which partitions the peer has gained since the last call, and copies its timelines. With hasBudget, it
-     * also adopts the partitions whose chunks come with their offers. An unreachable peer offers nothing.
-     */
-    void listOffers(boolean hasBudget) {
-        Map<Integer, Long> headVersions = sharedSites.stream()
-                .boxed()
-                .collect(Collectors.toMap(
-                        siteId -> siteId, siteId -> store.getTimeline(siteId).getHeadVersion()));
-        long requestedAtNanos = System.nanoTime();
+    /** Returns the sites whose first copy has neither finished nor failed. Any thread may call it. */
+    IntRanges getUnfilledSites() {
+        return unfilledSites;
+    }
+
+    /** Copies what has changed at the peer. An unreachable peer has nothing. */
+    void copySites(IntRanges siteIds) {
+        if (services.hasElapsed(fullListingNanos, FULL_LISTING_INTERVAL)) {
+            fullListingNanos = services.getNanos();
+            stamps.clear();
+        }
         try {
-            OfferList list = StoreWorkers.await(
-                    peer.get().call(StandbyProtocol.LIST_OFFERS, new OfferRequest(cursor, headVersions), LIST_TIMEOUT));
-            list.timelines().forEach(offer -> store.getTimeline(offer.siteId()).adoptOffer(offer, requestedAtNanos));
-            for (AggregateOffer aggregate : list.aggregates()) {
-                for (PartitionOffer offer : aggregate.partitions()) {
-                    if (!hasBudget || !adoptChunks(aggregate.definition(), offer)) {
-                        addPendingOffer(aggregate.definition(), offer.withoutChunks());
-                    }
-                }
-            }
-            cursor = list.cursor();
-            listingNanos = System.nanoTime() - requestedAtNanos;
-            if (!list.aggregates().isEmpty()) {
-                offeredAtNanos = requestedAtNanos;
+            // Ages count back from the request, so network delay can only increase them.
+            long requestedAtNanos = services.getNanos();
+            List<StampedManifest> manifests = WorkerPool.await(peer.get()
+                            .call(
+                                    StandbyProtocol.LIST_MANIFESTS,
+                                    new ManifestRequest(siteIds, Map.copyOf(stamps)),
+                                    LIST_TIMEOUT))
+                    .manifests();
+            IntRanges pendingSites = unfilledSites.intersect(IntRanges.from(
+                    manifests.stream().mapToInt(entry -> entry.manifest().siteId())));
+            for (StampedManifest entry : manifests) {
+                unfilledSites = pendingSites;
+                copySite(entry.manifest(), requestedAtNanos);
+                stamps.put(entry.manifest().siteId(), entry.stamp());
+                pendingSites =
+                        pendingSites.subtract(IntRanges.of(entry.manifest().siteId()));
             }
         } catch (CarpoolException e) {
             if (e.getCode() != ErrorCode.CONNECTION_FAILURE) {
                 throw e;
             }
-            LOG.debug("Cannot list the offers of a peer hub: sites={}", sharedSites, e);
-        }
-    }
-
-    /**
-     * Returns the delay before the next listing. While transfers arrive it is short, since a failover repeats what the
-     * standby lacks, but listings take at most a fifth of the time.
-     */
-    Duration getListingDelay() {
-        return System.nanoTime() - offeredAtNanos > ACTIVE_PERIOD.toNanos()
-                ? IDLE_DELAY
-                : Duration.ofNanos(Math.clamp(4 * listingNanos, ACTIVE_DELAY.toNanos(), IDLE_DELAY.toNanos()));
-    }
-
-    /** Copies everything that is offered. */
-    void copyAll() {
-        pending.keySet().forEach(this::copy);
-    }
-
-    /** Blocks until what is offered of one definition is copied, or has failed to copy. */
-    void copy(AggregateDefinition definition) {
-        PendingOffers offers = pending.get(definition);
-        if (offers == null) {
-            return;
-        }
-        offers.copyLock().lock();
-        Map<PartitionKey, PartitionOffer> taken = Map.copyOf(offers.offers());
-        try (AggregateRegistry.Handle handle = registry.open(definition, 0)) {
-            copyPartitions(handle.getAggregate(), taken.values());
-        } catch (CarpoolException e) {
-            LOG.info("Cannot copy cells from a peer hub, and lists its offers again: {}", e.getMessage());
-            cursor = Cursor.START;
+            LOG.debug("Cannot copy from a peer hub: {}", e.getMessage());
         } finally {
-            taken.forEach(offers.offers()::remove);
-            pending.computeIfPresent(
-                    definition, (_, current) -> current.offers().isEmpty() ? null : current);
-            offers.copyLock().unlock();
+            unfilledSites = IntRanges.EMPTY;
         }
     }
 
-    private void addPendingOffer(AggregateDefinition definition, PartitionOffer offer) {
-        pending.compute(definition, (_, existing) -> {
-            PendingOffers offers =
-                    existing != null ? existing : new PendingOffers(new ConcurrentHashMap<>(), new ReentrantLock());
-            offers.offers().put(new PartitionKey(offer.siteId(), offer.dates()), offer);
-            return offers;
-        });
-    }
-
-    /** Returns whether the offer has its chunks, and was adopted. */
-    private boolean adoptChunks(AggregateDefinition definition, PartitionOffer offer) {
-        List<byte[]> chunks = offer.chunks();
-        if (chunks == null) {
-            return false;
+    private void copySite(SiteManifest manifest, long requestedAtNanos) {
+        RetainedSite site = sites.getSite(manifest.siteId());
+        SiteState state = site.store().getState();
+        Map<Long, Segment> segments = state.getSegmentsById();
+        long additionalBytes = manifest.countAdditionalBytes(state);
+        if (manifest.isPreferredTo(state) && (additionalBytes <= 0 || diskBudget.hasSpace(additionalBytes))) {
+            List<Long> ids = manifest.getTableSegmentIds();
+            copySegments(site, ids, segments);
+            // The peer may have replaced a segment meanwhile. An incomplete state is taken only if it is still
+            // preferred.
+            SiteState copied = manifest.createState(segments, requestedAtNanos, false);
+            SiteManifest copiedManifest = SiteManifest.describeState(site.store(), copied, List.of(), services);
+            site.store().importState(copied, copiedManifest::isPreferredTo);
+            site.store().policy.restoreHistory(manifest.policy());
         }
-        List<Segment> segments = List.of(offer.segments().getFirst().withId(store.sequence.incrementAndGet()));
-        try (AggregateRegistry.Handle handle = registry.open(definition, 0);
-                Pin _ = handle.getAggregate().pin(segments)) {
-            StoredAggregate aggregate = handle.getAggregate();
-            if (!aggregate.canAdopt(offer.siteId(), offer.dates(), offer.incarnation())) {
-                return false;
-            }
-            aggregate.register(segments);
-            aggregate.table.addCopy(segments.getFirst(), chunks);
-            adoptSegments(aggregate, offer, segments);
-            return true;
+        Set<List<Long>> listed = listedAggregates.getOrDefault(manifest.siteId(), Set.of());
+        List<Long> ids = manifest.aggregates().stream()
+                .filter(revision -> !listed.contains(revision) && !segments.containsKey(revision.getFirst()))
+                .flatMap(List::stream)
+                .toList();
+        if (!ids.isEmpty()
+                && diskBudget.hasSpace(0)
+                && manifest.incarnation() == site.store().getState().incarnation()) {
+            copySegments(site, ids, segments);
+            segments.keySet().retainAll(Set.copyOf(ids));
+            manifest.importAggregates(segments, site.store().getState(), services.getNanos());
         }
+        listedAggregates.put(manifest.siteId(), Set.copyOf(manifest.aggregates()));
     }
 
-    private static void adoptSegments(StoredAggregate aggregate, PartitionOffer offer, List<Segment> segments) {
-        aggregate.adopt(
-                offer.siteId(),
-                offer.dates(),
-                offer.incarnation(),
-                offer.transferBytes(),
-                new Revision(offer.version(), offer.referenceVersion(), segments));
-    }
-
-    private void copyPartitions(StoredAggregate aggregate, Collection<PartitionOffer> offers) {
-        Map<PartitionKey, Revision> held = new HashMap<>();
-        List<Pin> pins = new ArrayList<>();
-        offers.forEach(offer -> store.getTimeline(offer.siteId()).observeIncarnation(offer.incarnation()));
-        aggregate.visitPartitions((partition, newest) -> {
-            held.put(new PartitionKey(partition.siteId, partition.dates), newest);
-            pins.add(aggregate.pin(newest.segments()));
-        });
-        try {
-            Map<PartitionOffer, List<Segment>> copies = new HashMap<>();
-            Map<Segment, Segment> missing = new LinkedHashMap<>();
-            for (PartitionOffer offer : offers) {
-                Revision local = held.get(new PartitionKey(offer.siteId(), offer.dates()));
-                if ((local == null || local.version() < offer.version())
-                        && aggregate.canAdopt(offer.siteId(), offer.dates(), offer.incarnation())) {
-                    copies.put(
-                            offer,
-                            offer.segments().stream()
-                                    .map(segment -> findLocalSegment(segment, local, missing))
-                                    .toList());
-                }
-            }
-            pins.add(aggregate.pin(List.copyOf(missing.values())));
-            aggregate.register(List.copyOf(missing.values()));
-            copySegments(aggregate.table, List.copyOf(missing.values()));
-            copies.forEach((offer, segments) -> adoptSegments(aggregate, offer, segments));
-        } finally {
-            pins.forEach(Pin::close);
-        }
-    }
-
-    /** Returns this hub's copy of a segment, and adds it to {@code missing} if that has yet to be made. */
-    private Segment findLocalSegment(Segment remote, @Nullable Revision local, Map<Segment, Segment> missing) {
-        return Stream.ofNullable(local)
-                .flatMap(revision -> revision.segments().stream())
-                .filter(segment -> segment.globalId() == remote.globalId())
-                .findFirst()
-                .orElseGet(() -> missing.computeIfAbsent(remote, _ -> remote.withId(store.sequence.incrementAndGet())));
-    }
-
-    private void copySegments(CellTable table, List<Segment> segments) {
-        Deque<Segment> remaining = segments.stream()
-                .filter(segment -> segment.rowCount() > 0)
-                .collect(Collectors.toCollection(ArrayDeque::new));
-        List<byte[]> chunks = new ArrayList<>();
-        while (!remaining.isEmpty()) {
-            CellRequest request = new CellRequest(
-                    table.definition, remaining.stream().map(Segment::globalId).toList(), chunks.size());
-            for (List<byte[]> added : StoreWorkers.await(
-                            peer.get().call(StandbyProtocol.READ_CELLS, request, PAGE_TIMEOUT))
-                    .chunksBySegment()) {
-                added.forEach(ChunkCodec::verifyChecksum);
-                chunks.addAll(added);
-                if (ChunkCodec.getRowCount(chunks) == remaining.getFirst().rowCount()) {
-                    table.addCopy(remaining.removeFirst(), List.copyOf(chunks));
-                    chunks.clear();
-                } else if (added.isEmpty()) {
-                    throw new CarpoolException(
-                            ErrorCode.DATA_CORRUPTED,
-                            "The peer's chunks do not match its offer: rowCount=%d, expectedRowCount=%d"
-                                    .formatted(
-                                            ChunkCodec.getRowCount(chunks),
-                                            remaining.getFirst().rowCount()));
-                }
+    /** Adds the segments that the peer still has. All pages but the last go to disk at once, which bounds the heap. */
+    private void copySegments(RetainedSite site, List<Long> ids, Map<Long, Segment> segments) {
+        List<Long> remainingIds =
+                ids.stream().filter(id -> !segments.containsKey(id)).distinct().toList();
+        while (!remainingIds.isEmpty()) {
+            SegmentPage page = WorkerPool.await(peer.get()
+                    .call(
+                            StandbyProtocol.READ_SEGMENTS,
+                            new SegmentRequest(site.store().siteId, remainingIds),
+                            PAGE_TIMEOUT));
+            List<Segment> copied = page.segments().stream()
+                    .map(MemorySegment::ofArray)
+                    .map(Segment::open)
+                    .toList();
+            copied.forEach(segment -> segments.put(segment.getId(), segment));
+            remainingIds = remainingIds.subList(page.idCount(), remainingIds.size());
+            if (!remainingIds.isEmpty()) {
+                site.files().writeSegments(copied);
             }
         }
     }

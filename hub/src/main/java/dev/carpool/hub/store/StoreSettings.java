@@ -1,59 +1,61 @@
 package dev.carpool.hub.store;
 
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
 import dev.carpool.core.SharingMode;
 import dev.carpool.core.config.Settings;
-import dev.carpool.hub.memory.HeapShare;
+import dev.carpool.hub.store.policy.MaterializationPolicy;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.Locale;
 
 /**
- * The limits of a hub's aggregate store. docs/configuration.md describes the settings.
+ * The limits of a hub's store. docs/configuration.md describes the settings.
  *
- * @param isRetaining whether aggregates outlive their leases
- * @param budgetBytes the limit on the size of retained cells and derived roll-ups
- * @param memoryBytes the part of them that stays on the heap
+ * @param isRetaining whether transferred data outlives its window
+ * @param budgetBytes the limit on the retained bytes
  * @param history how long a site's change log is kept
- * @param subscriptionTimeout how long a column stays in the change log after a read last needed it
- * @param minRollupCells the smallest scan whose result is worth keeping apart from recent changes
+ * @param subscriptionTimeout how long a column that only aggregates need stays in the change log after its last use
+ * @param segmentRowCount the size of a column segment, unless a single date has more rows
  */
 record StoreSettings(
         boolean isRetaining,
-        int workerCount,
+        Materialization materialization,
         long budgetBytes,
-        long memoryBytes,
-        long fragmentCacheBytes,
         Duration history,
         Duration subscriptionTimeout,
-        long minRollupCells) {
-    /** A task of this size takes tens of milliseconds, which bounds the wait of a small one behind it. */
-    private static final int MAX_TASK_ROWS = 16_000_000;
+        int segmentRowCount) {
+    private static final int SEGMENT_ROW_COUNT = 200_000;
 
-    /** Returns the number of tasks among which to divide a scan of rowCount cells. */
-    int getSplitCount(long rowCount, int idleWorkerCount) {
-        return (int) Math.max(
-                Math.ceilDiv(rowCount, MAX_TASK_ROWS), Math.min(rowCount / (10 * minRollupCells), idleWorkerCount));
-    }
-
-    /** Returns the size of one worker's groups above which it leaves a roll-up to DuckDB, which can spill. */
-    long getMaxAggregationBytes() {
-        return HeapShare.ROLLUP_GROUPS.scaleFrom(HeapShare.RETAINED_CELLS, memoryBytes) / workerCount;
-    }
-
-    /** Returns the limit of a cache that grows and shrinks with the fragment cache. */
-    long getCacheBytes(HeapShare cache) {
-        return cache.scaleFrom(HeapShare.FRAGMENT_CACHE, fragmentCacheBytes);
+    /** When a hub copies the columns that a query reads. */
+    enum Materialization {
+        /** When {@link MaterializationPolicy} decides so. */
+        ADAPTIVE,
+        /**
+         * At the first read. It saves the aggregates that precede convergence, but the first queries wait for whole
+         * columns, and one query can cost a site's whole history. Use it where everything will be queried anyway;
+         * journal/materialization-policy.md has the figures.
+         */
+        ALWAYS,
+        /** Never, for hubs that must not hold raw rows. The bytes on site links then have no ceiling. */
+        NEVER
     }
 
     static StoreSettings from(Settings settings) {
+        String name = settings.find("retention.materialization").orElse("adaptive");
+        Materialization materialization = Arrays.stream(Materialization.values())
+                .filter(value -> value.name().toLowerCase(Locale.ROOT).equals(name))
+                .findFirst()
+                .orElseThrow(() -> new CarpoolException(
+                        ErrorCode.CONFIG_FILE_ERROR,
+                        "Setting retention.materialization=%s is not adaptive, always or never".formatted(name)));
+        boolean isRetaining = settings.getSharingMode() == SharingMode.FULL;
         return new StoreSettings(
-                settings.getSharingMode() == SharingMode.FULL,
-                Math.toIntExact(settings.getLong(
-                        "retention.worker_count",
-                        Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 16))),
+                isRetaining,
+                isRetaining ? materialization : Materialization.NEVER,
                 settings.getLong("retention.budget_mib", 32_768) << 20,
-                settings.getLong("retention.memory_mib", HeapShare.RETAINED_CELLS.getMib()) << 20,
-                settings.getLong("retention.fragment_cache_mib", HeapShare.FRAGMENT_CACHE.getMib()) << 20,
                 Duration.ofSeconds(settings.getLong("retention.history_s", 3600)),
                 Duration.ofSeconds(settings.getLong("retention.subscription_timeout_s", 600)),
-                settings.getLong("retention.min_rollup_cells", 200_000));
+                SEGMENT_ROW_COUNT);
     }
 }

@@ -17,6 +17,7 @@ import dev.carpool.hub.link.SiteGateway.SiteAdvance;
 import dev.carpool.hub.link.SiteGateway.Transfer;
 import dev.carpool.hub.link.SitesUnavailableException;
 import dev.carpool.hub.store.AggregateStore;
+import dev.carpool.hub.store.AggregateStore.CoverDemand;
 import dev.carpool.hub.store.AggregateStore.CoverLease;
 import dev.carpool.hub.store.AggregateStore.FragmentCells;
 import dev.carpool.protocol.HubCaller;
@@ -66,6 +67,11 @@ final class TestingHub implements AggregateStore, ReferenceStore, SiteGateway, A
     public List<CoverLease> acquire(List<CoverDemand> covers, long version) {
         openLeaseCount.addAndGet(covers.size());
         return covers.stream().<CoverLease>map(_ -> new Lease()).toList();
+    }
+
+    @Override
+    public CompletableFuture<?> advanceSites(IntRanges sites, long version) {
+        return CompletableFuture.completedFuture(true);
     }
 
     @Override

@@ -17,25 +17,23 @@ import dev.carpool.transport.security.CertificateAuthority;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Copies partitions between two stores over real RPC. */
+/** Copies retained data between two stores over real RPC. */
 class StandbyTest {
     private static final List<Slice> COVERS = Stream.of(
                     TestingDefinitions.FINE, TestingDefinitions.DAILY_MAX, TestingDefinitions.BY_CATEGORY)
             .map(definition -> new Slice(definition, SITES, IntRanges.ALL))
             .toList();
 
-    /** Less than a chunk, so that a segment spans several pages. */
-    private static final int PAGE_BYTES = 150;
-
     private final TestingSources sources = new TestingSources(1, SITES, 420);
 
     @TempDir
     private Path directory;
+
+    private StoreSettings settings = TestingHub.AGGREGATES;
 
     @Test
     void standbyTakesOverWithDiffsAndARestartedHubRefillsFromIt() {
@@ -52,7 +50,7 @@ class StandbyTest {
             readWhileCommitting(standby, 2);
             assertThat(standby.gateway.fetches).isNotEmpty().allMatch(Fetch::isDiff);
 
-            try (TestingHub restarted = createHub("primary")) {
+            try (TestingHub restarted = createHub("emptied")) {
                 copy(standby, restarted);
                 readWhileCommitting(restarted, 0);
                 assertThat(restarted.gateway.fetches).isEmpty();
@@ -61,15 +59,20 @@ class StandbyTest {
     }
 
     @Test
-    void smallTransfersArriveWithTheirOffers() {
-        try (TestingHub primary = createHub("primary");
-                TestingHub standby = createHub("standby")) {
-            readWhileCommitting(primary, 0);
-
-            runCopier(primary, standby, copier -> copier.listOffers(true));
-
-            readWhileCommitting(standby, 0);
-            assertThat(standby.gateway.fetches).isEmpty();
+    void columnsCrossNoSiteLinkAgainAfterAFailoverOrALostDisk() {
+        settings = TestingHub.COLUMNS;
+        try (TestingHub standby = createHub("standby");
+                TestingHub emptied = createHub("emptied")) {
+            try (TestingHub primary = createHub("primary")) {
+                readWhileCommitting(primary, 5);
+                copy(primary, standby);
+                readWhileCommitting(primary, 1);
+            }
+            readWhileCommitting(standby, 5);
+            copy(standby, emptied);
+            readWhileCommitting(emptied, 1);
+            assertThat(List.of(standby.gateway, emptied.gateway))
+                    .allMatch(gateway -> gateway.fetches.isEmpty() && gateway.columnRequests.isEmpty());
         }
     }
 
@@ -138,34 +141,28 @@ class StandbyTest {
                 SITES.stream().forEach(siteId -> sources.change(siteId, siteId == 1));
             }
             COVERS.forEach(cover -> hub.verifyRead(cover, sources.getVersion()));
-            hub.store.getMaintenance().run();
+            hub.runMaintenance();
         }
     }
 
     private TestingHub createHub(String name) {
-        return new TestingHub(sources, TestingHub.RETAINING, directory.resolve(name));
+        return new TestingHub(sources, settings, directory.resolve(name));
     }
 
     private void copy(TestingHub from, TestingHub to) {
-        runCopier(from, to, copier -> {
-            copier.listOffers(true);
-            copier.copyAll();
-        });
-    }
 
-    private void runCopier(TestingHub from, TestingHub to, Consumer<StandbyCopier> action) {
         TlsFiles tls = CertificateAuthority.loadOrCreate(directory.resolve("ca"))
                 .issue("hub-1", List.of("127.0.0.1"), directory.resolve("tls"));
         RpcOptions options = RpcOptions.of("hub-1", tls);
         RpcHandlers handlers = new RpcHandlers();
-        new StandbyService(from.context, from.store.getRegistry(), PAGE_BYTES).register(handlers);
+        from.store.createStandbyService(TestingHub.PAGE_BYTES).registerMethods(handlers);
         try (RpcServer server = RpcServer.start("127.0.0.1", 0, options, handlers);
                 RpcClient client = RpcClient.start(
                         new NodeAddress("hub-1", "127.0.0.1", server.getPort(), 0, "north"),
                         options,
                         new RpcHandlers())) {
             client.awaitConnection(Duration.ofSeconds(60)).join();
-            action.accept(new StandbyCopier(to.context, to.store.getRegistry(), () -> client, SITES));
+            to.store.createCopier(() -> client).copySites(SITES);
         }
     }
 }

@@ -15,6 +15,7 @@ import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expression.Literal;
 import dev.carpool.core.expression.Expression.Lookup;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** A small schema whose values all fit a long, and covers with fragments for every way of maintaining cells. */
 final class TestingDefinitions {
@@ -29,7 +30,7 @@ final class TestingDefinitions {
     static final Catalog CATALOG = Catalog.of(List.of(
             new TableSchema(
                     "sales",
-                    SALES_COLUMNS.stream()
+                    Stream.concat(SALES_COLUMNS.stream(), Stream.of(new Column("site_id", SqlType.INTEGER)))
                             .map(column -> new ColumnSchema(column.name(), column.type(), !column.equals(DAY)))
                             .toList(),
                     List.of(),

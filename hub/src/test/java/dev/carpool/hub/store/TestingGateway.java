@@ -5,11 +5,21 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Slice;
+import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.statistics.TableStatistics;
 import dev.carpool.hub.link.Freshness;
 import dev.carpool.hub.link.ReferenceStore;
+import dev.carpool.hub.link.ReferenceStore.ReferenceSnapshot;
 import dev.carpool.hub.link.SiteGateway;
+import dev.carpool.hub.link.SiteGateway.SiteAdvance;
+import dev.carpool.hub.link.SiteGateway.TableChanges;
+import dev.carpool.hub.link.SiteGateway.Transfer;
+import dev.carpool.hub.link.TransferDeclinedException;
 import dev.carpool.hub.store.TestingSources.Change;
+import dev.carpool.storage.ChunkScan;
+import dev.carpool.storage.Database;
+import dev.carpool.storage.transfer.ColumnCostSampler;
+import dev.carpool.storage.transfer.ColumnTransferEncoder;
 import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.ColumnVector;
@@ -25,7 +35,9 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -33,19 +45,32 @@ import java.util.stream.Stream;
 /** Serves {@link TestingSources} as sites and reference tables, and records the requests. */
 final class TestingGateway implements SiteGateway, ReferenceStore {
     private static final int CHUNK_ROWS = 350;
+    private static final TableSchema SALES = TestingDefinitions.CATALOG.getTable("sales");
+
+    /** A site announces the size of a larger payload before it sends it. */
+    private static final int MAX_INLINE_BYTES = 200;
 
     final List<Fetch> fetches = new CopyOnWriteArrayList<>();
     final List<Map<String, List<String>>> advances = new CopyOnWriteArrayList<>();
     final Map<Integer, CompletableFuture<Boolean>> transferGates = new ConcurrentHashMap<>();
     final CompletableFuture<Boolean> firstFetch = new CompletableFuture<>();
+    final List<ColumnRequest> columnRequests = new CopyOnWriteArrayList<>();
+
+    /** The encoded bytes of all aggregates, columns and change logs. */
+    final AtomicLong byteCount = new AtomicLong();
+
     volatile IntRanges connectedSites;
     volatile long oldestVersion;
     private final TestingSources sources;
+    private final Database database;
+    private final LongSupplier clock;
 
     record Fetch(int siteId, IntRanges dates, boolean isDiff, CompletableFuture<Transfer> result) {}
 
-    TestingGateway(TestingSources sources, IntRanges sites) {
+    TestingGateway(TestingSources sources, IntRanges sites, Database database, LongSupplier clock) {
         this.sources = sources;
+        this.database = database;
+        this.clock = clock;
         this.connectedSites = sites;
     }
 
@@ -86,19 +111,39 @@ final class TestingGateway implements SiteGateway, ReferenceStore {
             return new SiteAdvance(
                     sources.incarnations.get(siteId),
                     sources.getVersion(),
-                    toVersion,
-                    changes.isEmpty() ? Map.of() : Map.of("sales", new TableChanges(dates, encode(rows))));
+                    clock.getAsLong(),
+                    changes.isEmpty() ? Map.of() : Map.of("sales", new TableChanges(dates, countBytes(encode(rows)))));
         });
     }
 
     @Override
     public CompletableFuture<Transfer> fetchColumns(int siteId, ColumnRequest request, List<Long> queryIds) {
-        throw new UnsupportedOperationException();
+        return CompletableFuture.supplyAsync(() -> {
+            verifyAvailable(siteId, 0);
+            columnRequests.add(request);
+            List<byte[]> chunks = new ArrayList<>();
+            try (ChunkScan rows = openRows(siteId, request.version())) {
+                ColumnTransferEncoder encoder = new ColumnTransferEncoder(database, SALES, request, chunks::add);
+                request.ranges().forEach(dates -> encoder.encodeRange(rows.getRelationSql(), dates));
+            }
+            return new Transfer(sources.incarnations.get(siteId), countBytes(chunks));
+        });
     }
 
     @Override
     public CompletableFuture<ColumnCosts> getColumnCosts(int siteId, String table) {
-        throw new UnsupportedOperationException();
+        return CompletableFuture.supplyAsync(() -> {
+            verifyAvailable(siteId, 0);
+            try (ChunkScan rows = openRows(siteId, 1)) {
+                TableStatistics statistics = new TableStatistics(
+                        sources.getRows(IntRanges.of(siteId), 1).size(),
+                        IntRanges.range(0, TestingSources.DAY_COUNT),
+                        Map.of(),
+                        List.of(),
+                        List.of());
+                return ColumnCostSampler.measureCosts(database, SALES, rows.getRelationSql(), statistics);
+            }
+        });
     }
 
     @Override
@@ -112,16 +157,21 @@ final class TestingGateway implements SiteGateway, ReferenceStore {
             LongPredicate shouldDownload) {
         CompletableFuture<Transfer> result = transferGates
                 .getOrDefault(siteId, CompletableFuture.completedFuture(true))
-                .thenApplyAsync(_ -> {
-                    verifyAvailable(siteId, fromVersion);
-                    Slice slice = new Slice(definition, IntRanges.of(siteId), dates);
-                    return new Transfer(
-                            sources.incarnations.get(siteId),
-                            encode(diff(
+                .thenApplyAsync(
+                        _ -> {
+                            verifyAvailable(siteId, fromVersion);
+                            Slice slice = new Slice(definition, IntRanges.of(siteId), dates);
+                            List<byte[]> chunks = encode(diff(
                                     definition,
                                     fromVersion == 0 ? Map.of() : sources.aggregate(slice, fromVersion),
-                                    sources.aggregate(slice, toVersion))));
-                });
+                                    sources.aggregate(slice, toVersion)));
+                            long size = ChunkCodec.getByteCount(chunks);
+                            if (size > MAX_INLINE_BYTES && !shouldDownload.test(size)) {
+                                throw new TransferDeclinedException(size);
+                            }
+                            return new Transfer(sources.incarnations.get(siteId), countBytes(chunks));
+                        },
+                        Thread::startVirtualThread);
         fetches.add(new Fetch(siteId, dates, fromVersion != 0, result));
         firstFetch.complete(true);
         return result;
@@ -148,6 +198,19 @@ final class TestingGateway implements SiteGateway, ReferenceStore {
                 return new Freshness(version, version, IntRanges.EMPTY);
             }
         });
+    }
+
+    private List<byte[]> countBytes(List<byte[]> chunks) {
+        byteCount.addAndGet(Materializer.REQUEST_BYTES + ChunkCodec.getByteCount(chunks));
+        return chunks;
+    }
+
+    private ChunkScan openRows(int siteId, long version) {
+        return ChunkScan.open(
+                TestingDefinitions.SALES_COLUMNS,
+                encode(sources.getRows(IntRanges.of(siteId), version).stream()
+                        .map(TestingSources.Row::values)
+                        .toList()));
     }
 
     private void verifyAvailable(int siteId, long fromVersion) {

@@ -6,51 +6,122 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Measure.Kind;
 import dev.carpool.core.aggregate.Slice;
+import dev.carpool.core.config.Settings;
 import dev.carpool.core.query.WindowPlan;
 import dev.carpool.core.query.WindowPlan.Cover;
+import dev.carpool.hub.compute.FragmentEvaluator;
+import dev.carpool.hub.compute.WorkerPool;
+import dev.carpool.hub.memory.MemoryPool;
 import dev.carpool.hub.store.AggregateStore.CoverLease;
 import dev.carpool.hub.store.AggregateStore.FragmentCells;
+import dev.carpool.hub.store.StoreSettings.Materialization;
 import dev.carpool.storage.Database;
 import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.ColumnVector;
+import dev.carpool.transport.rpc.CallOptions;
+import dev.carpool.transport.rpc.RpcCaller;
+import dev.carpool.transport.rpc.RpcMethod;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** An aggregate store over {@link TestingSources}, without background work. */
+/** A hub's store over {@link TestingSources}, with a virtual clock and without background work. */
 final class TestingHub implements AutoCloseable {
     static final IntRanges SITES = IntRanges.range(1, 4);
-    static final StoreSettings RETAINING = createSettings(true, Long.MAX_VALUE, Duration.ofHours(1));
+    static final StoreSettings AGGREGATES = createSettings(Materialization.NEVER, Long.MAX_VALUE, Duration.ofHours(1));
+    static final StoreSettings COLUMNS = createSettings(Materialization.ALWAYS, Long.MAX_VALUE, Duration.ofHours(1));
+    static final StoreSettings ADAPTIVE = createSettings(Materialization.ADAPTIVE, Long.MAX_VALUE, Duration.ofHours(1));
+    static final StoreSettings NOT_RETAINING =
+            new StoreSettings(false, Materialization.NEVER, 0, Duration.ZERO, Duration.ZERO, 1);
 
+    /** Less than a segment, so that a copy takes several pages. */
+    static final int PAGE_BYTES = 300;
+
+    final AtomicLong nanos = new AtomicLong();
+    final AtomicLong usableDiskBytes = new AtomicLong(1L << 40);
     final TestingGateway gateway;
-    final StoreContext context;
-    final HubAggregateStore store;
+    final HubStore store;
     private final TestingSources sources;
     private final Database database = Database.openInMemory();
+    private final WorkerPool workers = new WorkerPool(3);
+    private final FragmentEvaluator evaluator = new FragmentEvaluator(
+            () -> TestingDefinitions.CATALOG, database, workers, new MemoryPool(256 << 20), Settings.EMPTY);
 
     TestingHub(TestingSources sources, StoreSettings settings, Path directory) {
         this.sources = sources;
-        gateway = new TestingGateway(sources, SITES);
-        context = new StoreContext(TestingDefinitions.CATALOG, settings, directory, database, gateway, gateway);
-        store = new HubAggregateStore(context);
+        gateway = new TestingGateway(sources, SITES, database, nanos::get);
+        store = new HubStore(
+                new StoreServices(
+                        TestingDefinitions.CATALOG,
+                        settings,
+                        database,
+                        gateway,
+                        gateway,
+                        workers,
+                        evaluator,
+                        nanos::get,
+                        InstantSource.fixed(Instant.EPOCH)),
+                directory,
+                usableDiskBytes::get);
     }
 
-    static StoreSettings createSettings(boolean isRetaining, long budgetBytes, Duration timeout) {
-        return new StoreSettings(isRetaining, 3, budgetBytes, 64 << 20, 1 << 20, timeout, timeout, 20);
+    static StoreSettings createSettings(Materialization materialization, long budgetBytes, Duration timeout) {
+        return new StoreSettings(true, materialization, budgetBytes, timeout, timeout, 100);
     }
 
-    CoverLease acquire(Slice cover, long version) {
+    CoverLease acquire(Slice cover, List<Slice> fragments, long version) {
         return store.acquire(
-                        List.of(new AggregateStore.CoverDemand(new Cover(cover, List.of(1L), 0), List.of())), version)
+                        List.of(new AggregateStore.CoverDemand(new Cover(cover, List.of(1L), 0), fragments)), version)
                 .getFirst();
+    }
+
+    /** Runs each background task once. */
+    void runMaintenance() {
+        for (RetainedSite site : store.getSites().getSites()) {
+            if (gateway.connectedSites.contains(site.store().siteId)) {
+                site.materializer().materializeDueColumns();
+            }
+            store.maintainSite(site);
+            site.files().saveState();
+        }
+        store.evictSegments();
+    }
+
+    /** Copies from another hub by direct calls. */
+    void copyFrom(TestingHub peer) {
+        StandbyService service = peer.store.createStandbyService(PAGE_BYTES);
+        store.createCopier(() -> new RpcCaller() {
+                    @Override
+                    public String getPeerName() {
+                        return "hub-2";
+                    }
+
+                    @Override
+                    public <Q, R> CompletableFuture<R> call(RpcMethod<Q, R> method, Q request, CallOptions options) {
+                        return CompletableFuture.completedFuture(method.responseType()
+                                .cast(
+                                        request instanceof StandbyProtocol.ManifestRequest listing
+                                                ? service.listManifests(listing)
+                                                : service.readSegments((StandbyProtocol.SegmentRequest) request)));
+                    }
+
+                    @Override
+                    public <Q> CompletableFuture<Void> send(RpcMethod<Q, ?> method, Q request, CallOptions options) {
+                        throw new UnsupportedOperationException();
+                    }
+                })
+                .copySites(SITES);
     }
 
     /** Reads a slice as its own cover, and compares the cells with a recomputation. */
@@ -59,13 +130,13 @@ final class TestingHub implements AutoCloseable {
     }
 
     FragmentCells verifyRead(Slice cover, Slice fragment, long version) {
-        try (CoverLease lease = acquire(cover, version)) {
+        try (CoverLease lease = acquire(cover, List.of(fragment), version)) {
             return verifyCells(lease.read(new WindowPlan.FragmentPlan(fragment, 0)), fragment, version);
         }
     }
 
     FragmentCells verifyCells(CompletableFuture<FragmentCells> read, Slice fragment, long version) {
-        FragmentCells result = StoreWorkers.await(read.orTimeout(60, TimeUnit.SECONDS));
+        FragmentCells result = WorkerPool.await(read.orTimeout(60, TimeUnit.SECONDS));
         Map<List<Long>, List<Long>> cells = new HashMap<>();
         int keyCount = fragment.definition().keys().size();
         for (byte[] chunk : result.chunks()) {
@@ -102,9 +173,11 @@ final class TestingHub implements AutoCloseable {
                 .toList();
     }
 
+    /** Stops like a crash: what {@link #runMaintenance} has not saved is lost. */
     @Override
     public void close() {
-        store.close();
+        evaluator.close();
+        workers.close();
         database.close();
     }
 }

@@ -122,7 +122,7 @@ final class TestingSources {
         return cells;
     }
 
-    private List<Row> getRows(IntRanges sites, long atVersion) {
+    List<Row> getRows(IntRanges sites, long atVersion) {
         Map<Row, Long> counts = new LinkedHashMap<>();
         changes.stream()
                 .filter(change -> change.version() <= atVersion

@@ -38,8 +38,8 @@ public enum MethodId {
     CANCEL_STATEMENT(73),
     GET_HUB_REACHABILITY(79),
     PUBLISH_USERS(90),
-    STORE_LIST_OFFERS(96),
-    STORE_READ_CHUNKS(98),
+    STORE_LIST_MANIFESTS(96),
+    STORE_READ_SEGMENTS(98),
     RUN_PARTITION(110);
 
     private final int value;

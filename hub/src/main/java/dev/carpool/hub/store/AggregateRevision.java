@@ -1,0 +1,65 @@
+package dev.carpool.hub.store;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.hub.store.disk.JsonSegments;
+import dev.carpool.storage.segment.Segment;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The cells of one definition at one site, on some dates and at one version. It is immutable. */
+final class AggregateRevision {
+    final Description description;
+    final Segment base;
+
+    /** Signed cells to add to the base. Only an additive definition has them. */
+    final @Nullable Segment changes;
+
+    @GuardedBy("this")
+    private @Nullable Segment storedDescription;
+
+    /**
+     * What the cells are.
+     *
+     * @param servedDates the dates of the reads that the cells were fetched for, of which columns supplied the others
+     */
+    record Description(
+            AggregateDefinition definition,
+            IntRanges dates,
+            IntRanges servedDates,
+            long version,
+            ReferenceVersion references) {}
+
+    /** Site 0's incarnation, and the last version that changed a reference column of a definition. */
+    record ReferenceVersion(long incarnation, long lastChangeVersion) {
+        static final ReferenceVersion NONE = new ReferenceVersion(0, 0);
+    }
+
+    AggregateRevision(Description description, Segment base, @Nullable Segment changes) {
+        this.description = description;
+        this.base = base;
+        this.changes = changes;
+    }
+
+    AggregateRevision(Segment storedDescription, Segment base, @Nullable Segment changes) {
+        this(JsonSegments.decodeValue(storedDescription, Description.class), base, changes);
+        this.storedDescription = storedDescription;
+    }
+
+    long getVersion() {
+        return description.version();
+    }
+
+    synchronized Segment getStoredDescription() {
+        if (storedDescription == null) {
+            storedDescription = JsonSegments.encodeValue(description);
+        }
+        return storedDescription;
+    }
+
+    /** Returns the description, the base, and any changes. */
+    Stream<Segment> streamSegments() {
+        return Stream.concat(Stream.of(getStoredDescription(), base), Stream.ofNullable(changes));
+    }
+}

@@ -1,0 +1,209 @@
+package dev.carpool.hub.store;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.hub.compute.SiteRows;
+import dev.carpool.hub.link.ReferenceStore.ReferenceSnapshot;
+import dev.carpool.hub.link.SiteGateway.Transfer;
+import dev.carpool.hub.link.TransferDeclinedException;
+import dev.carpool.hub.store.AggregateRevision.Description;
+import dev.carpool.hub.store.AggregateRevision.ReferenceVersion;
+import dev.carpool.storage.segment.ColumnBatches;
+import dev.carpool.storage.segment.Segment;
+import dev.carpool.storage.segment.SegmentWriter;
+import dev.carpool.transport.codec.ChunkCodec;
+import dev.carpool.transport.codec.ColumnBatch;
+import io.micrometer.core.instrument.Metrics;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the updates of one cover at one version: transfers from sites, and replays of their change logs. */
+final class AggregateUpdater {
+    /** Signed cells stay apart from their base, whose roll-ups are cached, until they reach this share of it. */
+    private static final int BASE_CELLS_PER_CHANGE = 4;
+
+    private static final int MIN_MERGED_CHANGES = 256;
+
+    final DefinitionInputs inputs;
+    final ReferenceVersion referenceVersion;
+
+    private final StoreServices services;
+    private final AggregateDefinition definition;
+    private final ReadContext context;
+    private final @Nullable ReferenceSnapshot references;
+
+    /** {@code references} is null only if the definition reads no reference table. */
+    AggregateUpdater(
+            StoreServices services,
+            AggregateDefinition definition,
+            DefinitionInputs inputs,
+            ReadContext context,
+            @Nullable ReferenceSnapshot references) {
+        this.services = services;
+        this.definition = definition;
+        this.inputs = inputs;
+        this.context = context;
+        this.references = references;
+        this.referenceVersion = references == null
+                ? ReferenceVersion.NONE
+                : new ReferenceVersion(references.getIncarnation(), inputs.getLastChangeVersion(references));
+    }
+
+    /** Starts an update, and returns at once. A transfer is reported as the miss that createMiss describes. */
+    void startUpdate(
+            SiteStore site,
+            SiteState state,
+            SiteAggregates aggregates,
+            AggregateUpdate update,
+            Supplier<Materializer.Miss> createMiss) {
+        Metrics.counter(
+                        "carpool.store.updates",
+                        "route",
+                        update.route.getClass().getSimpleName())
+                .increment();
+        var _ = StoreServices.startTask(() -> update.route instanceof Route.Replay replay
+                        ? Optional.of(replayLog(site.siteId, update, replay))
+                        : transferCells(site, state, update, createMiss.get()))
+                .whenComplete((revision, error) -> {
+                    aggregates.finishUpdate(definition, update, error == null ? revision.orElse(null) : null);
+                    if (error == null) {
+                        update.result.complete(revision);
+                    } else {
+                        update.result.completeExceptionally(error);
+                    }
+                });
+    }
+
+    /** Returns the cells of some revisions with disjoint dates. */
+    SiteRows combineRevisions(List<AggregateRevision> revisions, IntRanges dates) {
+        List<Segment> changes = revisions.stream()
+                .flatMap(revision -> Stream.ofNullable(revision.changes))
+                .toList();
+        return new SiteRows(
+                revisions.stream().map(revision -> revision.base).toList(),
+                changes.isEmpty()
+                        ? null
+                        : changes.size() == 1
+                                ? changes.getFirst()
+                                : services.workers().call(0, () -> mergeCells(changes)),
+                dates);
+    }
+
+    private AggregateRevision replayLog(int siteId, AggregateUpdate update, Route.Replay route) {
+        TableSchema table = services.catalog().getTable(Objects.requireNonNull(inputs.table()));
+        return services.workers().call(0, () -> {
+            Segment rows = route.table().getDifference(table, route.source().getVersion(), update.version);
+            return applyPatch(
+                    update,
+                    route.source(),
+                    services.evaluator().aggregateChanges(definition, siteId, rows, route.changedDates(), references));
+        });
+    }
+
+    private Optional<AggregateRevision> transferCells(
+            SiteStore site, SiteState state, AggregateUpdate update, Materializer.Miss miss) {
+        try {
+            if (update.route instanceof Route.Diff diff) {
+                try {
+                    Optional<AggregateRevision> revision = fetchCells(site, state, update, diff, miss);
+                    startLog(site);
+                    return revision;
+                } catch (CarpoolException e) {
+                    if (e.getCode() != ErrorCode.SNAPSHOT_TOO_OLD) {
+                        throw e;
+                    }
+                }
+            }
+            return miss.materializeBeforeScan() ? Optional.empty() : fetchCells(site, state, update, null, miss);
+        } catch (TransferDeclinedException e) {
+            miss.materializeColumns();
+            return Optional.empty();
+        } catch (CancellationException e) {
+            return Optional.empty();
+        }
+    }
+
+    /** An aggregate that was read at two versions will probably be read again, and one log serves all of them. */
+    private void startLog(SiteStore site) {
+        long headVersion = site.getState().headVersion();
+        if (inputs.table() != null && inputs.logColumns() != null && headVersion != 0) {
+            site.extendLog(inputs.table(), inputs.logColumns(), headVersion, context.queryIds());
+        }
+    }
+
+    private Optional<AggregateRevision> fetchCells(
+            SiteStore site,
+            SiteState state,
+            AggregateUpdate update,
+            Route.@Nullable Diff diff,
+            Materializer.Miss miss) {
+        Transfer transfer = update.awaitRequest(services.gateway()
+                .fetch(
+                        site.siteId,
+                        definition,
+                        diff == null ? update.dates : diff.changedDates(),
+                        diff == null ? 0 : diff.source().getVersion(),
+                        update.version,
+                        context.queryIds(),
+                        miss::shouldDownload));
+        long byteCount = ChunkCodec.getByteCount(transfer.chunks());
+        context.recordTransfer(site.siteId, byteCount, diff == null);
+        miss.recordTransfer(byteCount);
+        site.observeIncarnation(transfer.incarnation());
+        if (transfer.incarnation() != state.incarnation()) {
+            return Optional.empty();
+        }
+        // Many reads can wait for one transfer, so its decoding goes ahead of scans of the same size.
+        return Optional.of(services.workers().call(ChunkCodec.getRowCount(transfer.chunks()) / 16, () -> {
+            if (diff != null) {
+                return applyPatch(update, diff.source(), ChunkCodec.decodeAll(transfer.chunks()));
+            }
+            SegmentWriter writer = createWriter();
+            transfer.chunks().forEach(chunk -> writer.add(ChunkCodec.decode(chunk)));
+            return new AggregateRevision(describeUpdate(update), writer.finish(), null);
+        }));
+    }
+
+    private AggregateRevision applyPatch(AggregateUpdate update, AggregateRevision source, List<ColumnBatch> cells) {
+        Description description = describeUpdate(update);
+        if (ColumnBatches.countRows(cells) == 0) {
+            return new AggregateRevision(description, source.base, source.changes);
+        }
+        Segment patch = createSegment(cells);
+        Segment changes = source.changes == null ? patch : mergeCells(List.of(source.changes, patch));
+        return definition.isAdditive()
+                        && changes.getRowCount()
+                                <= MIN_MERGED_CHANGES + source.base.getRowCount() / BASE_CELLS_PER_CHANGE
+                ? new AggregateRevision(description, source.base, changes)
+                : new AggregateRevision(description, mergeCells(List.of(source.base, changes)), null);
+    }
+
+    private Description describeUpdate(AggregateUpdate update) {
+        return new Description(definition, update.dates, update.servedDates, update.version, referenceVersion);
+    }
+
+    private Segment mergeCells(List<Segment> segments) {
+        return createSegment(services.evaluator().mergeCells(definition, segments));
+    }
+
+    private Segment createSegment(List<ColumnBatch> cells) {
+        SegmentWriter writer = createWriter();
+        cells.forEach(writer::add);
+        return writer.finish();
+    }
+
+    private SegmentWriter createWriter() {
+        Column dateKey = inputs.dateKey();
+        return new SegmentWriter(Cells.getColumns(definition), dateKey == null ? null : dateKey.name());
+    }
+}

@@ -1,0 +1,207 @@
+package dev.carpool.hub.store;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.hub.compute.WorkerPool;
+import dev.carpool.hub.link.SiteGateway.Transfer;
+import dev.carpool.hub.store.policy.ColumnPart;
+import dev.carpool.hub.store.table.ColumnSegment;
+import dev.carpool.hub.store.table.TableReplica;
+import dev.carpool.storage.segment.Segment;
+import dev.carpool.storage.transfer.ColumnTransferDecoder;
+import dev.carpool.transport.codec.ChunkCodec;
+import dev.carpool.transport.protocol.ColumnRequest;
+import io.micrometer.core.instrument.Metrics;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Transfers columns from one site. A range of dates is in at most one transfer at a time. It is thread-safe. */
+final class ColumnFetcher {
+    private static final Logger LOG = LoggerFactory.getLogger(ColumnFetcher.class);
+
+    /** A longer transfer compresses better, and a shorter one is usable sooner and takes less spool and memory. */
+    private static final long MAX_TRANSFER_BYTES = 16 << 20;
+
+    private final StoreServices services;
+    private final ColumnEstimator estimator;
+    private final SiteStore site;
+
+    @GuardedBy("this")
+    private final Map<ColumnRequest, CompletableFuture<Long>> transfers = new HashMap<>();
+
+    private record ColumnStep(List<String> givenColumns, List<String> addedColumns) {}
+
+    /** A range of dates, with the segment that it extends, if the hub has one. */
+    private record Range(IntRanges dates, Optional<ColumnSegment> given, long estimatedBytes) {}
+
+    ColumnFetcher(StoreServices services, ColumnEstimator estimator, SiteStore site) {
+        this.services = services;
+        this.estimator = estimator;
+        this.site = site;
+    }
+
+    /**
+     * Transfers parts at the context's version, and blocks until they are readable. For a range that another transfer
+     * has, it waits for that one instead, so the caller must check again what it lacks.
+     */
+    void fetchParts(List<ColumnPart> parts, ReadContext context) {
+        List<CompletableFuture<Long>> awaited = new ArrayList<>();
+        parts.stream()
+                .collect(Collectors.groupingBy(ColumnPart::table))
+                .forEach((table, tableParts) -> awaited.addAll(startTransfers(table, tableParts, context)));
+        WorkerPool.await(CompletableFuture.allOf(awaited.toArray(CompletableFuture<?>[]::new)));
+    }
+
+    private synchronized List<CompletableFuture<Long>> startTransfers(
+            String table, List<ColumnPart> parts, ReadContext context) {
+        // A transfer ends after its segments are in the state, so the state is read after this removal.
+        transfers.values().removeIf(CompletableFuture::isDone);
+        SiteState state = site.getState();
+        List<CompletableFuture<Long>> awaited = new ArrayList<>();
+        Map<ColumnStep, List<Range>> rangesByStep = new HashMap<>();
+        Map<IntRanges, List<ColumnPart>> partsByDates = parts.stream()
+                .sorted(Comparator.comparingInt(part -> part.dates().getStart(0)))
+                .collect(Collectors.groupingBy(ColumnPart::dates, LinkedHashMap::new, Collectors.toList()));
+        for (Map.Entry<IntRanges, List<ColumnPart>> entry : partsByDates.entrySet()) {
+            List<CompletableFuture<Long>> overlapping = transfers.entrySet().stream()
+                    .filter(transfer -> transfer.getKey().table().equals(table)
+                            && transfer.getKey().ranges().stream().anyMatch(entry.getKey()::intersects))
+                    .map(Map.Entry::getValue)
+                    .toList();
+            awaited.addAll(overlapping);
+            if (overlapping.isEmpty() && context.version() <= state.headVersion()) {
+                addRanges(state.getTable(table), entry.getKey(), entry.getValue(), context.version(), rangesByStep);
+            }
+        }
+        for (Map.Entry<ColumnStep, List<Range>> entry : rangesByStep.entrySet()) {
+            for (List<Range> ranges : splitBySize(entry.getValue())) {
+                ColumnRequest request = new ColumnRequest(
+                        table,
+                        context.version(),
+                        entry.getKey().givenColumns(),
+                        entry.getKey().addedColumns(),
+                        ranges.stream().map(Range::dates).toList());
+                awaited.add(StoreServices.startTask(() -> runTransfer(state, request, ranges, context)));
+                transfers.put(request, awaited.getLast());
+            }
+        }
+        return awaited;
+    }
+
+    /** The segments may have been divided since the parts were estimated, so the dates can span several. */
+    private static void addRanges(
+            TableReplica replica,
+            IntRanges dates,
+            List<ColumnPart> parts,
+            long version,
+            Map<ColumnStep, List<Range>> rangesByStep) {
+        Map<IntRanges, Optional<ColumnSegment>> segments = new LinkedHashMap<>();
+        segments.put(dates.subtract(replica.getHeldDates(Set.of())), Optional.empty());
+        segments.remove(IntRanges.EMPTY);
+        replica.getSegments().stream()
+                .filter(segment -> segment.getDates().intersects(dates)
+                        && replica.getReadableDates(segment.getColumnNames(), version)
+                                .containsAll(segment.getDates()))
+                .forEach(segment -> segments.put(segment.getDates(), Optional.of(segment)));
+        segments.forEach((range, segment) -> {
+            Set<String> heldNames = segment.map(ColumnSegment::getColumnNames).orElse(Set.of());
+            List<ColumnPart> added = parts.stream()
+                    .filter(part -> !heldNames.contains(part.column()))
+                    .toList();
+            if (!added.isEmpty()) {
+                ColumnStep step = new ColumnStep(
+                        heldNames.stream().sorted().toList(),
+                        added.stream()
+                                .map(ColumnPart::column)
+                                .distinct()
+                                .sorted()
+                                .toList());
+                rangesByStep
+                        .computeIfAbsent(step, _ -> new ArrayList<>())
+                        .add(new Range(range, segment, ColumnPart.sumBytes(added) / segments.size()));
+            }
+        });
+    }
+
+    private static List<List<Range>> splitBySize(List<Range> ranges) {
+        long transferCount = Math.ceilDiv(
+                1 + ranges.stream().mapToLong(Range::estimatedBytes).sum(), MAX_TRANSFER_BYTES);
+        return ranges.stream()
+                .gather(Gatherers.windowFixed((int) Math.ceilDiv(ranges.size(), transferCount)))
+                .toList();
+    }
+
+    private long runTransfer(SiteState state, ColumnRequest request, List<Range> ranges, ReadContext context) {
+        Transfer transfer = WorkerPool.await(services.gateway().fetchColumns(site.siteId, request, context.queryIds()));
+        long byteCount = ChunkCodec.getByteCount(transfer.chunks());
+        long estimatedBytes = ranges.stream().mapToLong(Range::estimatedBytes).sum();
+        context.recordTransfer(site.siteId, byteCount, true);
+        site.policy.recordMaterialization(estimatedBytes, byteCount);
+        estimator.recordTransfer(request.table(), estimatedBytes, byteCount);
+        Metrics.counter("carpool.store.updates", "route", "Columns").increment();
+        site.observeIncarnation(transfer.incarnation());
+        if (transfer.incarnation() == state.incarnation()) {
+            LOG.info(
+                    "Materialized columns: site_id={}, table={}, columns={}, range_count={}, row_count={}, bytes={}, estimated_bytes={}, query_count={}",
+                    site.siteId,
+                    request.table(),
+                    request.addedColumns(),
+                    ranges.size(),
+                    addSegments(state, request, ranges, transfer),
+                    byteCount,
+                    estimatedBytes,
+                    context.queryIds().size());
+        }
+        return byteCount;
+    }
+
+    /** Returns the number of rows. */
+    private long addSegments(SiteState state, ColumnRequest request, List<Range> ranges, Transfer transfer) {
+        TableSchema table = services.catalog().getTable(request.table());
+        TableReplica replica = state.getTable(request.table());
+        ColumnTransferDecoder decoder =
+                new ColumnTransferDecoder(services.database(), table, request, transfer.chunks());
+        long rowCount = 0;
+        for (Range range : ranges) {
+            try {
+                Segment rows = services.workers()
+                        .call(
+                                range.estimatedBytes(),
+                                () -> decoder.decodeRange(range.given()
+                                        .map(given -> replica.applyChanges(table, given, request.version()))
+                                        .orElse(null)));
+                ColumnSegment segment = new ColumnSegment(range.dates(), request.version(), rows);
+                segment.markRead(services.getNanos());
+                site.addSegment(state.incarnation(), request.table(), segment);
+                rowCount += rows.getRowCount();
+            } catch (CarpoolException e) {
+                if (e.getCode() == ErrorCode.DATA_CORRUPTED
+                        && !site.dropCorruptSegments()
+                        && range.given().isPresent()) {
+                    LOG.error(
+                            "Dropping a table whose rows differ from the site's: site_id={}, table={}",
+                            site.siteId,
+                            table.name(),
+                            e);
+                    site.update(current -> current.updateTable(table.name(), _ -> TableReplica.EMPTY));
+                }
+                throw e;
+            }
+        }
+        return rowCount;
+    }
+}

@@ -1,0 +1,152 @@
+package dev.carpool.hub.store;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.ColumnDemand;
+import dev.carpool.core.aggregate.Slice;
+import dev.carpool.core.query.WindowPlan.FragmentPlan;
+import dev.carpool.hub.compute.FragmentEvaluator;
+import dev.carpool.hub.compute.FragmentEvaluator.CellInput;
+import dev.carpool.hub.compute.FragmentEvaluator.RowInput;
+import dev.carpool.hub.link.Freshness;
+import dev.carpool.hub.link.ReferenceStore.ReferenceSnapshot;
+import dev.carpool.hub.link.SitesUnavailableException;
+import dev.carpool.hub.store.AggregateStore.CoverDemand;
+import dev.carpool.hub.store.AggregateStore.FragmentCells;
+import dev.carpool.hub.store.SiteReader.SiteInput;
+import dev.carpool.transport.codec.ChunkCodec;
+import io.micrometer.core.instrument.Metrics;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** Reads the fragments of one cover at one version. Each read waits only for its own sites and dates. */
+final class CoverReader implements AggregateStore.CoverLease {
+    /** Each attempt drops the damaged segments that it meets, which may not be all of them. */
+    private static final int MAX_CORRUPTION_RETRIES = 3;
+
+    private final StoreServices services;
+    private final SiteRegistry sites;
+    private final AggregateDefinition cover;
+    private final ReadContext context;
+    private final SiteReader siteReader;
+
+    CoverReader(StoreServices services, SiteRegistry sites, CoverDemand demand, long version) {
+        this.services = services;
+        this.sites = sites;
+        this.cover = demand.cover().slice().definition();
+        this.context = new ReadContext(version, demand.cover().queryIds());
+        this.siteReader = new SiteReader(services, demand, context);
+    }
+
+    @Override
+    public CompletableFuture<FragmentCells> read(FragmentPlan fragment) {
+        return StoreServices.startTask(() -> {
+            for (int attempt = 0; ; attempt++) {
+                try {
+                    return readCells(fragment);
+                } catch (CancellationException e) {
+                    throw context.createClosedException();
+                } catch (CarpoolException e) {
+                    if (e.getCode() != ErrorCode.DATA_CORRUPTED || attempt == MAX_CORRUPTION_RETRIES) {
+                        throw e;
+                    }
+                    fragment.slice().sites().stream()
+                            .forEach(siteId ->
+                                    sites.getSite(siteId).maintenance().dropDamagedData());
+                }
+            }
+        });
+    }
+
+    @Override
+    public long getTransferredBytes() {
+        return context.getTransferredBytes();
+    }
+
+    @Override
+    public void close() {
+        context.close();
+    }
+
+    private FragmentCells readCells(FragmentPlan fragment) {
+        Slice slice = fragment.slice();
+        CompletableFuture<ReferenceSnapshot> referenceRequest = slice.definition().getReadColumns().keySet().stream()
+                        .anyMatch(table -> services.catalog().getTable(table).isReference())
+                ? services.references().open(context.version())
+                : null;
+        IntRanges connectedSites = services.gateway().getConnectedSites();
+        List<SiteInput> inputs = readSites(slice, connectedSites);
+        ReferenceSnapshot references = referenceRequest == null ? null : context.await(referenceRequest);
+        List<RowInput> rows =
+                inputs.stream().flatMap(input -> input.rows().stream()).toList();
+        List<CellInput> cells =
+                inputs.stream().flatMap(input -> input.cells().stream()).toList();
+        List<byte[]> chunks = services.evaluator()
+                .evaluate(
+                        new FragmentEvaluator.Request(
+                                slice.definition(), rows, cover, cells, context.version(), references),
+                        context::isClosed);
+        String source =
+                inputs.stream().anyMatch(SiteInput::neededSite) ? "site" : cells.isEmpty() ? "columns" : "aggregate";
+        Metrics.counter("carpool.store.reads", "source", source).increment(fragment.queryCount());
+        recordSavings(fragment, ChunkCodec.getByteCount(chunks));
+        Freshness freshness = Stream.concat(
+                        inputs.stream().map(SiteInput::freshness),
+                        Stream.ofNullable(references).map(ReferenceSnapshot::getFreshness))
+                .reduce(Freshness::merge)
+                .orElseThrow();
+        return new FragmentCells(
+                chunks,
+                ChunkCodec.getRowCount(chunks),
+                new Freshness(
+                        freshness.completeAtNanos(),
+                        freshness.latestCommitVersion(),
+                        freshness.unreachableSites().union(slice.sites().subtract(connectedSites))));
+    }
+
+    private List<SiteInput> readSites(Slice slice, IntRanges connectedSites) {
+        ColumnDemand demand = ColumnDemand.of(slice.definition(), services.catalog());
+        Map<Integer, CompletableFuture<SiteInput>> requests = new LinkedHashMap<>();
+        slice.sites().stream()
+                .forEach(siteId -> requests.put(
+                        siteId,
+                        siteReader.readSite(
+                                sites.getSite(siteId), demand, slice.dates(), connectedSites.contains(siteId))));
+        List<SiteInput> inputs = new ArrayList<>();
+        List<SiteStore> unreachableSites = new ArrayList<>();
+        requests.forEach((siteId, request) -> {
+            try {
+                inputs.add(context.await(request));
+            } catch (CarpoolException e) {
+                if (e.getCode() != ErrorCode.CONNECTION_FAILURE || e instanceof SitesUnavailableException) {
+                    throw e;
+                }
+                unreachableSites.add(sites.getSite(siteId).store());
+            }
+        });
+        if (!unreachableSites.isEmpty()) {
+            throw new SitesUnavailableException(
+                    IntRanges.from(unreachableSites.stream().mapToInt(site -> site.siteId)),
+                    siteReader.findReadableVersion(
+                            unreachableSites.stream().map(SiteStore::getState).toList(), demand, slice.dates()));
+        }
+        return inputs;
+    }
+
+    /** No site's part of a fragment is larger than the whole, which bounds the error of the planner's estimate. */
+    private void recordSavings(FragmentPlan fragment, long resultBytes) {
+        long siteBytes = Math.min(fragment.unsharedBytesPerSite(), resultBytes + Materializer.REQUEST_BYTES);
+        fragment.slice().sites().stream()
+                .forEach(siteId -> sites.getSite(siteId)
+                        .store()
+                        .policy
+                        .recordSavings(context.computeSavings(siteId, siteBytes, fragment.queryCount())));
+    }
+}

@@ -1,0 +1,83 @@
+package dev.carpool.hub.store;
+
+import dev.carpool.core.IntRanges;
+import dev.carpool.hub.store.disk.SegmentDirectory;
+import io.micrometer.core.instrument.Metrics;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps the store within its {@link DiskBudget}, one segment or aggregate at a time, least recently read first. */
+final class Evictor {
+    private static final Logger LOG = LoggerFactory.getLogger(Evictor.class);
+
+    /** Data that was not read for this long also makes way for new columns. */
+    private static final Duration IDLE_TIMEOUT = Duration.ofHours(1);
+
+    private final StoreServices services;
+    private final SiteRegistry sites;
+    private final DiskBudget diskBudget;
+    private final long startNanos;
+
+    private record Candidate(long readNanos, long byteCount, Runnable removal) {}
+
+    Evictor(StoreServices services, SiteRegistry sites, DiskBudget diskBudget) {
+        this.services = services;
+        this.sites = sites;
+        this.diskBudget = diskBudget;
+        this.startNanos = services.getNanos();
+    }
+
+    /** The data of protectedSites stays, since those sites are unreachable and cannot send it again. */
+    void evictSegments(IntRanges protectedSites) {
+        long heldBytes = sites.getSites().stream()
+                .mapToLong(site -> site.files().getHeldBytes())
+                .sum();
+        diskBudget.setHeldBytes(heldBytes);
+        long limitBytes = diskBudget.getLimitBytes();
+        long idleLimitBytes = Math.round(DiskBudget.TARGET_SHARE * DiskBudget.TARGET_SHARE * (double) limitBytes);
+        if (heldBytes <= idleLimitBytes) {
+            return;
+        }
+        List<Candidate> candidates = sites.getSites().stream()
+                .map(RetainedSite::store)
+                .filter(site -> !protectedSites.contains(site.siteId))
+                .flatMap(this::streamCandidates)
+                .sorted(Comparator.comparingLong(candidate -> candidate.readNanos() - startNanos))
+                .toList();
+        long remainingBytes = heldBytes;
+        for (Candidate candidate : candidates) {
+            if (remainingBytes
+                    > (services.hasElapsed(candidate.readNanos(), IDLE_TIMEOUT) ? idleLimitBytes : limitBytes)) {
+                candidate.removal().run();
+                remainingBytes -= candidate.byteCount();
+            }
+        }
+        if (remainingBytes < heldBytes) {
+            Metrics.counter("carpool.store.evicted.bytes").increment((double) (heldBytes - remainingBytes));
+            LOG.info("Evicted retained data: bytes={}, limit_bytes={}", heldBytes - remainingBytes, limitBytes);
+        }
+    }
+
+    private Stream<Candidate> streamCandidates(SiteStore site) {
+        SiteState state = site.getState();
+        Stream<Candidate> segments = state.tables().entrySet().stream()
+                .flatMap(table -> table.getValue().getSegments().stream()
+                        .map(segment -> new Candidate(
+                                segment.findReadNanos().orElse(startNanos),
+                                segment.getRows().getBytes().byteSize(),
+                                () -> site.update(current -> current.updateTable(
+                                        table.getKey(),
+                                        replica -> replica.removeSegments(
+                                                other -> other.getRows().equals(segment.getRows())))))));
+        Stream<Candidate> aggregates = state.aggregates().getUsages().stream()
+                .map(usage -> new Candidate(
+                        usage.readNanos(),
+                        SegmentDirectory.sumBytes(usage.revision().streamSegments()),
+                        () -> state.aggregates().removeRevisions(usage.revision()::equals)));
+        return Stream.concat(segments, aggregates);
+    }
+}

@@ -1,0 +1,255 @@
+package dev.carpool.hub.store;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.HeldColumns;
+import dev.carpool.core.aggregate.Slice;
+import dev.carpool.core.config.LiveTopology;
+import dev.carpool.core.config.NodeConfig;
+import dev.carpool.core.config.SiteLink;
+import dev.carpool.core.config.Topology;
+import dev.carpool.hub.compute.FragmentEvaluator;
+import dev.carpool.hub.compute.WorkerPool;
+import dev.carpool.hub.link.ReferenceStore;
+import dev.carpool.hub.link.SiteGateway;
+import dev.carpool.hub.store.AggregateStore.CoverDemand;
+import dev.carpool.hub.store.AggregateStore.CoverLease;
+import dev.carpool.hub.store.disk.SegmentDirectory;
+import dev.carpool.storage.Database;
+import dev.carpool.transport.rpc.RpcCaller;
+import dev.carpool.transport.rpc.RpcHandlers;
+import io.micrometer.core.instrument.Metrics;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The store of a hub, and its background work. docs/retention.md describes how it works. */
+public final class HubStore implements AggregateStore, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(HubStore.class);
+    private static final String DIRECTORY_NAME = "retained";
+    private static final Duration MATERIALIZATION_INTERVAL = Duration.ofMillis(500);
+    private static final Duration SAVE_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(5);
+    private static final Duration STANDBY_INTERVAL = Duration.ofMillis(200);
+    private static final int STANDBY_PAGE_BYTES = 8 << 20;
+
+    private final StoreServices services;
+    private final DiskBudget diskBudget;
+    private final SiteRegistry sites;
+    private final Evictor evictor;
+    private final Map<String, StandbyCopier> copiers = new ConcurrentHashMap<>();
+    private volatile SiteRoles roles = new SiteRoles(IntRanges.ALL, IntRanges.ALL, Set.of());
+    private volatile boolean isClosed;
+
+    /**
+     * This hub's part of the topology.
+     *
+     * @param ownSites the sites whose primary or standby it is
+     * @param pairedHubs the other hub of each of those sites
+     */
+    private record SiteRoles(IntRanges primarySites, IntRanges ownSites, Set<String> pairedHubs) {}
+
+    /** The parts of a hub from which its store reads and with which it computes. */
+    public record Dependencies(
+            Database database,
+            SiteGateway gateway,
+            ReferenceStore references,
+            WorkerPool workers,
+            FragmentEvaluator evaluator) {}
+
+    /** Restores the retained data, and starts no background work. */
+    HubStore(StoreServices services, Path dataDirectory, LongSupplier getUsableBytes) {
+        this.services = services;
+        this.diskBudget = new DiskBudget(services, getUsableBytes);
+        this.sites = new SiteRegistry(services, dataDirectory.resolve(DIRECTORY_NAME), diskBudget);
+        this.evictor = new Evictor(services, sites, diskBudget);
+        if (services.settings().isRetaining()) {
+            sites.loadSites();
+        }
+        diskBudget.setHeldBytes(SegmentDirectory.sumBytes(sites.getSites().stream()
+                .flatMap(site -> site.store().getState().streamSegments())));
+    }
+
+    public static HubStore start(
+            NodeConfig config,
+            LiveTopology topology,
+            Dependencies dependencies,
+            RpcHandlers handlers,
+            Function<String, RpcCaller> peerHubs) {
+        StoreServices services = new StoreServices(
+                config.catalog(),
+                StoreSettings.from(config.settings()),
+                dependencies.database(),
+                dependencies.gateway(),
+                dependencies.references(),
+                dependencies.workers(),
+                dependencies.evaluator(),
+                System::nanoTime,
+                InstantSource.system());
+        HubStore store = new HubStore(
+                services, config.dataDirectory(), config.dataDirectory().toFile()::getUsableSpace);
+        Metrics.gauge("carpool.store.held.bytes", store.diskBudget, DiskBudget::getHeldBytes);
+        Metrics.gauge("carpool.store.limit.bytes", store.diskBudget, DiskBudget::getLimitBytes);
+        if (services.settings().isRetaining()) {
+            store.createStandbyService(STANDBY_PAGE_BYTES).registerMethods(handlers.restrictTo(topology::isHub));
+            topology.subscribe(current -> store.applyTopology(config.name(), current, peerHubs));
+            store.scheduleForEachSite(site -> site.materializer().materializeDueColumns(), MATERIALIZATION_INTERVAL);
+            store.scheduleForEachSite(site -> site.files().saveState(), SAVE_INTERVAL);
+            store.scheduleForEachSite(store::maintainSite, MAINTENANCE_INTERVAL);
+            store.scheduleTask(store::evictSegments, () -> MAINTENANCE_INTERVAL, () -> true);
+        }
+        return store;
+    }
+
+    @Override
+    public List<CoverLease> acquire(List<CoverDemand> covers, long version) {
+        return covers.stream()
+                .<CoverLease>map(cover -> new CoverReader(services, sites, cover, version))
+                .toList();
+    }
+
+    @Override
+    public CompletableFuture<?> advanceSites(IntRanges siteIds, long version) {
+        return CompletableFuture.allOf(sites.getSites().stream()
+                .map(RetainedSite::store)
+                .filter(site -> services.settings().isRetaining()
+                        && siteIds.contains(site.siteId)
+                        && site.getState().headVersion() != 0)
+                .map(site -> site.confirmVersion(version, List.of())
+                        .thenCompose(state -> services.workers().submit(0, () -> prepareChanges(state, version)))
+                        .exceptionally(_ -> false))
+                .toArray(CompletableFuture<?>[]::new));
+    }
+
+    @Override
+    public List<Slice> getRetained() {
+        return sites.getRetainedSlices();
+    }
+
+    @Override
+    public List<HeldColumns> getHeldColumns() {
+        return sites.getHeldColumns();
+    }
+
+    @Override
+    public IntRanges getUnfilledSites() {
+        return copiers.values().stream()
+                .map(StandbyCopier::getUnfilledSites)
+                .reduce(IntRanges.EMPTY, IntRanges::union)
+                .intersect(roles.ownSites());
+    }
+
+    @Override
+    public void close() {
+        isClosed = true;
+        if (services.settings().isRetaining()) {
+            sites.getSites().parallelStream().forEach(site -> site.files().saveState());
+        }
+    }
+
+    SiteRegistry getSites() {
+        return sites;
+    }
+
+    StandbyService createStandbyService(int pageBytes) {
+        return new StandbyService(services, sites, pageBytes);
+    }
+
+    StandbyCopier createCopier(Supplier<RpcCaller> peer) {
+        return new StandbyCopier(services, sites, diskBudget, peer);
+    }
+
+    void maintainSite(RetainedSite site) {
+        site.maintenance().maintainSite(roles.primarySites().contains(site.store().siteId));
+    }
+
+    void evictSegments() {
+        evictor.evictSegments(roles.ownSites().subtract(services.gateway().getConnectedSites()));
+    }
+
+    /** Computes the changes that the first reads of a version would otherwise wait for. */
+    private boolean prepareChanges(SiteState state, long version) {
+        state.tables()
+                .forEach((table, replica) ->
+                        replica.findChanges(services.catalog().getTable(table), version));
+        return true;
+    }
+
+    private void applyTopology(String hubName, Topology topology, Function<String, RpcCaller> peerHubs) {
+        List<SiteLink> ownSites = topology.sites().stream()
+                .filter(site -> site.siteId() != SiteLink.REFERENCE_SITE_ID
+                        && site.hubs().stream().limit(2).anyMatch(hubName::equals))
+                .toList();
+        roles = new SiteRoles(
+                IntRanges.from(ownSites.stream()
+                        .filter(site -> site.hubs().getFirst().equals(hubName))
+                        .mapToInt(SiteLink::siteId)),
+                IntRanges.from(ownSites.stream().mapToInt(SiteLink::siteId)),
+                ownSites.stream().flatMap(site -> site.hubs().stream().limit(2)).collect(Collectors.toSet()));
+        Set<String> peers = new HashSet<>(Topology.getNames(topology.hubs()));
+        peers.remove(hubName);
+        copiers.keySet().retainAll(peers);
+        peers.removeAll(copiers.keySet());
+        for (String peer : peers) {
+            StandbyCopier copier = createCopier(() -> peerHubs.apply(peer));
+            copiers.put(peer, copier);
+            // Another hub has data of these sites only after a change of the topology, or the failure of both of
+            // theirs.
+            scheduleTask(
+                    () -> copier.copySites(roles.ownSites()),
+                    () -> roles.pairedHubs().contains(peer) ? STANDBY_INTERVAL : MAINTENANCE_INTERVAL,
+                    () -> copier.equals(copiers.get(peer)));
+        }
+    }
+
+    /** Runs a task for each site on its own thread, so that a slow site delays no other. Runs for one site never overlap. */
+    private void scheduleForEachSite(Consumer<RetainedSite> task, Duration interval) {
+        Map<RetainedSite, Thread> threads = new HashMap<>();
+        scheduleTask(
+                () -> sites.getSites()
+                        .forEach(site -> threads.compute(
+                                site,
+                                (_, thread) -> thread != null && thread.isAlive()
+                                        ? thread
+                                        : Thread.startVirtualThread(() -> runLogged(() -> task.accept(site))))),
+                () -> interval,
+                () -> true);
+    }
+
+    /** The threads are never interrupted, since an interrupt would close a file that they write. */
+    private void scheduleTask(Runnable task, Supplier<Duration> getInterval, BooleanSupplier isActive) {
+        Thread.ofVirtual().name("store-background").start(() -> {
+            while (!isClosed && isActive.getAsBoolean()) {
+                runLogged(task);
+                LockSupport.parkNanos(getInterval.get().toNanos());
+            }
+        });
+    }
+
+    private void runLogged(Runnable task) {
+        try {
+            task.run();
+        } catch (RuntimeException e) {
+            if (!isClosed && CarpoolException.from(e).getCode() != ErrorCode.CONNECTION_FAILURE) {
+                LOG.warn("Background work of the store has failed, and will run again", e);
+            }
+        }
+    }
+}

@@ -1,0 +1,199 @@
+package dev.carpool.hub.store;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.catalog.ColumnSchema;
+import dev.carpool.hub.store.StoreSettings.Materialization;
+import dev.carpool.hub.store.policy.ColumnPart;
+import dev.carpool.hub.store.policy.MaterializationPolicy;
+import io.micrometer.core.instrument.Metrics;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reports one site's misses to its {@link MaterializationPolicy}, and transfers the columns that it selects. */
+final class Materializer {
+    /** The request and the framing of one transfer. */
+    static final int REQUEST_BYTES = 40;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Materializer.class);
+
+    /** Below this estimate a site computes the aggregate, which costs it little, and the decision uses the real size. */
+    private static final long MIN_ESTIMATED_BYTES = 32 << 10;
+
+    /** After a failed transfer of columns, aggregates serve the site for this long. */
+    private static final Duration FAILURE_BACKOFF = Duration.ofSeconds(30);
+
+    private final StoreServices services;
+    private final ColumnEstimator estimator;
+    private final DiskBudget diskBudget;
+    private final SiteStore site;
+    private final ColumnFetcher fetcher;
+    private final Queue<Runnable> pendingMisses = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean hasNewMiss = new AtomicBoolean();
+    private volatile OptionalLong failureNanos = OptionalLong.empty();
+
+    /** Columns of a table on some dates. */
+    record ColumnRange(String table, Set<String> columnNames, IntRanges dates) {}
+
+    Materializer(StoreServices services, ColumnEstimator estimator, DiskBudget diskBudget, SiteStore site) {
+        this.services = services;
+        this.estimator = estimator;
+        this.diskBudget = diskBudget;
+        this.site = site;
+        this.fetcher = new ColumnFetcher(services, estimator, site);
+    }
+
+    /** Describes an aggregate transfer that the given columns would avoid. */
+    Miss createMiss(Collection<ColumnRange> columns, long estimatedBytes, ReadContext context) {
+        return new Miss(
+                services.settings().materialization() == Materialization.NEVER ? List.of() : columns,
+                estimatedBytes,
+                context);
+    }
+
+    /** One aggregate transfer. Its methods may wait for the site. */
+    final class Miss {
+        private final Collection<ColumnRange> columns;
+        private final long estimatedBytes;
+        private final ReadContext context;
+        private final AtomicBoolean isRecorded = new AtomicBoolean();
+
+        private Miss(Collection<ColumnRange> columns, long estimatedBytes, ReadContext context) {
+            this.columns = columns;
+            this.estimatedBytes = estimatedBytes;
+            this.context = context;
+        }
+
+        /** Transfers the columns if the estimate is reason enough, and returns whether it did. */
+        boolean materializeBeforeScan() {
+            boolean isAlways = services.settings().materialization() == Materialization.ALWAYS;
+            boolean isReplaced = (isAlways || estimatedBytes >= MIN_ESTIMATED_BYTES)
+                    && decide(parts -> isAlways || site.policy.replaceEstimatedMiss(parts, estimatedBytes));
+            if (isReplaced) {
+                materializeColumns();
+            }
+            return isReplaced;
+        }
+
+        /** Returns false if the columns are to replace an aggregate of the size that the site has announced. */
+        boolean shouldDownload(long byteCount) {
+            return !decide(parts -> !isRecorded.getAndSet(true)
+                    && site.policy.replaceOrRecordMiss(parts, byteCount, context.version()));
+        }
+
+        /** Records the finished transfer, without delaying its readers. */
+        void recordTransfer(long byteCount) {
+            if (!columns.isEmpty() && !isRecorded.getAndSet(true)) {
+                pendingMisses.add(() -> site.policy.recordMiss(
+                        findMissingParts(columns), byteCount + REQUEST_BYTES, context.version()));
+            }
+            hasNewMiss.set(true);
+        }
+
+        /** Blocks until the columns are readable, or have failed in a way that an aggregate may not. */
+        void materializeColumns() {
+            runWithBackoff(() -> fetcher.fetchParts(findMissingParts(columns), context));
+        }
+
+        private boolean decide(Predicate<List<ColumnPart>> shouldReplace) {
+            if (columns.isEmpty() || isSuspended()) {
+                return false;
+            }
+            List<ColumnPart> parts = new ArrayList<>();
+            runWithBackoff(() -> parts.addAll(findMissingParts(columns)));
+            return !parts.isEmpty()
+                    && diskBudget.hasSpaceForColumns(ColumnPart.sumBytes(parts))
+                    && shouldReplace.test(parts);
+        }
+    }
+
+    /** Passes the recent misses to the policy, and blocks while it transfers the columns that have become due. */
+    void materializeDueColumns() {
+        if (!hasNewMiss.getAndSet(false)) {
+            return;
+        }
+        for (Runnable miss = pendingMisses.poll(); miss != null; miss = pendingMisses.poll()) {
+            runWithBackoff(miss);
+        }
+        SiteState state = site.getState();
+        if (isSuspended() || state.headVersion() == 0) {
+            return;
+        }
+        List<ColumnPart> dueParts =
+                site.policy.selectDueParts(part -> services.catalog().isCurrent(part.table(), part.column())
+                        && !state.getTable(part.table())
+                                .getHeldDates(Set.of(part.column()))
+                                .containsAll(part.dates()));
+        runWithBackoff(() -> {
+            List<ColumnPart> parts =
+                    findMissingParts(dueParts.stream().map(this::toColumnRange).toList());
+            if (diskBudget.hasSpaceForColumns(ColumnPart.sumBytes(parts))) {
+                fetcher.fetchParts(parts, new ReadContext(state.headVersion(), List.of()));
+            } else {
+                site.policy.forgetParts(dueParts);
+            }
+        });
+        if (isSuspended()) {
+            site.policy.forgetParts(dueParts);
+        }
+    }
+
+    /** A segment always has its table's date column. */
+    private ColumnRange toColumnRange(ColumnPart part) {
+        Stream<String> dateName = services.catalog().getTable(part.table()).findDateColumn().stream()
+                .map(ColumnSchema::name);
+        return new ColumnRange(
+                part.table(),
+                Stream.concat(Stream.of(part.column()), dateName).collect(Collectors.toSet()),
+                part.dates());
+    }
+
+    private List<ColumnPart> findMissingParts(Collection<ColumnRange> columns) {
+        SiteState state = site.getState();
+        Map<List<Object>, ColumnPart> parts = new LinkedHashMap<>();
+        for (ColumnRange range : state.headVersion() == 0 ? List.<ColumnRange>of() : columns) {
+            estimator
+                    .findMissingParts(site.siteId, state, range.table(), range.columnNames(), range.dates())
+                    .forEach(part -> parts.putIfAbsent(List.of(part.table(), part.column(), part.dates()), part));
+        }
+        return List.copyOf(parts.values());
+    }
+
+    private boolean isSuspended() {
+        OptionalLong nanos = failureNanos;
+        return nanos.isPresent() && !services.hasElapsed(nanos.getAsLong(), FAILURE_BACKOFF);
+    }
+
+    /** Columns are only an optimization, so no failure of theirs but an unreachable site reaches a query. */
+    private void runWithBackoff(Runnable work) {
+        try {
+            work.run();
+        } catch (RuntimeException e) {
+            if (CarpoolException.from(e).getCode() == ErrorCode.CONNECTION_FAILURE) {
+                throw e;
+            }
+            failureNanos = OptionalLong.of(services.getNanos());
+            Metrics.counter("carpool.store.materialization.failures").increment();
+            LOG.warn(
+                    "Cannot materialize columns, so aggregates serve the site for {}: site_id={}",
+                    FAILURE_BACKOFF,
+                    site.siteId,
+                    e);
+        }
+    }
+}

@@ -1,0 +1,223 @@
+package dev.carpool.hub.store;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.Slice;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The aggregates that a hub holds or is fetching of one incarnation of a site. It is thread-safe. Its monitor guards all
+ * partitions, and nothing that runs under it blocks or takes another lock of the store.
+ */
+final class SiteAggregates {
+    /** The newest revision, and older ones for the queries that an unreachable site holds back. */
+    private static final int MAX_REVISIONS = 4;
+
+    @GuardedBy("this")
+    private final Map<AggregateDefinition, List<Partition>> partitionsByDefinition = new HashMap<>();
+
+    private final AtomicInteger updateCount = new AtomicInteger();
+
+    /**
+     * One definition's cells on some dates. With the date as a key, a definition's partitions are disjoint and serve any
+     * of their dates. Otherwise a partition is read whole.
+     */
+    private static final class Partition {
+        private final IntRanges dates;
+        private final IntRanges servedDates;
+        private final NavigableMap<Long, AggregateRevision> revisions = new TreeMap<>();
+
+        /** Versions do not wait for each other, since a slow site would then serve only one in each round trip. */
+        private final NavigableMap<Long, AggregateUpdate> updates = new TreeMap<>();
+
+        private long readNanos;
+
+        Partition(IntRanges dates, IntRanges servedDates, long readNanos) {
+            this.dates = dates;
+            this.servedDates = servedDates;
+            this.readNanos = readNanos;
+        }
+
+        boolean isEmpty() {
+            return revisions.isEmpty() && updates.isEmpty();
+        }
+    }
+
+    /** The cells that a read needs: at least missingDates, and no date outside readDates unless the date is a key. */
+    record CellRequest(
+            AggregateDefinition definition, boolean hasDateKey, IntRanges missingDates, IntRanges readDates) {}
+
+    /** A partition's newest revision, and when it was last read. */
+    record Usage(AggregateRevision revision, long readNanos) {}
+
+    /** Chooses the way to a partition's cells. */
+    interface Router {
+        Route findRoute(IntRanges dates, NavigableMap<Long, AggregateRevision> revisions);
+    }
+
+    int getUpdateCount() {
+        return updateCount.get();
+    }
+
+    /**
+     * Returns an update for each partition of a request, which is complete already if the cells are held. A partition
+     * that is missing is created for sharedRequest, which contains the request, so that one transfer serves a window.
+     */
+    synchronized List<AggregateUpdate> openUpdates(
+            CellRequest request, Supplier<CellRequest> sharedRequest, long version, Router router, long nowNanos) {
+        List<Partition> selected = new ArrayList<>(findPartitions(request));
+        if (!subtractDates(request.missingDates(), selected).isEmpty()) {
+            CellRequest shared = sharedRequest.get();
+            IntRanges dates = subtractDates(shared.missingDates(), findPartitions(shared));
+            selected.add(new Partition(dates, shared.readDates(), nowNanos));
+            getPartitions(request.definition()).add(selected.getLast());
+        }
+        List<AggregateUpdate> updates = new ArrayList<>();
+        for (Partition partition : selected) {
+            partition.readNanos = nowNanos;
+            Route route = router.findRoute(partition.dates, partition.revisions);
+            AggregateUpdate update = new AggregateUpdate(partition.dates, partition.servedDates, version, route);
+            if (partition.revisions.isEmpty() && !partition.updates.isEmpty()) {
+                // A partition is fetched once, and other versions follow from that revision.
+                update = partition.updates.firstEntry().getValue();
+            } else if (!(route instanceof Route.Held)) {
+                update = Objects.requireNonNullElse(partition.updates.putIfAbsent(version, update), update);
+            }
+            updates.add(update);
+        }
+        return updates;
+    }
+
+    /** Ends an update, and keeps its revision if it has one. */
+    synchronized void finishUpdate(
+            AggregateDefinition definition, AggregateUpdate update, @Nullable AggregateRevision revision) {
+        List<Partition> partitions = getPartitions(definition);
+        for (Partition partition : partitions) {
+            if (partition.updates.remove(update.version, update) && revision != null) {
+                putRevision(partition, revision);
+            }
+        }
+        partitions.removeIf(Partition::isEmpty);
+        partitionsByDefinition.remove(definition, List.<Partition>of());
+    }
+
+    /** Adds a revision from the disk or another hub, unless partitions with the date as a key have some of its dates. */
+    synchronized void importRevision(AggregateRevision revision, long nowNanos) {
+        IntRanges dates = revision.description.dates();
+        List<Partition> partitions = getPartitions(revision.description.definition());
+        boolean hasDateKey = revision.base.getDateName() != null;
+        if (partitions.stream()
+                .noneMatch(other -> hasDateKey ? other.dates.intersects(dates) : other.dates.equals(dates))) {
+            partitions.add(new Partition(dates, revision.description.servedDates(), nowNanos));
+        }
+        partitions.stream()
+                .filter(partition ->
+                        partition.dates.equals(dates) && partition.revisions.ceilingKey(revision.getVersion()) == null)
+                .forEach(partition -> {
+                    partition.readNanos = nowNanos;
+                    putRevision(partition, revision);
+                });
+    }
+
+    /** Returns whether a request needs nothing from the site. */
+    synchronized boolean isReadableOffline(CellRequest request, Router router) {
+        List<Partition> partitions = findPartitions(request);
+        return subtractDates(request.missingDates(), partitions).isEmpty()
+                && partitions.stream()
+                        .noneMatch(partition -> router.findRoute(partition.dates, partition.revisions)
+                                .isRemote());
+    }
+
+    synchronized List<Long> getVersions(AggregateDefinition definition) {
+        return partitionsByDefinition.getOrDefault(definition, List.of()).stream()
+                .flatMap(partition -> partition.revisions.keySet().stream())
+                .toList();
+    }
+
+    /** Returns the definitions and dates that the held cells serve, as slices without sites. */
+    synchronized List<Slice> getSlices() {
+        List<Slice> slices = new ArrayList<>();
+        partitionsByDefinition.forEach((definition, partitions) -> {
+            List<Partition> held = partitions.stream()
+                    .filter(partition -> !partition.revisions.isEmpty())
+                    .toList();
+            Stream<IntRanges> dates = held.stream().map(partition -> partition.servedDates);
+            boolean hasDateKey = !held.isEmpty()
+                    && held.getFirst().revisions.lastEntry().getValue().base.getDateName() != null;
+            (hasDateKey ? dates.reduce(IntRanges::union).stream() : dates)
+                    .forEach(served -> slices.add(new Slice(definition, IntRanges.EMPTY, served)));
+        });
+        return slices;
+    }
+
+    List<AggregateRevision> getNewestRevisions() {
+        return getUsages().stream().map(Usage::revision).toList();
+    }
+
+    synchronized List<Usage> getUsages() {
+        return partitionsByDefinition.values().stream()
+                .flatMap(List::stream)
+                .filter(partition -> !partition.revisions.isEmpty())
+                .map(partition -> new Usage(partition.revisions.lastEntry().getValue(), partition.readNanos))
+                .toList();
+    }
+
+    /** Removes all revisions of each partition that has a matching one. */
+    synchronized void removeRevisions(Predicate<AggregateRevision> isRemoved) {
+        for (List<Partition> partitions : partitionsByDefinition.values()) {
+            for (Partition partition : partitions) {
+                if (partition.revisions.values().stream().anyMatch(isRemoved)) {
+                    partition.revisions.clear();
+                    updateCount.incrementAndGet();
+                }
+            }
+            partitions.removeIf(Partition::isEmpty);
+        }
+        partitionsByDefinition.values().removeIf(List::isEmpty);
+    }
+
+    @GuardedBy("this")
+    private List<Partition> getPartitions(AggregateDefinition definition) {
+        return partitionsByDefinition.computeIfAbsent(definition, _ -> new ArrayList<>());
+    }
+
+    @GuardedBy("this")
+    private List<Partition> findPartitions(CellRequest request) {
+        Stream<Partition> partitions = partitionsByDefinition.getOrDefault(request.definition(), List.of()).stream();
+        return request.hasDateKey()
+                ? partitions
+                        .filter(partition -> partition.dates.intersects(request.missingDates()))
+                        .toList()
+                : partitions
+                        .filter(partition -> partition.dates.containsAll(request.missingDates())
+                                && request.readDates().containsAll(partition.dates))
+                        .min(Comparator.comparingLong(partition -> partition.dates.getSize()))
+                        .stream()
+                        .toList();
+    }
+
+    private void putRevision(Partition partition, AggregateRevision revision) {
+        if (partition.revisions.size() >= MAX_REVISIONS) {
+            partition.revisions.pollFirstEntry();
+        }
+        partition.revisions.put(revision.getVersion(), revision);
+        updateCount.incrementAndGet();
+    }
+
+    private static IntRanges subtractDates(IntRanges dates, List<Partition> partitions) {
+        return partitions.stream().map(partition -> partition.dates).reduce(dates, IntRanges::subtract);
+    }
+}

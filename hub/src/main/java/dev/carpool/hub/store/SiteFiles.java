@@ -1,0 +1,110 @@
+package dev.carpool.hub.store;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.hub.store.disk.JsonSegments;
+import dev.carpool.hub.store.disk.SegmentDirectory;
+import dev.carpool.storage.segment.Segment;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Saves one site's state to the hub's disk, and restores it. The data can be transferred again, so no error is fatal. */
+final class SiteFiles {
+    private static final Logger LOG = LoggerFactory.getLogger(SiteFiles.class);
+
+    /**
+     * Only the wall clock spans a restart, and it may have been set back. A restored confirmation is therefore at least
+     * old enough to make an answer stale.
+     */
+    private static final Duration MIN_DOWNTIME = Duration.ofSeconds(61);
+
+    private final StoreServices services;
+    private final SiteStore site;
+    private final SegmentDirectory directory;
+    private final DiskBudget diskBudget;
+
+    @GuardedBy("this")
+    private long savedStamp;
+
+    private volatile long heldBytes;
+
+    SiteFiles(StoreServices services, SiteStore site, SegmentDirectory directory, DiskBudget diskBudget) {
+        this.services = services;
+        this.site = site;
+        this.directory = directory;
+        this.diskBudget = diskBudget;
+    }
+
+    /** Returns the size of the site's segments at the last {@link #saveState}. */
+    long getHeldBytes() {
+        return heldBytes;
+    }
+
+    synchronized void loadState() {
+        savedStamp = -1;
+        try {
+            directory.loadContent().ifPresent(this::restoreContent);
+        } catch (IOException | CarpoolException e) {
+            LOG.warn("Cannot restore all retained data, so the rest is transferred again: site_id={}", site.siteId, e);
+        }
+    }
+
+    /** Makes the current state durable, if it has changed. On a full disk it only deletes the files that are unused. */
+    synchronized void saveState() {
+        long stamp = site.getStamp();
+        if (stamp == savedStamp) {
+            return;
+        }
+        SiteState state = site.getState();
+        List<AggregateRevision> revisions = state.aggregates().getNewestRevisions();
+        Set<Segment> segments = Stream.concat(
+                        state.streamTableSegments(), revisions.stream().flatMap(AggregateRevision::streamSegments))
+                .collect(Collectors.toSet());
+        heldBytes = SegmentDirectory.sumBytes(segments.stream());
+        try {
+            if (diskBudget.isDiskFull()) {
+                diskBudget.recordDeletion(directory.deleteOtherFiles(segments));
+                return;
+            }
+            SiteManifest manifest = SiteManifest.describeState(site, state, revisions, services);
+            diskBudget.recordDeletion(directory.commitManifest(JsonSegments.encodeValue(manifest), segments));
+            savedStamp = stamp;
+        } catch (IOException e) {
+            diskBudget.recordWriteFailure(e);
+        }
+    }
+
+    /** Moves segments that are about to join the state from the heap to files. */
+    void writeSegments(Collection<Segment> segments) {
+        try {
+            directory.writeSegments(segments);
+        } catch (IOException e) {
+            diskBudget.recordWriteFailure(e);
+            throw new CarpoolException(ErrorCode.IO_ERROR, "Cannot write segments: " + e, e);
+        }
+    }
+
+    private void restoreContent(SegmentDirectory.Content content) {
+        SiteManifest manifest = JsonSegments.decodeValue(content.manifest(), SiteManifest.class);
+        if (manifest.formatVersion() != SiteManifest.FORMAT_VERSION || manifest.siteId() != site.siteId) {
+            throw new CarpoolException(
+                    ErrorCode.DATA_CORRUPTED,
+                    "Unexpected manifest: format_version=%d, site_id=%d"
+                            .formatted(manifest.formatVersion(), manifest.siteId()));
+        }
+        long downtimeMs = Math.max(MIN_DOWNTIME.toMillis(), services.wallClock().millis() - manifest.createdAtMs());
+        long createdAtNanos = services.getNanos() - TimeUnit.MILLISECONDS.toNanos(downtimeMs);
+        site.importState(manifest.createState(content.segments(), createdAtNanos, true), _ -> true);
+        site.policy.restoreHistory(manifest.policy());
+        manifest.importAggregates(content.segments(), site.getState(), services.getNanos());
+    }
+}

@@ -1,0 +1,185 @@
+package dev.carpool.hub.store;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.aggregate.ColumnDemand;
+import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.hub.compute.WorkerPool;
+import dev.carpool.hub.store.AggregateRevision.Description;
+import dev.carpool.hub.store.SiteAggregates.Usage;
+import dev.carpool.hub.store.table.ColumnSegment;
+import dev.carpool.hub.store.table.Compaction;
+import dev.carpool.hub.store.table.TableReplica;
+import dev.carpool.storage.segment.Segment;
+import io.micrometer.core.instrument.Metrics;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps one site's change logs and aggregates bounded, and drops damaged data. */
+final class SiteMaintenance {
+    private static final Logger LOG = LoggerFactory.getLogger(SiteMaintenance.class);
+    private static final Duration TRIM_INTERVAL = Duration.ofMinutes(1);
+
+    /** A longer log is kept only as far back as queries read. */
+    private static final long MAX_LOG_ROWS = 262_144;
+
+    private static final int MAX_AGGREGATE_COUNT = 4096;
+
+    /** A site keeps its changes for some hours only, so an idle hub still reads them at this interval. */
+    private static final long MAX_IDLE_MICROS = TimeUnit.HOURS.toMicros(1);
+
+    private final StoreServices services;
+    private final SiteStore site;
+    private long trimmedNanos;
+
+    @GuardedBy("this")
+    private Set<Long> verifiedIds = Set.of();
+
+    SiteMaintenance(StoreServices services, SiteStore site) {
+        this.services = services;
+        this.site = site;
+        this.trimmedNanos = services.getNanos();
+    }
+
+    /** Runs one pass. Calls must not overlap. */
+    void maintainSite(boolean isPrimary) {
+        try {
+            site.dropCorruptSegments();
+            compactSite(isPrimary);
+        } catch (CarpoolException e) {
+            if (e.getCode() != ErrorCode.DATA_CORRUPTED) {
+                throw e;
+            }
+            dropDamagedData();
+        }
+    }
+
+    /** One damaged segment casts doubt on the others, so this checks all checksums, and that the logs fit the segments. */
+    synchronized void dropDamagedData() {
+        Map<Long, Segment> segments = site.getState().getSegmentsById();
+        // Many reads fail at once, and one check serves them all.
+        if (verifiedIds.containsAll(segments.keySet())
+                && segments.values().stream().noneMatch(Segment::isCorrupt)) {
+            return;
+        }
+        segments.values().forEach(SiteMaintenance::isIntact);
+        site.dropCorruptSegments();
+        SiteState state = site.getState();
+        state.tables().forEach((table, replica) -> {
+            try {
+                replica.verifyChanges(services.catalog().getTable(table), state.headVersion());
+            } catch (CarpoolException e) {
+                LOG.error(
+                        "Dropping a table whose log does not fit its segments: site_id={}, table={}",
+                        site.siteId,
+                        table,
+                        e);
+                site.update(current -> current.updateTable(table, _ -> TableReplica.EMPTY));
+            }
+        });
+        verifiedIds = Set.copyOf(segments.keySet());
+    }
+
+    static boolean isIntact(Segment segment) {
+        try {
+            segment.verify();
+            return true;
+        } catch (CarpoolException e) {
+            LOG.debug("A segment is damaged: {}", e.getMessage());
+            return false;
+        }
+    }
+
+    /** A standby changes no segment, since it gets the new ones from the hub that follows the site. */
+    private void compactSite(boolean isPrimary) {
+        if (!services.gateway().getConnectedSites().contains(site.siteId)) {
+            return;
+        }
+        long latestVersion = services.gateway().getLatestCommitVersion();
+        if (isPrimary
+                && !site.getState().tables().isEmpty()
+                && latestVersion - site.getState().headVersion() > MAX_IDLE_MICROS) {
+            WorkerPool.await(site.confirmVersion(latestVersion, List.of()));
+        }
+        boolean isTrimDue = services.hasElapsed(trimmedNanos, TRIM_INTERVAL);
+        if (isTrimDue) {
+            trimmedNanos = services.getNanos();
+            removeObsoleteAggregates(site.getState());
+        }
+        for (TableSchema table : site.isFollowingSite() ? services.catalog().tables() : List.<TableSchema>of()) {
+            compactTable(table);
+            if (isTrimDue || site.getState().getTable(table.name()).getLog().getRowCount() > MAX_LOG_ROWS) {
+                trimLog(table);
+            }
+        }
+    }
+
+    private void compactTable(TableSchema table) {
+        for (int count = site.getState().getTable(table.name()).getSegments().size(); count > 0; count--) {
+            SiteState state = site.getState();
+            TableReplica replica = state.getTable(table.name());
+            ColumnSegment segment = Compaction.selectSegment(
+                            table,
+                            replica,
+                            state.headVersion(),
+                            services.settings().segmentRowCount())
+                    .orElse(null);
+            if (segment == null) {
+                return;
+            }
+            List<ColumnSegment> rewritten = services.workers()
+                    .call(
+                            segment.getRows().getRowCount(),
+                            () -> Compaction.rewriteSegment(
+                                    table,
+                                    replica,
+                                    segment,
+                                    state.headVersion(),
+                                    services.settings().segmentRowCount()));
+            // While the old segment is in the state, the log has all changes after its version, and so after the new
+            // one's.
+            site.update(current -> current.updateTable(
+                    table.name(),
+                    latest -> latest.getSegments().contains(segment) ? latest.putSegments(rewritten) : latest));
+            Metrics.counter("carpool.store.compactions").increment();
+        }
+    }
+
+    private void trimLog(TableSchema table) {
+        site.update(state -> state.updateTable(table.name(), replica -> {
+            long historyMicros = replica.getLog().getRowCount() > MAX_LOG_ROWS
+                    ? 0
+                    : TimeUnit.MICROSECONDS.convert(services.settings().history());
+            return replica.trimLog(table, Math.min(state.headVersion() - historyMicros, site.getOldestReadVersion()));
+        }));
+    }
+
+    /** Removes the aggregates that columns have replaced, those of dropped columns, and the least recently read. */
+    private void removeObsoleteAggregates(SiteState state) {
+        List<Usage> usages = new ArrayList<>(state.aggregates().getUsages());
+        usages.sort(Comparator.comparingLong(usage -> trimmedNanos - usage.readNanos()));
+        Set<AggregateRevision> obsolete = new HashSet<>();
+        for (int index = 0; index < usages.size(); index++) {
+            Description description = usages.get(index).revision().description;
+            if (index - obsolete.size() >= MAX_AGGREGATE_COUNT
+                    || !description.definition().isCurrent(services.catalog())
+                    || state.findMissingDates(
+                                    ColumnDemand.of(description.definition(), services.catalog()),
+                                    description.servedDates(),
+                                    state.headVersion())
+                            .isEmpty()) {
+                obsolete.add(usages.get(index).revision());
+            }
+        }
+        state.aggregates().removeRevisions(obsolete::contains);
+    }
+}

@@ -1,0 +1,216 @@
+package dev.carpool.hub.store;
+
+import dev.carpool.core.IntRanges;
+import dev.carpool.hub.link.Freshness;
+import dev.carpool.hub.store.SiteState.SiteConfirmation;
+import dev.carpool.hub.store.policy.MaterializationPolicy;
+import dev.carpool.hub.store.table.ChangeLog;
+import dev.carpool.hub.store.table.ChangedDates;
+import dev.carpool.hub.store.table.ColumnSegment;
+import dev.carpool.hub.store.table.TableReplica;
+import dev.carpool.storage.segment.Segment;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/**
+ * A {@link SiteState} with its segments named by id: what a hub writes to its disk, and sends to the standby.
+ *
+ * @param createdAtMs the Unix time from which the ages of the confirmations count back
+ * @param aggregates the segment ids of each revision, in the order of {@link AggregateRevision#streamSegments}
+ */
+record SiteManifest(
+        int formatVersion,
+        int siteId,
+        long incarnation,
+        long headVersion,
+        long discardedVersion,
+        long createdAtMs,
+        List<ConfirmationEntry> confirmations,
+        Map<String, TableEntry> tables,
+        ChangedDates changedDates,
+        List<List<Long>> aggregates,
+        MaterializationPolicy.History policy) {
+    static final int FORMAT_VERSION = 1;
+
+    /** A state that is this much older than another loses to it, unless it has over twice the data. */
+    private static final long MAX_LAG_MICROS = TimeUnit.MINUTES.toMicros(10);
+
+    record ConfirmationEntry(long version, long ageNanos, long latestCommitVersion) {}
+
+    record TableEntry(
+            List<SegmentEntry> segments,
+            Map<String, Long> logStartVersions,
+            List<Long> logChunkIds,
+            long lastVersion) {}
+
+    record SegmentEntry(long id, IntRanges dates, long version, Set<String> columns, long byteCount) {}
+
+    static SiteManifest describeState(
+            SiteStore site, SiteState state, List<AggregateRevision> revisions, StoreServices services) {
+        long nowNanos = services.getNanos();
+        return new SiteManifest(
+                FORMAT_VERSION,
+                site.siteId,
+                state.incarnation(),
+                state.headVersion(),
+                state.discardedVersion(),
+                services.wallClock().millis(),
+                state.confirmations().entrySet().stream()
+                        .map(entry -> new ConfirmationEntry(
+                                entry.getKey(),
+                                nowNanos - entry.getValue().freshness().completeAtNanos(),
+                                entry.getValue().freshness().latestCommitVersion()))
+                        .toList(),
+                describeTables(state),
+                state.changedDates(),
+                revisions.stream()
+                        .map(revision ->
+                                revision.streamSegments().map(Segment::getId).toList())
+                        .toList(),
+                site.policy.getHistory());
+    }
+
+    /** Returns the ids of the logs' chunks, which are replaced soonest, and then those of the column segments. */
+    List<Long> getTableSegmentIds() {
+        return Stream.concat(
+                        tables.values().stream().flatMap(table -> table.logChunkIds().stream()),
+                        streamSegments(tables).map(SegmentEntry::id))
+                .toList();
+    }
+
+    /** Returns how many more bytes of columns this has than a state. */
+    long countAdditionalBytes(SiteState state) {
+        return sumBytes(tables) - sumBytes(describeTables(state));
+    }
+
+    /**
+     * Returns whether this is to replace a hub's own state. Of two different states exactly one is preferred, so two
+     * hubs come to hold the same. Either is correct, and the choice only decides how much the site must send.
+     */
+    boolean isPreferredTo(SiteState state) {
+        if (incarnation != state.incarnation()) {
+            return incarnation > state.incarnation();
+        }
+        if (headVersion < state.discardedVersion() || state.headVersion() < discardedVersion) {
+            return headVersion > state.headVersion() && headVersion >= state.discardedVersion();
+        }
+        Map<String, TableEntry> ownTables = describeTables(state);
+        long byteCount = sumBytes(tables);
+        long ownByteCount = sumBytes(ownTables);
+        boolean isNewer = headVersion > state.headVersion();
+        if (Math.abs(headVersion - state.headVersion()) > MAX_LAG_MICROS
+                && (isNewer ? 2 * byteCount >= ownByteCount : 2 * ownByteCount >= byteCount)) {
+            return isNewer;
+        }
+        boolean containsOwn = containsColumns(tables, ownTables);
+        boolean isContained = containsColumns(ownTables, tables);
+        if (containsOwn != isContained) {
+            return containsOwn;
+        }
+        return containsOwn ? isNewer : byteCount > ownByteCount;
+    }
+
+    /**
+     * Returns the state without its aggregates. A missing segment is left out, and so is a table whose log is incomplete.
+     *
+     * @param createdAtNanos an instant on this hub's monotonic clock that is not after the creation of this manifest
+     */
+    SiteState createState(Map<Long, Segment> segments, long createdAtNanos, boolean isRestored) {
+        NavigableMap<Long, SiteConfirmation> restored = new TreeMap<>();
+        for (ConfirmationEntry entry : confirmations) {
+            Freshness freshness =
+                    new Freshness(createdAtNanos - entry.ageNanos(), entry.latestCommitVersion(), IntRanges.EMPTY);
+            restored.put(entry.version(), new SiteConfirmation(freshness, isRestored));
+        }
+        Map<String, TableReplica> replicas = new HashMap<>();
+        tables.forEach((name, table) -> findAll(table.logChunkIds(), segments)
+                .ifPresent(chunks -> replicas.put(
+                        name,
+                        new TableReplica(
+                                table.segments().stream()
+                                        .flatMap(entry -> Stream.ofNullable(segments.get(entry.id()))
+                                                .map(rows -> new ColumnSegment(entry.dates(), entry.version(), rows)))
+                                        .toList(),
+                                new ChangeLog(table.logStartVersions(), chunks),
+                                table.lastVersion()))));
+        return new SiteState(
+                incarnation,
+                headVersion,
+                discardedVersion,
+                restored,
+                Map.copyOf(replicas),
+                changedDates,
+                new SiteAggregates());
+    }
+
+    /** Adds the aggregates whose segments are all present to a state of the same incarnation. */
+    void importAggregates(Map<Long, Segment> segments, SiteState state, long nowNanos) {
+        for (List<Long> ids : state.incarnation() == incarnation ? aggregates : List.<List<Long>>of()) {
+            findAll(ids, segments)
+                    .ifPresent(parts -> state.aggregates()
+                            .importRevision(
+                                    new AggregateRevision(
+                                            parts.get(0), parts.get(1), parts.size() > 2 ? parts.get(2) : null),
+                                    nowNanos));
+        }
+    }
+
+    private static Optional<List<Segment>> findAll(List<Long> ids, Map<Long, Segment> segments) {
+        return Optional.of(ids.stream()
+                        .flatMap(id -> Stream.ofNullable(segments.get(id)))
+                        .toList())
+                .filter(found -> found.size() == ids.size());
+    }
+
+    private static Map<String, TableEntry> describeTables(SiteState state) {
+        Map<String, TableEntry> entries = new HashMap<>();
+        state.tables()
+                .forEach((name, replica) -> entries.put(
+                        name,
+                        new TableEntry(
+                                replica.getSegments().stream()
+                                        .map(segment -> new SegmentEntry(
+                                                segment.getRows().getId(),
+                                                segment.getDates(),
+                                                segment.getVersion(),
+                                                segment.getColumnNames(),
+                                                segment.getRows().getBytes().byteSize()))
+                                        .toList(),
+                                replica.getLog().startVersions(),
+                                replica.getLog().chunks().stream()
+                                        .map(Segment::getId)
+                                        .toList(),
+                                replica.getLastVersion())));
+        return entries;
+    }
+
+    private static boolean containsColumns(Map<String, TableEntry> outer, Map<String, TableEntry> inner) {
+        Map<List<String>, IntRanges> outerDates = getDatesByColumn(outer);
+        return getDatesByColumn(inner).entrySet().stream()
+                .allMatch(entry ->
+                        outerDates.getOrDefault(entry.getKey(), IntRanges.EMPTY).containsAll(entry.getValue()));
+    }
+
+    private static Map<List<String>, IntRanges> getDatesByColumn(Map<String, TableEntry> entries) {
+        Map<List<String>, IntRanges> dates = new HashMap<>();
+        entries.forEach((table, entry) -> entry.segments()
+                .forEach(segment -> segment.columns()
+                        .forEach(column -> dates.merge(List.of(table, column), segment.dates(), IntRanges::union))));
+        return dates;
+    }
+
+    private static Stream<SegmentEntry> streamSegments(Map<String, TableEntry> entries) {
+        return entries.values().stream().flatMap(table -> table.segments().stream());
+    }
+
+    private static long sumBytes(Map<String, TableEntry> entries) {
+        return streamSegments(entries).mapToLong(SegmentEntry::byteCount).sum();
+    }
+}

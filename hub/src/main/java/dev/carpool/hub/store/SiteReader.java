@@ -1,0 +1,304 @@
+package dev.carpool.hub.store;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.ColumnDemand;
+import dev.carpool.core.aggregate.ColumnDemand.TableDemand;
+import dev.carpool.hub.compute.FragmentEvaluator.CellInput;
+import dev.carpool.hub.compute.FragmentEvaluator.RowInput;
+import dev.carpool.hub.compute.SiteRows;
+import dev.carpool.hub.link.Freshness;
+import dev.carpool.hub.link.ReferenceStore.ReferenceSnapshot;
+import dev.carpool.hub.store.AggregateStore.CoverDemand;
+import dev.carpool.hub.store.Materializer.ColumnRange;
+import dev.carpool.hub.store.SiteAggregates.CellRequest;
+import dev.carpool.hub.store.table.TableReplica;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects a site's input to the fragments of one cover: its columns on the dates where the hub holds them, and the
+ * cover's cells on the others. Both come from one {@link SiteState}, and so from one incarnation. It is thread-safe.
+ */
+final class SiteReader {
+    /** A read plans again after each transfer of columns. Past this many attempts, it takes only aggregates. */
+    private static final int MAX_MATERIALIZING_ATTEMPTS = 16;
+
+    private final StoreServices services;
+    private final CoverDemand cover;
+    private final AggregateDefinition definition;
+    private final ReadContext context;
+
+    /** Where the hub retains nothing, the cells live only as long as this reader. */
+    private final Map<List<Long>, SiteAggregates> privateAggregates = new ConcurrentHashMap<>();
+
+    /** Created at the first miss, since a read from columns needs nothing of the cover. */
+    @GuardedBy("this")
+    private @Nullable CompletableFuture<CoverAccess> coverAccess;
+
+    /** What one site contributes to a fragment, and whether that took a scan or a diff at the site. */
+    record SiteInput(Optional<RowInput> rows, Optional<CellInput> cells, Freshness freshness, boolean neededSite) {}
+
+    private record CoverAccess(AggregateUpdater updater, List<FragmentDemand> fragments) {}
+
+    private record FragmentDemand(ColumnDemand demand, IntRanges sites, IntRanges dates) {}
+
+    SiteReader(StoreServices services, CoverDemand cover, ReadContext context) {
+        this.services = services;
+        this.cover = cover;
+        this.definition = cover.cover().slice().definition();
+        this.context = context;
+    }
+
+    /** A site whose columns have reached the version is read at once, without a thread or a request. */
+    CompletableFuture<SiteInput> readSite(
+            RetainedSite site, ColumnDemand demand, IntRanges dates, boolean isConnected) {
+        site.store().recordRead(context.version());
+        demand.tables().forEach(table -> site.store().getSubscriptions().recordRead(table.table()));
+        SiteState state = site.store().getState();
+        Optional<Freshness> freshness = state.findFreshness(context.version(), isConnected);
+        if (freshness.isPresent()
+                && state.findMissingDates(demand, dates, context.version()).isEmpty()) {
+            return CompletableFuture.completedFuture(new SiteInput(
+                    readRows(site.store().siteId, state, demand, dates), Optional.empty(), freshness.get(), false));
+        }
+        return StoreServices.startTask(() -> {
+            for (int attempt = 0; ; attempt++) {
+                Optional<SiteInput> input = tryRead(site, demand, dates, attempt);
+                if (input.isPresent()) {
+                    return input.get();
+                }
+            }
+        });
+    }
+
+    /** Returns the newest version before the context's at which a fragment needs none of some sites, or 0. */
+    long findReadableVersion(List<SiteState> states, ColumnDemand demand, IntRanges dates) {
+        NavigableSet<Long> candidates = new TreeSet<>();
+        for (SiteState state : states) {
+            candidates.add(state.headVersion());
+            candidates.addAll(state.aggregates().getVersions(definition));
+        }
+        return candidates.headSet(context.version(), false).reversed().stream()
+                .filter(version -> states.stream().allMatch(state -> isReadableOffline(state, demand, dates, version)))
+                .findFirst()
+                .orElse(0L);
+    }
+
+    private boolean isReadableOffline(SiteState state, ColumnDemand demand, IntRanges dates, long version) {
+        if (state.findFreshness(version, false).isEmpty()) {
+            return false;
+        }
+        IntRanges missingDates = state.findMissingDates(demand, dates, version);
+        if (missingDates.isEmpty()) {
+            return true;
+        }
+        // The reference version is that of the later snapshot, which can only suggest more changes than there were.
+        AggregateUpdater updater = context.await(openCover()).updater();
+        return state.aggregates()
+                .isReadableOffline(
+                        new CellRequest(definition, updater.inputs.dateKey() != null, missingDates, dates),
+                        new Route.Finder(state, updater.inputs, missingDates, version, updater.referenceVersion));
+    }
+
+    /** Returns nothing if the site's state has changed so that the read must be planned again. */
+    private Optional<SiteInput> tryRead(RetainedSite site, ColumnDemand demand, IntRanges dates, int attempt) {
+        int siteId = site.store().siteId;
+        SiteState state = extendLogs(site.store(), confirmVersion(site.store()), demand, dates);
+        Optional<Freshness> freshness = state.findFreshness(context.version(), false);
+        IntRanges missingDates = state.findMissingDates(demand, dates, context.version());
+        if (freshness.isEmpty() || missingDates.isEmpty()) {
+            return freshness.map(found ->
+                    new SiteInput(readRows(siteId, state, demand, dates), Optional.empty(), found, attempt > 0));
+        }
+        CoverAccess access = context.await(openCover());
+        DefinitionInputs inputs = access.updater().inputs;
+        if (inputs.table() != null
+                && inputs.logColumns() != null
+                && services.settings().isRetaining()) {
+            site.store().getSubscriptions().subscribe(inputs.table(), inputs.logColumns());
+        }
+        List<FragmentDemand> fragments = access.fragments().stream()
+                .filter(fragment -> fragment.sites().contains(siteId))
+                .toList();
+        SiteAggregates aggregates = services.settings().isRetaining()
+                ? state.aggregates()
+                : privateAggregates.computeIfAbsent(
+                        List.of((long) siteId, state.incarnation()), _ -> new SiteAggregates());
+        CellRequest request = new CellRequest(definition, inputs.dateKey() != null, missingDates, dates);
+        List<AggregateUpdate> updates = aggregates.openUpdates(
+                request,
+                () -> widenRequest(request, state, fragments),
+                context.version(),
+                new Route.Finder(state, inputs, missingDates, context.version(), access.updater().referenceVersion),
+                services.getNanos());
+        for (AggregateUpdate update : updates) {
+            if (update.addReader()) {
+                access.updater()
+                        .startUpdate(
+                                site.store(),
+                                state,
+                                aggregates,
+                                update,
+                                () -> createMiss(
+                                        site, update, attempt < MAX_MATERIALIZING_ATTEMPTS ? fragments : List.of()));
+            }
+        }
+        return awaitRevisions(updates).map(revisions -> {
+            IntRanges cellDates = request.hasDateKey() ? missingDates : updates.getFirst().dates;
+            return new SiteInput(
+                    readRows(siteId, state, demand, dates.subtract(cellDates)),
+                    Optional.of(new CellInput(siteId, access.updater().combineRevisions(revisions, cellDates))),
+                    freshness.get(),
+                    attempt > 0 || updates.stream().anyMatch(update -> update.route.isRemote()));
+        });
+    }
+
+    /** Returns a state that has reached the version. An unreachable site's last one does, if it is recent enough. */
+    private SiteState confirmVersion(SiteStore site) {
+        SiteState state = site.getState();
+        boolean isReached = state.findFreshness(context.version(), false).isPresent();
+        if (isReached && !services.gateway().getConnectedSites().contains(site.siteId)) {
+            return state;
+        }
+        try {
+            return context.await(site.confirmVersion(context.version(), context.queryIds()));
+        } catch (CarpoolException e) {
+            if (isReached && e.getCode() == ErrorCode.CONNECTION_FAILURE) {
+                return state;
+            }
+            throw e;
+        }
+    }
+
+    /** Reads the changes that lead back to the version, for columns that the hub holds only at later ones. */
+    private SiteState extendLogs(SiteStore site, SiteState confirmed, ColumnDemand demand, IntRanges dates) {
+        SiteState state = confirmed;
+        for (TableDemand table : demand.tables()) {
+            TableReplica replica = state.getTable(table.table());
+            IntRanges laterDates =
+                    replica.getHeldDates(Set.of()).subtract(replica.getReadableDates(Set.of(), context.version()));
+            if (laterDates.intersects(table.selectDates(dates))
+                    && services.gateway().getConnectedSites().contains(site.siteId)) {
+                try {
+                    state = site.extendLog(
+                            table.table(),
+                            replica.getLog().startVersions().keySet(),
+                            context.version(),
+                            context.queryIds());
+                } catch (CarpoolException e) {
+                    // A retained aggregate may still have the version, and the site may lack only another column of it.
+                    if (e.getCode() != ErrorCode.SNAPSHOT_TOO_OLD) {
+                        throw e;
+                    }
+                }
+            }
+        }
+        return state;
+    }
+
+    /** Adds the dates that the window's other fragments lack at the site. */
+    private CellRequest widenRequest(CellRequest request, SiteState state, List<FragmentDemand> fragments) {
+        IntRanges missingDates = request.missingDates();
+        IntRanges readDates = request.readDates();
+        for (FragmentDemand fragment : fragments) {
+            if (request.hasDateKey() || fragment.dates().equals(request.readDates())) {
+                missingDates = missingDates.union(
+                        state.findMissingDates(fragment.demand(), fragment.dates(), context.version()));
+                readDates = readDates.union(fragment.dates());
+            }
+        }
+        return new CellRequest(definition, request.hasDateKey(), missingDates, readDates);
+    }
+
+    private Materializer.Miss createMiss(RetainedSite site, AggregateUpdate update, List<FragmentDemand> fragments) {
+        Map<TableDemand, IntRanges> datesByTable = new HashMap<>();
+        for (FragmentDemand fragment : fragments) {
+            if (fragment.dates().intersects(update.dates)) {
+                IntRanges dates = fragment.demand().isSeparableByDate()
+                        ? fragment.dates().intersect(update.dates)
+                        : fragment.dates();
+                fragment.demand()
+                        .tables()
+                        .forEach(table -> datesByTable.merge(table, table.selectDates(dates), IntRanges::union));
+            }
+        }
+        return site.materializer()
+                .createMiss(
+                        datesByTable.entrySet().stream()
+                                .map(entry -> new ColumnRange(
+                                        entry.getKey().table(), entry.getKey().columns(), entry.getValue()))
+                                .toList(),
+                        cover.cover().estimatedBytes()
+                                / cover.cover().slice().sites().getSize(),
+                        context);
+    }
+
+    private Optional<List<AggregateRevision>> awaitRevisions(List<AggregateUpdate> updates) {
+        try {
+            List<AggregateRevision> revisions = new ArrayList<>();
+            for (AggregateUpdate update : updates) {
+                // The outcome of an update for another version says nothing about this read.
+                context.await(
+                                update.version == context.version()
+                                        ? update.result
+                                        : update.result.handle((_, _) -> Optional.<AggregateRevision>empty()))
+                        .ifPresent(revisions::add);
+            }
+            return Optional.of(revisions).filter(found -> found.size() == updates.size());
+        } finally {
+            updates.forEach(AggregateUpdate::removeReader);
+        }
+    }
+
+    private Optional<RowInput> readRows(int siteId, SiteState state, ColumnDemand demand, IntRanges dates) {
+        if (dates.isEmpty()) {
+            return Optional.empty();
+        }
+        Map<String, SiteRows> tables = new HashMap<>();
+        for (TableDemand table : demand.tables()) {
+            tables.put(
+                    table.table(),
+                    state.getTable(table.table())
+                            .readRows(
+                                    services.catalog().getTable(table.table()),
+                                    table.selectDates(dates),
+                                    context.version(),
+                                    services.getNanos()));
+        }
+        return Optional.of(new RowInput(siteId, tables));
+    }
+
+    private synchronized CompletableFuture<CoverAccess> openCover() {
+        if (coverAccess == null) {
+            coverAccess = StoreServices.startTask(this::createCoverAccess);
+        }
+        return coverAccess;
+    }
+
+    private CoverAccess createCoverAccess() {
+        DefinitionInputs inputs = DefinitionInputs.of(definition, services.catalog());
+        ReferenceSnapshot references = inputs.referenceColumns().isEmpty()
+                ? null
+                : context.await(services.references().open(context.version()));
+        return new CoverAccess(
+                new AggregateUpdater(services, definition, inputs, context, references),
+                cover.fragments().stream()
+                        .map(slice -> new FragmentDemand(
+                                ColumnDemand.of(slice.definition(), services.catalog()), slice.sites(), slice.dates()))
+                        .distinct()
+                        .toList());
+    }
+}

@@ -1,0 +1,105 @@
+package dev.carpool.hub.store;
+
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.HeldColumns;
+import dev.carpool.core.aggregate.Slice;
+import dev.carpool.core.config.SiteLink;
+import dev.carpool.hub.store.disk.SegmentDirectory;
+import dev.carpool.storage.version.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The sites of which a hub holds data. It is thread-safe. */
+final class SiteRegistry {
+    private final StoreServices services;
+    private final Path directory;
+    private final DiskBudget diskBudget;
+    private final ColumnEstimator estimator;
+    private final Map<Integer, RetainedSite> sites = new ConcurrentHashMap<>();
+
+    SiteRegistry(StoreServices services, Path directory, DiskBudget diskBudget) {
+        this.services = services;
+        this.directory = directory;
+        this.diskBudget = diskBudget;
+        this.estimator = new ColumnEstimator(services);
+    }
+
+    /** Restores the sites that have files. */
+    void loadSites() {
+        try (Stream<Path> paths = Files.list(Files.createDirectories(directory))) {
+            paths.toList().parallelStream()
+                    .flatMapToInt(path -> SiteLink.findSiteId(path.getFileName().toString()).stream())
+                    .forEach(siteId -> getSite(siteId).files().loadState());
+        } catch (IOException e) {
+            throw DurableFiles.translate(e, directory);
+        }
+    }
+
+    RetainedSite getSite(int siteId) {
+        RetainedSite site = sites.get(siteId);
+        return site != null ? site : sites.computeIfAbsent(siteId, this::createSite);
+    }
+
+    Collection<RetainedSite> getSites() {
+        return sites.values();
+    }
+
+    /** Returns the retained aggregates, each with the sites that hold the same dates. */
+    List<Slice> getRetainedSlices() {
+        Map<Slice, IntStream.Builder> sitesBySlice = new HashMap<>();
+        sites.forEach((siteId, site) -> site.store()
+                .getState()
+                .aggregates()
+                .getSlices()
+                .forEach(slice -> sitesBySlice
+                        .computeIfAbsent(slice, _ -> IntStream.builder())
+                        .add(siteId)));
+        return sitesBySlice.entrySet().stream()
+                .map(entry -> new Slice(
+                        entry.getKey().definition(),
+                        IntRanges.from(entry.getValue().build()),
+                        entry.getKey().dates()))
+                .toList();
+    }
+
+    /** Returns the retained columns, each with the sites that hold the same dates. */
+    List<HeldColumns> getHeldColumns() {
+        Map<HeldColumns, IntStream.Builder> sitesByColumns = new HashMap<>();
+        sites.forEach((siteId, site) -> site.store()
+                .getState()
+                .tables()
+                .forEach((table, replica) -> replica.getDatesByColumns()
+                        .forEach((names, dates) -> sitesByColumns
+                                .computeIfAbsent(
+                                        new HeldColumns(table, names, IntRanges.EMPTY, dates), _ -> IntStream.builder())
+                                .add(siteId))));
+        return sitesByColumns.entrySet().stream()
+                .map(entry -> new HeldColumns(
+                        entry.getKey().table(),
+                        entry.getKey().columns(),
+                        IntRanges.from(entry.getValue().build()),
+                        entry.getKey().dates()))
+                .toList();
+    }
+
+    private RetainedSite createSite(int siteId) {
+        SiteStore store = new SiteStore(siteId, services);
+        return new RetainedSite(
+                store,
+                new Materializer(services, estimator, diskBudget, store),
+                new SiteMaintenance(services, store),
+                new SiteFiles(
+                        services,
+                        store,
+                        new SegmentDirectory(directory.resolve(SiteLink.getNodeName(siteId))),
+                        diskBudget));
+    }
+}

@@ -1,0 +1,141 @@
+package dev.carpool.hub.store;
+
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.ColumnDemand;
+import dev.carpool.hub.link.Freshness;
+import dev.carpool.hub.store.table.ChangedDates;
+import dev.carpool.hub.store.table.TableReplica;
+import dev.carpool.storage.segment.Segment;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Everything that a hub holds of one incarnation of a site. It is immutable except for the aggregates, so a read takes
+ * one instance and needs no lock.
+ *
+ * @param headVersion the version up to which the change logs and the changed dates are complete; 0 before the first
+ * @param discardedVersion the site no longer has the changes after a head below this, so such a state is useless
+ * @param confirmations by version
+ */
+record SiteState(
+        long incarnation,
+        long headVersion,
+        long discardedVersion,
+        NavigableMap<Long, SiteConfirmation> confirmations,
+        Map<String, TableReplica> tables,
+        ChangedDates changedDates,
+        SiteAggregates aggregates) {
+    private static final int MAX_CONFIRMATIONS = 512;
+
+    /**
+     * A site's promise that no later commit gets a version at or below the confirmed one.
+     *
+     * @param isRestored whether it was read from disk. The site's history may have been replaced since, so it serves
+     *     only while the site is unreachable.
+     */
+    record SiteConfirmation(Freshness freshness, boolean isRestored) {}
+
+    static SiteState createEmpty(long incarnation) {
+        return new SiteState(incarnation, 0, 0, new TreeMap<>(), Map.of(), ChangedDates.UNKNOWN, new SiteAggregates());
+    }
+
+    TableReplica getTable(String name) {
+        return tables.getOrDefault(name, TableReplica.EMPTY);
+    }
+
+    /** Returns how current a version is at the site, if this state can be read at that version without asking it. */
+    Optional<Freshness> findFreshness(long version, boolean isSiteReachable) {
+        if (version > headVersion) {
+            return Optional.empty();
+        }
+        // A later version is closed, so this one is. An earlier one omits more, so its freshness is a bound.
+        return Optional.ofNullable(confirmations.floorEntry(version))
+                .filter(entry -> !isSiteReachable
+                        || (entry.getKey() == version && !entry.getValue().isRestored()))
+                .map(entry -> entry.getValue().freshness());
+    }
+
+    /** Returns the dates of a slice that the columns cannot supply at a version. */
+    IntRanges findMissingDates(ColumnDemand demand, IntRanges dates, long version) {
+        return version > headVersion
+                ? dates
+                : demand.findMissingDates(
+                        dates, table -> getTable(table.table()).getReadableDates(table.columns(), version));
+    }
+
+    Stream<Segment> streamTableSegments() {
+        return tables.values().stream().flatMap(TableReplica::streamStoredSegments);
+    }
+
+    Stream<Segment> streamSegments() {
+        return Stream.concat(
+                streamTableSegments(),
+                aggregates.getNewestRevisions().stream().flatMap(AggregateRevision::streamSegments));
+    }
+
+    Map<Long, Segment> getSegmentsById() {
+        return streamSegments()
+                .collect(Collectors.toMap(Segment::getId, segment -> segment, (first, _) -> first, HashMap::new));
+    }
+
+    /** The first confirmation starts the history. */
+    SiteState addConfirmation(long version, Freshness freshness) {
+        NavigableMap<Long, SiteConfirmation> updated = new TreeMap<>(confirmations);
+        if (updated.size() >= MAX_CONFIRMATIONS) {
+            // The oldest one stays, as a bound for the versions between it and the next.
+            updated.remove(updated.higherKey(updated.firstKey()));
+        }
+        updated.put(version, new SiteConfirmation(freshness, false));
+        SiteState state =
+                new SiteState(incarnation, headVersion, discardedVersion, updated, tables, changedDates, aggregates);
+        return headVersion == 0 ? state.moveHead(version, ChangedDates.startAt(version)) : state;
+    }
+
+    SiteState moveHead(long version, ChangedDates newChangedDates) {
+        return new SiteState(
+                incarnation, version, discardedVersion, confirmations, tables, newChangedDates, aggregates);
+    }
+
+    /** Gives up the tables, whose changes after the head version are lost. */
+    SiteState discardHistory() {
+        return new SiteState(
+                incarnation, 0, headVersion + 1, confirmations, Map.of(), ChangedDates.UNKNOWN, aggregates);
+    }
+
+    /** A table without logged columns has no segments either, and is removed. */
+    SiteState updateTable(String name, UnaryOperator<TableReplica> update) {
+        TableReplica replica = update.apply(getTable(name));
+        Map<String, TableReplica> updated = new HashMap<>(tables);
+        updated.compute(name, (_, _) -> replica.getLog().startVersions().isEmpty() ? null : replica);
+        return updated.equals(tables)
+                ? this
+                : new SiteState(
+                        incarnation,
+                        headVersion,
+                        discardedVersion,
+                        confirmations,
+                        Map.copyOf(updated),
+                        changedDates,
+                        aggregates);
+    }
+
+    SiteState updateTables(BiFunction<String, TableReplica, TableReplica> update) {
+        SiteState state = this;
+        for (String name : tables.keySet()) {
+            state = state.updateTable(name, replica -> update.apply(name, replica));
+        }
+        return state;
+    }
+
+    SiteState withAggregates(SiteAggregates newAggregates) {
+        return new SiteState(
+                incarnation, headVersion, discardedVersion, confirmations, tables, changedDates, newAggregates);
+    }
+}

@@ -1,0 +1,304 @@
+package dev.carpool.hub.store;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.IntRanges;
+import dev.carpool.hub.compute.WorkerPool;
+import dev.carpool.hub.link.Freshness;
+import dev.carpool.hub.link.SiteGateway.SiteAdvance;
+import dev.carpool.hub.link.SiteGateway.TableChanges;
+import dev.carpool.hub.store.policy.MaterializationPolicy;
+import dev.carpool.hub.store.table.ChangeLog;
+import dev.carpool.hub.store.table.ChangedDates;
+import dev.carpool.hub.store.table.ColumnSegment;
+import dev.carpool.hub.store.table.TableReplica;
+import dev.carpool.storage.segment.Segment;
+import dev.carpool.transport.codec.ChunkCodec;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Holds the current {@link SiteState} of one site, and follows the site's versions.
+ *
+ * <p>Readers take the state without a lock. Every replacement of it holds updateLock, which is also held while changes
+ * are read from the site, so that they apply to the state for which they were requested. No other lock of the store is
+ * held while a thread waits for updateLock.
+ */
+final class SiteStore {
+    private static final Logger LOG = LoggerFactory.getLogger(SiteStore.class);
+
+    /** More changes than this are not applied. The segments of their dates are dropped, which bounds the memory. */
+    private static final long MAX_APPENDED_ROWS = 2_000_000;
+
+    private static final Duration READ_VERSION_TIMEOUT = Duration.ofSeconds(30);
+
+    final int siteId;
+    final MaterializationPolicy policy = new MaterializationPolicy();
+
+    private final StoreServices services;
+    private final ReentrantLock updateLock = new ReentrantLock(true);
+    private final LogSubscriptions subscriptions;
+    private final Map<Long, CompletableFuture<SiteState>> confirmationRequests = new ConcurrentHashMap<>();
+    private final AtomicLong updateCount = new AtomicLong();
+    private volatile SiteState state = SiteState.createEmpty(Long.MIN_VALUE);
+    private volatile VersionRead oldestRead = new VersionRead(Long.MAX_VALUE, 0);
+    private volatile boolean isFollowingSite;
+
+    private record VersionRead(long version, long nanos) {}
+
+    SiteStore(int siteId, StoreServices services) {
+        this.siteId = siteId;
+        this.services = services;
+        this.subscriptions = new LogSubscriptions(services);
+    }
+
+    SiteState getState() {
+        return state;
+    }
+
+    LogSubscriptions getSubscriptions() {
+        return subscriptions;
+    }
+
+    /** Returns a number that changes with the state and with its aggregates. */
+    long getStamp() {
+        return (updateCount.get() << 32) + state.aggregates().getUpdateCount();
+    }
+
+    /** Returns whether the head version came from the site itself, and not from the disk or another hub. */
+    boolean isFollowingSite() {
+        return isFollowingSite;
+    }
+
+    /** Keeps the change log back to a version for a while. A lost update only causes the log to be read again. */
+    void recordRead(long version) {
+        if (version <= getOldestReadVersion()) {
+            oldestRead = new VersionRead(version, services.getNanos());
+        }
+    }
+
+    long getOldestReadVersion() {
+        VersionRead read = oldestRead;
+        return services.hasElapsed(read.nanos(), READ_VERSION_TIMEOUT) ? Long.MAX_VALUE : read.version();
+    }
+
+    /** Closes a version at the site, and returns a state that has reached it. Calls for one version share the work. */
+    CompletableFuture<SiteState> confirmVersion(long version, List<Long> queryIds) {
+        SiteState current = state;
+        if (current.findFreshness(version, true).isPresent()) {
+            return CompletableFuture.completedFuture(current);
+        }
+        CompletableFuture<SiteState> request = confirmationRequests.compute(
+                version,
+                (_, running) -> running != null && !running.isDone()
+                        ? running
+                        : StoreServices.startTask(() -> callSite(() -> requestConfirmation(version, queryIds))));
+        var _ = request.whenComplete((_, _) -> confirmationRequests.remove(version, request));
+        return request;
+    }
+
+    /** Makes a table's log complete for some columns from a version on, which is at most the head version. */
+    SiteState extendLog(String table, Set<String> columnNames, long fromVersion, List<Long> queryIds) {
+        subscriptions.subscribe(table, columnNames);
+        SiteState current = state;
+        return current.getTable(table).getLog().getStartVersion(columnNames) <= fromVersion
+                ? current
+                : callSite(() -> requestLog(table, columnNames, fromVersion, queryIds));
+    }
+
+    /** Adds a transferred segment, unless the site's history has been replaced since. */
+    void addSegment(long incarnation, String table, ColumnSegment segment) {
+        update(before -> {
+            SiteState logged = before.incarnation() == incarnation
+                    ? requestLog(table, segment.getColumnNames(), segment.getVersion(), List.of())
+                    : before;
+            boolean isReadable = logged.incarnation() == incarnation
+                    && segment.getVersion() <= logged.headVersion()
+                    && logged.getTable(table).getLog().getStartVersion(segment.getColumnNames())
+                            <= segment.getVersion();
+            return isReadable ? logged.updateTable(table, replica -> replica.putSegments(List.of(segment))) : logged;
+        });
+    }
+
+    /** Forgets everything about an earlier incarnation. */
+    void observeIncarnation(long incarnation) {
+        if (incarnation > state.incarnation()) {
+            update(current -> incarnation > current.incarnation() ? SiteState.createEmpty(incarnation) : current);
+        }
+    }
+
+    /** Takes over a state from the disk or another hub, if isPreferred accepts it in place of the current one. */
+    void importState(SiteState imported, Predicate<SiteState> isPreferred) {
+        update(current -> {
+            if (!isPreferred.test(current)) {
+                return current;
+            }
+            isFollowingSite = false;
+            imported.tables()
+                    .forEach((table, replica) -> subscriptions.subscribe(
+                            table, replica.getLog().startVersions().keySet()));
+            return imported.incarnation() == current.incarnation()
+                    ? imported.withAggregates(current.aggregates())
+                    : imported;
+        });
+    }
+
+    /** Drops what has failed a checksum, so that it is transferred again. Returns whether there was any. */
+    boolean dropCorruptSegments() {
+        if (state.streamSegments().noneMatch(Segment::isCorrupt)) {
+            return false;
+        }
+        LOG.warn("Dropping retained data that has failed its checksum: site_id={}", siteId);
+        state.aggregates().removeRevisions(revision -> revision.streamSegments().anyMatch(Segment::isCorrupt));
+        update(current -> current.updateTables(
+                (_, replica) -> replica.getLog().chunks().stream().anyMatch(Segment::isCorrupt)
+                        ? TableReplica.EMPTY
+                        : replica.removeSegments(segment -> segment.getRows().isCorrupt())));
+        return true;
+    }
+
+    SiteState update(UnaryOperator<SiteState> function) {
+        updateLock.lock();
+        try {
+            SiteState updated = function.apply(state);
+            if (!updated.equals(state)) {
+                state = updated;
+                updateCount.incrementAndGet();
+            }
+            return updated;
+        } finally {
+            updateLock.unlock();
+        }
+    }
+
+    private SiteState callSite(Supplier<SiteState> request) {
+        boolean isQueued = updateLock.isLocked();
+        try {
+            return update(_ -> {
+                // Otherwise queued requests would each wait for the same unreachable site in turn.
+                if (isQueued && !services.gateway().getConnectedSites().contains(siteId)) {
+                    throw new CarpoolException(ErrorCode.CONNECTION_FAILURE, "Site is unreachable: site_id=" + siteId);
+                }
+                return request.get();
+            });
+        } catch (CarpoolException e) {
+            if (e.getCode() == ErrorCode.DATA_CORRUPTED && dropCorruptSegments()) {
+                return callSite(request);
+            }
+            throw e;
+        }
+    }
+
+    private SiteState requestConfirmation(long version, List<Long> queryIds) {
+        SiteState current = subscriptions.dropUnusableTables(state);
+        if (current.findFreshness(version, true).isPresent()) {
+            return current;
+        }
+        if (!services.settings().isRetaining()) {
+            current = current.moveHead(Math.max(version, current.headVersion()), ChangedDates.UNKNOWN);
+        } else if (version > current.headVersion()) {
+            isFollowingSite = true;
+            try {
+                if (current.headVersion() != 0) {
+                    return advanceHead(current, version, queryIds);
+                }
+            } catch (CarpoolException e) {
+                if (e.getCode() != ErrorCode.SNAPSHOT_TOO_OLD && e.getCode() != ErrorCode.UNDEFINED_COLUMN) {
+                    throw e;
+                }
+                LOG.warn(
+                        "Dropping the columns of a site that cannot send their changes: site_id={}, cause={}",
+                        siteId,
+                        e.getMessage());
+                current = current.discardHistory();
+            }
+        }
+        return addConfirmation(current, version, requestChanges(version, version, Map.of(), queryIds));
+    }
+
+    private SiteState advanceHead(SiteState current, long version, List<Long> queryIds) {
+        Map<String, List<String>> columns = subscriptions.getLoggedColumns(current);
+        SiteAdvance advance = requestChanges(current.headVersion(), version, columns, queryIds);
+        ChangedDates changedDates = current.changedDates();
+        for (Map.Entry<String, TableChanges> entry : advance.changes().entrySet()) {
+            changedDates = changedDates.addChange(
+                    entry.getKey(), version, entry.getValue().dates());
+        }
+        SiteState advanced = current.updateTables(
+                        (table, replica) -> columns.containsKey(table) ? replica : TableReplica.EMPTY)
+                .moveHead(version, changedDates);
+        for (Map.Entry<String, List<String>> entry : columns.entrySet()) {
+            advanced = appendChanges(advanced, entry.getKey(), entry.getValue(), current.headVersion(), advance);
+        }
+        return addConfirmation(advanced, version, advance);
+    }
+
+    private SiteState requestLog(String table, Set<String> columnNames, long fromVersion, List<Long> queryIds) {
+        SiteState current = subscriptions.dropUnusableTables(state);
+        ChangeLog log = current.getTable(table).getLog();
+        if (log.getStartVersion(columnNames) <= fromVersion || fromVersion > current.headVersion()) {
+            return current;
+        }
+        List<String> names = Stream.concat(columnNames.stream(), log.startVersions().keySet().stream())
+                .distinct()
+                .sorted()
+                .toList();
+        SiteAdvance advance = fromVersion == current.headVersion()
+                ? new SiteAdvance(current.incarnation(), 0, 0, Map.of())
+                : requestChanges(fromVersion, current.headVersion(), Map.of(table, names), queryIds);
+        if (advance.incarnation() != current.incarnation()) {
+            return SiteState.createEmpty(advance.incarnation());
+        }
+        ChangeLog truncated = log.removeRowsAfter(services.catalog().getTable(table), fromVersion);
+        return appendChanges(
+                current.updateTable(table, replica -> replica.withLog(truncated, current.headVersion())),
+                table,
+                names,
+                fromVersion,
+                advance);
+    }
+
+    /** Adds the changes from fromVersion to the state's head version to a log that ends at fromVersion. */
+    private SiteState appendChanges(
+            SiteState current, String table, List<String> columnNames, long fromVersion, SiteAdvance advance) {
+        TableChanges changes = advance.changes().getOrDefault(table, new TableChanges(IntRanges.EMPTY, List.of()));
+        subscriptions.recordLogBytes(table, ChunkCodec.getByteCount(changes.chunks()));
+        return current.updateTable(
+                table,
+                replica -> ChunkCodec.getRowCount(changes.chunks()) > MAX_APPENDED_ROWS
+                        ? replica.skipChanges(changes.dates(), current.headVersion())
+                        : replica.withLog(
+                                replica.getLog()
+                                        .appendRows(
+                                                services.catalog().getTable(table),
+                                                fromVersion,
+                                                columnNames,
+                                                ChunkCodec.decodeAll(changes.chunks())),
+                                current.headVersion()));
+    }
+
+    private SiteAdvance requestChanges(
+            long fromVersion, long toVersion, Map<String, List<String>> columns, List<Long> queryIds) {
+        return WorkerPool.await(services.gateway().advance(siteId, fromVersion, toVersion, columns, queryIds));
+    }
+
+    /** The site has just named its incarnation, so data of any other is dropped. */
+    private static SiteState addConfirmation(SiteState current, long version, SiteAdvance advance) {
+        return (advance.incarnation() == current.incarnation() ? current : SiteState.createEmpty(advance.incarnation()))
+                .addConfirmation(
+                        version,
+                        new Freshness(advance.completeAtNanos(), advance.latestCommitVersion(), IntRanges.EMPTY));
+    }
+}

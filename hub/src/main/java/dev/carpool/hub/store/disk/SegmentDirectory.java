@@ -1,0 +1,167 @@
+package dev.carpool.hub.store.disk;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.carpool.core.CarpoolException;
+import dev.carpool.storage.segment.Segment;
+import dev.carpool.storage.version.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The files of one site at a hub: immutable segment files, and a manifest that names the segments in use.
+ *
+ * <p>A commit syncs the new segments, replaces the manifest by a rename, and only then deletes unused files. A crash
+ * therefore leaves the old state or the new one. Segment ids are random, so a file that is older or newer than the
+ * manifest is ignored, and a segment that the manifest names is either the right one or missing.
+ */
+public final class SegmentDirectory {
+    private static final Logger LOG = LoggerFactory.getLogger(SegmentDirectory.class);
+    private static final String MANIFEST_NAME = "manifest";
+    private static final String FILE_SUFFIX = ".segments";
+
+    /** A segment of this size has its own file, so that deleting it rewrites nothing. */
+    private static final long MIN_SEPARATE_BYTES = 256 << 10;
+
+    private final Path directory;
+
+    @GuardedBy("this")
+    private final Map<Long, StoredFile> filesBySegmentId = new HashMap<>();
+
+    /** The last committed manifest, and the readable segments by id. */
+    public record Content(Segment manifest, Map<Long, Segment> segments) {}
+
+    private record StoredFile(Path path, long byteCount) {}
+
+    public SegmentDirectory(Path directory) {
+        this.directory = directory;
+    }
+
+    /** Skips damaged files, whose content can be transferred again. The next commit deletes them. */
+    public synchronized Optional<Content> loadContent() throws IOException {
+        Segment manifest = null;
+        Map<Long, Segment> segments = new HashMap<>();
+        for (Path path : listFiles()) {
+            try {
+                List<Segment> stored = SegmentFile.readSegments(path);
+                if (path.endsWith(MANIFEST_NAME) && stored.size() == 1) {
+                    manifest = stored.getFirst();
+                } else if (path.toString().endsWith(FILE_SUFFIX)) {
+                    stored.forEach(segment -> segments.put(segment.getId(), segment));
+                    registerFile(path, stored);
+                }
+            } catch (IOException | CarpoolException e) {
+                LOG.warn("Skipping an unreadable file of retained data: path={}, cause={}", path, e.getMessage());
+            }
+        }
+        return Optional.ofNullable(manifest).map(found -> new Content(found, segments));
+    }
+
+    /** Writes the segments that have no file yet. They stay only if the next commit names them. */
+    public synchronized void writeSegments(Collection<Segment> segments) throws IOException {
+        Files.createDirectories(directory);
+        List<Segment> smallSegments = new ArrayList<>();
+        for (Segment segment : segments) {
+            if (filesBySegmentId.containsKey(segment.getId())) {
+                continue;
+            }
+            if (segment.getBytes().byteSize() >= MIN_SEPARATE_BYTES) {
+                writeFile(List.of(segment));
+            } else {
+                smallSegments.add(segment);
+            }
+        }
+        if (!smallSegments.isEmpty()) {
+            writeFile(smallSegments);
+        }
+    }
+
+    /** Makes a manifest and its segments durable. Returns the size of the files that it then deleted. */
+    public synchronized long commitManifest(Segment manifest, Set<Segment> segments) throws IOException {
+        filesBySegmentId
+                .keySet()
+                .retainAll(segments.stream().map(Segment::getId).collect(Collectors.toSet()));
+        Map<StoredFile, Long> usedBytes = new HashMap<>();
+        for (Segment segment : segments) {
+            StoredFile file = filesBySegmentId.get(segment.getId());
+            if (file != null) {
+                usedBytes.merge(file, segment.getBytes().byteSize(), Long::sum);
+            }
+        }
+        // The segments of a file that is mostly unused are written again.
+        filesBySegmentId.values().removeIf(file -> 2 * usedBytes.getOrDefault(file, 0L) < file.byteCount());
+        writeSegments(segments);
+
+        Path manifestPath = directory.resolve(MANIFEST_NAME);
+        Path temporaryPath = directory.resolve(MANIFEST_NAME + ".new");
+        Files.deleteIfExists(temporaryPath);
+        SegmentFile.writeSegments(temporaryPath, List.of(manifest));
+        DurableFiles.syncParentDirectory(temporaryPath);
+        Files.move(temporaryPath, manifestPath, StandardCopyOption.ATOMIC_MOVE);
+        DurableFiles.syncParentDirectory(manifestPath);
+
+        Set<Path> usedPaths =
+                filesBySegmentId.values().stream().map(StoredFile::path).collect(Collectors.toSet());
+        return deleteFiles(path -> !path.equals(manifestPath) && !usedPaths.contains(path));
+    }
+
+    /** Frees space without writing: deletes the files that have none of some segments. Returns their size. */
+    public synchronized long deleteOtherFiles(Set<Segment> segments) throws IOException {
+        filesBySegmentId
+                .keySet()
+                .retainAll(segments.stream().map(Segment::getId).collect(Collectors.toSet()));
+        Set<Path> usedPaths =
+                filesBySegmentId.values().stream().map(StoredFile::path).collect(Collectors.toSet());
+        return deleteFiles(path -> !path.endsWith(MANIFEST_NAME) && !usedPaths.contains(path));
+    }
+
+    public static long sumBytes(Stream<Segment> segments) {
+        return segments.mapToLong(segment -> segment.getBytes().byteSize()).sum();
+    }
+
+    private long deleteFiles(Predicate<Path> isUnused) throws IOException {
+        long byteCount = 0;
+        for (Path path : listFiles()) {
+            if (isUnused.test(path)) {
+                byteCount += Files.size(path);
+                Files.delete(path);
+            }
+        }
+        return byteCount;
+    }
+
+    @GuardedBy("this")
+    private void writeFile(List<Segment> segments) throws IOException {
+        Path path = directory.resolve(UUID.randomUUID() + FILE_SUFFIX);
+        SegmentFile.writeSegments(path, segments);
+        registerFile(path, segments);
+    }
+
+    @GuardedBy("this")
+    private void registerFile(Path path, List<Segment> segments) {
+        StoredFile file = new StoredFile(path, sumBytes(segments.stream()));
+        for (Segment segment : segments) {
+            filesBySegmentId.put(segment.getId(), file);
+        }
+    }
+
+    private List<Path> listFiles() throws IOException {
+        try (Stream<Path> paths = Files.list(directory)) {
+            return paths.toList();
+        }
+    }
+}

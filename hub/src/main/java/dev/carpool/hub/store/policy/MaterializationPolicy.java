@@ -1,0 +1,248 @@
+package dev.carpool.hub.store.policy;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * Decides when a hub copies one site's columns: the break-even algorithm for the ski-rental problem, with a prediction
+ * whose cost is bounded. It is thread-safe, and its unit is the encoded byte on the site's link.
+ *
+ * <p>A <em>miss</em> is an aggregate transfer. Its bytes fund the column parts that would have avoided it, and a part
+ * is materialized once it is fully funded. A part is materialized earlier if its recent misses predict break-even, and
+ * the rest of its cost then comes from a budget of twice the bytes that sharing has saved.
+ *
+ * <p>Let N be the bytes without sharing, A those of the misses, M those of the materialized parts, and C those of all
+ * parts that were ever missed. No part is funded beyond its cost, so A is at most C, and A + M at most 2C. All funds
+ * come from misses or the budget, so M is at most A + 2(N - A), and A + M at most 2N.
+ */
+public final class MaterializationPolicy {
+    /** The largest factor that keeps the total within twice the bytes without sharing. */
+    private static final double BUDGET_PER_SAVED_BYTE = 2;
+
+    /** The misses still to come are predicted as this multiple of the recent ones. */
+    private static final double PREDICTION_FACTOR = 8;
+
+    private static final Duration HALF_LIFE = Duration.ofHours(1);
+
+    /** A prediction needs misses at this many snapshot versions, so a single burst predicts nothing. */
+    private static final int MIN_VERSION_COUNT = 4;
+
+    /** A miss also costs a wait, a scan and a dependence on the site. It counts as these bytes, in predictions only. */
+    private static final double MISS_PENALTY_BYTES = 32 << 10;
+
+    /** Long transfers compress better, so parts with this share of a sufficient prediction join one that starts. */
+    private static final double JOINING_SHARE = 0.25;
+
+    /** A query waits for columns only if they are at most this many times its aggregate. */
+    private static final int MAX_FOREGROUND_RATIO = 4;
+
+    @GuardedBy("this")
+    private final Map<Key, Entry> entries = new HashMap<>();
+
+    @GuardedBy("this")
+    private double budgetBytes;
+
+    @GuardedBy("this")
+    private long materializedBytes;
+
+    /** The state of a policy, which its hub stores and passes to the standby. */
+    public record History(double budgetBytes, long materializedBytes, List<PartHistory> parts) {}
+
+    /** The misses of one part. */
+    public record PartHistory(ColumnPart part, long fundedBytes, long recentBytes) {}
+
+    /** The last range of a table grows and is divided, so only the first date identifies a part. */
+    private record Key(String table, String column, int firstDate) {}
+
+    private static final class Entry {
+        private ColumnPart part;
+        private double fundedBytes;
+        private double recentBytes;
+        private long lastVersion;
+        private double lastVersionBytes;
+
+        Entry(ColumnPart part) {
+            this.part = part;
+        }
+
+        double getUnfundedBytes() {
+            return Math.max(0, part.byteCount() - fundedBytes);
+        }
+
+        boolean isFunded() {
+            return getUnfundedBytes() < 1;
+        }
+
+        /** Returns the predicted bytes of future misses for each byte of the part. */
+        double getPredictedRatio() {
+            return PREDICTION_FACTOR * recentBytes / (double) part.byteCount();
+        }
+    }
+
+    /** Records bytes that queries would have transferred without sharing, and did not. */
+    public synchronized void recordSavings(long byteCount) {
+        budgetBytes += BUDGET_PER_SAVED_BYTE * (double) byteCount;
+    }
+
+    /** Records an aggregate transfer at a snapshot version, which the missing parts together would have avoided. */
+    public synchronized void recordMiss(List<ColumnPart> missingParts, long byteCount, long version) {
+        List<Entry> missed = getEntries(missingParts);
+        double fundedShare = Math.min(1, byteCount / Math.max(1, sumUnfundedBytes(missed)));
+        double costShare = (byteCount + MISS_PENALTY_BYTES) / (double) ColumnPart.sumBytes(missingParts);
+        for (Entry entry : missed) {
+            entry.fundedBytes += fundedShare * entry.getUnfundedBytes();
+            if (version > entry.lastVersion) {
+                entry.lastVersion = version;
+                entry.lastVersionBytes = 0;
+            }
+            double partBytes = (double) entry.part.byteCount();
+            // The half allows for the decay between the versions.
+            double maxBytes = partBytes / PREDICTION_FACTOR / (MIN_VERSION_COUNT - 0.5);
+            double addedBytes = Math.max(0, Math.min(costShare * partBytes, maxBytes - entry.lastVersionBytes));
+            entry.lastVersionBytes += addedBytes;
+            entry.recentBytes += addedBytes;
+        }
+    }
+
+    /**
+     * Decides about an aggregate of a known size that has not crossed the link yet. Returns true if the missing parts
+     * are to be transferred in its place, and otherwise records the miss.
+     */
+    public synchronized boolean replaceOrRecordMiss(List<ColumnPart> missingParts, long byteCount, long version) {
+        if (fundReplacement(missingParts, byteCount, byteCount)) {
+            return true;
+        }
+        recordMiss(missingParts, byteCount, version);
+        return false;
+    }
+
+    /** The same before the site has computed the aggregate. An estimate funds nothing, since it may be wrong. */
+    public synchronized boolean replaceEstimatedMiss(List<ColumnPart> missingParts, long estimatedBytes) {
+        return fundReplacement(missingParts, estimatedBytes, 0);
+    }
+
+    /** Returns the parts to transfer in the background now. It returns them again until isMissing rejects them. */
+    public synchronized List<ColumnPart> selectDueParts(Predicate<ColumnPart> isMissing) {
+        entries.values().removeIf(entry -> !isMissing.test(entry.part));
+        if (entries.values().stream().anyMatch(entry -> entry.getPredictedRatio() >= 1)) {
+            fundPredictedParts();
+        }
+        return entries.values().stream()
+                .filter(Entry::isFunded)
+                .map(entry -> entry.part)
+                .toList();
+    }
+
+    /** Records a finished transfer of columns. The budget bears the error of the estimate. */
+    public synchronized void recordMaterialization(long estimatedBytes, long actualBytes) {
+        budgetBytes += (double) (estimatedBytes - actualBytes);
+        materializedBytes += actualBytes;
+    }
+
+    /** Forgets the misses of parts that cannot be materialized. */
+    public synchronized void forgetParts(List<ColumnPart> parts) {
+        parts.forEach(part -> entries.remove(toKey(part)));
+    }
+
+    /** Lets the misses age. */
+    public synchronized void advanceTime(Duration elapsed) {
+        double factor = Math.pow(0.5, (double) elapsed.toNanos() / (double) HALF_LIFE.toNanos());
+        entries.values().forEach(entry -> entry.recentBytes *= factor);
+    }
+
+    public synchronized History getHistory() {
+        return new History(
+                budgetBytes,
+                materializedBytes,
+                entries.values().stream()
+                        .map(entry -> new PartHistory(
+                                entry.part, Math.round(entry.fundedBytes), Math.round(entry.recentBytes)))
+                        .toList());
+    }
+
+    public synchronized void restoreHistory(History history) {
+        budgetBytes = history.budgetBytes();
+        materializedBytes = history.materializedBytes();
+        entries.clear();
+        for (PartHistory stored : history.parts()) {
+            Entry entry = new Entry(stored.part());
+            entry.fundedBytes = (double) stored.fundedBytes();
+            entry.recentBytes = (double) stored.recentBytes();
+            entries.put(toKey(stored.part()), entry);
+        }
+    }
+
+    @GuardedBy("this")
+    private boolean fundReplacement(List<ColumnPart> parts, long aggregateBytes, long avoidedBytes) {
+        if (parts.isEmpty() || ColumnPart.sumBytes(parts) > MAX_FOREGROUND_RATIO * aggregateBytes) {
+            return false;
+        }
+        List<Entry> missed = getEntries(parts);
+        double requiredBytes = sumUnfundedBytes(missed) - (double) avoidedBytes;
+        if (requiredBytes > Math.max(0, budgetBytes)) {
+            return false;
+        }
+        fundEntries(missed, Math.max(0, requiredBytes));
+        return true;
+    }
+
+    /**
+     * Funds the ranges with the most predicted misses, each with all of its predicted columns. While the budget is
+     * short, the transfers grow geometrically, so that there are few of them.
+     */
+    @GuardedBy("this")
+    private void fundPredictedParts() {
+        List<List<Entry>> ranges = new ArrayList<>(entries.values().stream()
+                .filter(entry -> entry.getPredictedRatio() >= JOINING_SHARE)
+                .collect(Collectors.groupingBy(entry -> Map.entry(entry.part.table(), entry.part.dates())))
+                .values());
+        ranges.sort(Comparator.comparingDouble(range ->
+                -range.stream().mapToDouble(Entry::getPredictedRatio).max().orElseThrow()));
+        List<Entry> selected = new ArrayList<>();
+        double requiredBytes = 0;
+        for (List<Entry> range : ranges) {
+            if (requiredBytes + sumUnfundedBytes(range) > budgetBytes) {
+                if (requiredBytes < (double) materializedBytes / 4) {
+                    return;
+                }
+                break;
+            }
+            requiredBytes += sumUnfundedBytes(range);
+            selected.addAll(range);
+        }
+        fundEntries(selected, requiredBytes);
+    }
+
+    @GuardedBy("this")
+    private void fundEntries(List<Entry> funded, double bytesFromBudget) {
+        budgetBytes -= bytesFromBudget;
+        // A later, higher estimate of a part does not take the decision back.
+        funded.forEach(entry -> entry.fundedBytes = Double.MAX_VALUE);
+    }
+
+    @GuardedBy("this")
+    private List<Entry> getEntries(List<ColumnPart> parts) {
+        List<Entry> result = new ArrayList<>();
+        for (ColumnPart part : parts) {
+            Entry entry = entries.computeIfAbsent(toKey(part), _ -> new Entry(part));
+            entry.part = part;
+            result.add(entry);
+        }
+        return result;
+    }
+
+    private static double sumUnfundedBytes(List<Entry> entries) {
+        return entries.stream().mapToDouble(Entry::getUnfundedBytes).sum();
+    }
+
+    private static Key toKey(ColumnPart part) {
+        return new Key(part.table(), part.column(), part.dates().getStart(0));
+    }
+}
