@@ -44,9 +44,16 @@ final class CommitGate {
      * The end of one or more consecutive transactions that the store commits as one.
      *
      * @param xids those of their ids that were not known to be visible
+     * @param lastWriteMicros the commit time of the last one that is no heartbeat. As their version, it keeps merged
+     *     transactions below the version whose closing requested the heartbeat.
      * @param heartbeatNanos the time of the last heartbeat among them
      */
-    record Boundary(List<Integer> xids, PgOutput.Commit commit, long minVersion, OptionalLong heartbeatNanos) {}
+    record Boundary(
+            List<Integer> xids,
+            PgOutput.Commit commit,
+            long lastWriteMicros,
+            long minVersion,
+            OptionalLong heartbeatNanos) {}
 
     private record Entry(Boundary boundary, List<Change> changes, long byteCount) {}
 
@@ -132,7 +139,7 @@ final class CommitGate {
     private ReplicatedCommit toReplicatedCommit(Boundary boundary) {
         PgOutput.Commit commit = boundary.commit;
         return new ReplicatedCommit(
-                commit.commitMicros(),
+                boundary.lastWriteMicros,
                 boundary.minVersion,
                 positions.encode(
                         commit.endLsn(),

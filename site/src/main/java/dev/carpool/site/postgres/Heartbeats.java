@@ -24,27 +24,29 @@ final class Heartbeats implements SourceBarrier {
     private static final long IDLE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private static final long BARRIER_TIMEOUT_SECONDS = 10;
+    /** A caller that has waited this long makes the site report a stall, so that a short query timeout has the cause. */
+    private static final long OVERDUE_NANOS = TimeUnit.SECONDS.toNanos(3);
+
     private static final String OVERDUE_REASON =
-            "no heartbeat returned within %d s: the walsender is paused, or the site is behind"
-                    .formatted(BARRIER_TIMEOUT_SECONDS);
+            "heartbeats do not return through the replication stream: the walsender is paused, or the site is behind";
 
     /** Tells this process's heartbeats from those of others, whose clocks differ. */
     private final String contentPrefix = UUID.randomUUID() + " ";
 
     private OptionalLong completeAtNanos = OptionalLong.empty();
     private boolean isRequested;
-    private boolean hasTimedOut;
+    private OptionalLong awaitedSinceNanos = OptionalLong.empty();
     private @Nullable String outageReason = "connecting";
 
     @Override
     public synchronized void awaitCommits() {
         long startNanos = System.nanoTime();
         isRequested = true;
+        awaitedSinceNanos = OptionalLong.of(awaitedSinceNanos.orElse(startNanos));
         notifyAll();
         long deadlineNanos = startNanos + TimeUnit.SECONDS.toNanos(BARRIER_TIMEOUT_SECONDS);
         while (completeAtNanos.isEmpty() || completeAtNanos.getAsLong() - startNanos < 0) {
             if (outageReason != null || !waitUntil(deadlineNanos)) {
-                hasTimedOut = true;
                 throw new CarpoolException(
                         ErrorCode.CONNECTION_FAILURE,
                         "The site is not up to date with PostgreSQL: "
@@ -63,7 +65,8 @@ final class Heartbeats implements SourceBarrier {
         boolean isOverdue = completeAtNanos.isPresent()
                 && System.nanoTime() - completeAtNanos.getAsLong()
                         > IDLE_INTERVAL_NANOS + TimeUnit.SECONDS.toNanos(BARRIER_TIMEOUT_SECONDS);
-        return Optional.ofNullable(outageReason == null && (isOverdue || hasTimedOut) ? OVERDUE_REASON : outageReason);
+        isOverdue |= awaitedSinceNanos.isPresent() && System.nanoTime() - awaitedSinceNanos.getAsLong() > OVERDUE_NANOS;
+        return Optional.ofNullable(outageReason == null && isOverdue ? OVERDUE_REASON : outageReason);
     }
 
     /** Sets why the site does not keep up. The next heartbeat that returns ends the outage. */
@@ -105,7 +108,7 @@ final class Heartbeats implements SourceBarrier {
         if (completeAtNanos.isEmpty() || nanos - completeAtNanos.getAsLong() > 0) {
             completeAtNanos = OptionalLong.of(nanos);
             outageReason = null;
-            hasTimedOut = false;
+            awaitedSinceNanos = OptionalLong.empty();
             notifyAll();
         }
     }

@@ -145,7 +145,8 @@ final class ReplicationSession {
                 buffer,
                 repair.tables().isEmpty()
                         ? null
-                        : new TransactionAssembler.OpenRepair(repair.snapshot(), repairBuffer, heartbeatNanos));
+                        : new TransactionAssembler.OpenRepair(repair.snapshot(), repairBuffer, heartbeatNanos),
+                position.commitMicros());
         StreamReader reader = new StreamReader(store, stream, assembler, gate);
         Thread writer =
                 Thread.ofPlatform().name("postgres-heartbeat").daemon().start(() -> writeHeartbeats(source.heartbeat));

@@ -31,6 +31,7 @@ final class TransactionAssembler {
     private final List<Integer> xids = new ArrayList<>();
     private @Nullable OpenRepair repair;
     private int xid;
+    private long lastWriteMicros;
     private long minVersion;
     private boolean isMerged;
     private OptionalLong heartbeatNanos = OptionalLong.empty();
@@ -50,7 +51,9 @@ final class TransactionAssembler {
             CommitGate gate,
             Heartbeats heartbeats,
             TransactionBuffer buffer,
-            @Nullable OpenRepair repair) {
+            @Nullable OpenRepair repair,
+            long startMicros) {
+        this.lastWriteMicros = startMicros;
         this.decoder = decoder;
         this.gate = gate;
         this.heartbeats = heartbeats;
@@ -116,6 +119,9 @@ final class TransactionAssembler {
 
     /** Merged transactions end only at a heartbeat. */
     private void endTransaction(PgOutput.Commit commit) throws SQLException, IOException, InterruptedException {
+        if (heartbeatNanos.isEmpty()) {
+            lastWriteMicros = commit.commitMicros();
+        }
         Optional<String> invalidRowMessage = decoder.findInvalidRowMessage();
         isMerged |= repair != null || invalidRowMessage.isPresent();
         boolean canEndMerge =
@@ -124,7 +130,8 @@ final class TransactionAssembler {
             return;
         }
         xids.removeIf(gate::isVisible);
-        CommitGate.Boundary boundary = new CommitGate.Boundary(List.copyOf(xids), commit, minVersion, heartbeatNanos);
+        CommitGate.Boundary boundary =
+                new CommitGate.Boundary(List.copyOf(xids), commit, lastWriteMicros, minVersion, heartbeatNanos);
         if (contradiction != null) {
             gate.awaitVisibility(boundary);
             throw contradiction;

@@ -8,6 +8,8 @@ import io.micrometer.core.instrument.Metrics;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -60,6 +62,9 @@ class SourceDdlTest extends TestingSourceBase {
                 .isZero();
         assertThat(site.queryChanges("SELECT min(day), max(day) FROM %s", "sales", versionBeforeDrop))
                 .containsExactly(List.of("2024-01-01", "2024-01-31"));
+        site.execute("DROP TABLE sales_3");
+        assertThat(site.querySite(SALES, "sales", ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now())))
+                .hasSize(29 + 1);
         assertThat(countCopiedRows("ALTER TABLE sales DETACH PARTITION sales_4"))
                 .isZero();
         assertThat(countCopiedRows(
