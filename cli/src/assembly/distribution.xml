@@ -14,12 +14,27 @@
         <include>deploy/**</include>
       </includes>
     </fileSet>
-    <!-- DuckDB loads its library from beside a jar that lacks one. Otherwise every process extracts its own copy. -->
+    <!-- This DuckDB jar lacks the library, which the launcher puts on java.library.path. Otherwise every process extracts its own copy. -->
     <fileSet>
       <directory>target/duckdb</directory>
+      <includes>
+        <include>*.jar</include>
+      </includes>
       <outputDirectory>lib</outputDirectory>
     </fileSet>
   </fileSets>
+  <files>
+    <file>
+      <source>${project.build.directory}/duckdb/libduckdb_java.so_linux_amd64</source>
+      <outputDirectory>lib/x86_64</outputDirectory>
+      <destName>libduckdb_java.so</destName>
+    </file>
+    <file>
+      <source>${project.build.directory}/duckdb/libduckdb_java.so_linux_arm64</source>
+      <outputDirectory>lib/aarch64</outputDirectory>
+      <destName>libduckdb_java.so</destName>
+    </file>
+  </files>
   <dependencySets>
     <dependencySet>
       <outputDirectory>lib</outputDirectory>
