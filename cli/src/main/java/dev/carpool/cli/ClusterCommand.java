@@ -1,5 +1,6 @@
 package dev.carpool.cli;
 
+import dev.carpool.cli.cluster.CertificateRotation;
 import dev.carpool.cli.cluster.ClusterDirectory;
 import dev.carpool.cli.cluster.ClusterSpec;
 import dev.carpool.cli.cluster.ClusterUpdate;
@@ -140,6 +141,21 @@ final class ClusterCommand {
                 pending.isEmpty()
                         ? "The cluster matches the topology file."
                         : "Run this command again to see the progress.");
+    }
+
+    @Command(
+            name = "rotate-certificates",
+            description =
+                    "Replaces the certificate authority and every node's certificate without a restart, in three steps.")
+    void rotateCertificates(
+            @Option(names = "--directory", required = true, paramLabel = "DIR") Path directory,
+            @Parameters(paramLabel = "STEP", description = "trust, then issue, then finish.")
+                    CertificateRotation.Step step)
+            throws IOException {
+        new CertificateRotation(new ClusterDirectory(directory)).runStep(step);
+        System.out.printf(
+                "Before any next step, copy %s to each node's machine, and give %s to the clients.%n",
+                directory.resolve("nodes/NAME/tls"), directory.resolve("authority/ca.pem"));
     }
 
     @Command(name = "shape", description = "Changes one site's link in a cluster that was started with --wan.")

@@ -46,6 +46,7 @@ public final class Main {
             }
         }
         System.exit(new CommandLine(new Main())
+                .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .setExecutionExceptionHandler((error, _, _) -> reportError(error))
                 .execute(arguments));

@@ -1,6 +1,8 @@
 package dev.carpool.coordinator;
 
 import dev.carpool.coordinator.access.UserService;
+import dev.carpool.coordinator.audit.AuditLog;
+import dev.carpool.coordinator.audit.QueryHistory;
 import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.coordinator.membership.MembershipService;
 import dev.carpool.coordinator.query.QueryService;
@@ -48,6 +50,8 @@ public final class CoordinatorNode implements Node {
             QueryLog log,
             MembershipService membership,
             UserService users,
+            QueryHistory history,
+            AuditLog audit,
             QueryService queries) {}
 
     /** The client-facing layer, which depends on this module. */
@@ -129,7 +133,9 @@ public final class CoordinatorNode implements Node {
             HubCaller hubs,
             HubProbe hubProbe) {
         CoordinatorPeers peers = addComponent(new CoordinatorPeers(config, topology, NodeAddress::rpcPort));
-        QueryLog log = addComponent(QueryLog.start(config, topology));
+        QueryHistory history = addComponent(new QueryHistory(config, peers));
+        AuditLog audit = addComponent(new AuditLog(config, peers));
+        QueryLog log = addComponent(QueryLog.start(config, topology, history::recordOutcome));
         addComponent(new HubReachabilityCheck(log, peers, hubProbe));
         MembershipService membership =
                 addComponent(new MembershipService(config, topology, log, peers, hubs, InstantSource.system()));
@@ -139,7 +145,8 @@ public final class CoordinatorNode implements Node {
         failureCheck = log::findFailure;
         routes.addHealth(log::findUnavailableReason);
         UserService users = addComponent(new UserService(new LiveUsers(config), topology, log, peers, hubs));
-        addComponent(clientProtocols.start(new Services(config, peers, log, membership, users, service), routes));
+        addComponent(clientProtocols.start(
+                new Services(config, peers, log, membership, users, history, audit, service), routes));
         addComponent(HttpServer.start(config, users.getLiveUsers(), routes));
     }
 

@@ -11,6 +11,7 @@ import dev.carpool.transport.rpc.RpcMethod;
 import dev.carpool.transport.rpc.RpcOptions;
 import dev.carpool.transport.rpc.RpcServer;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToIntFunction;
@@ -47,6 +48,10 @@ public final class CoordinatorPeers implements AutoCloseable {
     /** Returns the names of the other coordinators. */
     public Set<String> getPeerNames() {
         return clients.getNames();
+    }
+
+    public List<String> getDisconnectedNames() {
+        return clients.getDisconnectedNames();
     }
 
     public <Q, R> CompletableFuture<R> call(String peerName, RpcMethod<Q, R> method, Q request, Duration timeout) {

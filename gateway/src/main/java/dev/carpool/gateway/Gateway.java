@@ -1,10 +1,13 @@
 package dev.carpool.gateway;
 
 import dev.carpool.coordinator.CoordinatorNode;
+import dev.carpool.gateway.catalog.CatalogDatabase;
 import dev.carpool.gateway.http.ConsoleRoutes;
+import dev.carpool.gateway.http.HistoryRoutes;
 import dev.carpool.gateway.http.MembershipRoutes;
 import dev.carpool.gateway.http.QueryRoutes;
 import dev.carpool.gateway.http.StatusRoutes;
+import dev.carpool.gateway.http.TableRoutes;
 import dev.carpool.gateway.http.UserRoutes;
 import dev.carpool.gateway.postgres.PostgresServer;
 import dev.carpool.transport.http.Routes;
@@ -16,14 +19,13 @@ public final class Gateway {
     /** Implements {@link CoordinatorNode.ClientProtocols}. */
     public static AutoCloseable start(CoordinatorNode.Services services, Routes routes) {
         MembershipRoutes.addTo(routes, services.membership());
-        new QueryRoutes(services.queries(), services.log()).addTo(routes);
-        new StatusRoutes(
-                        services.config().name(),
-                        services.log(),
-                        services.queries().getReports())
-                .addTo(routes);
-        new UserRoutes(services.users()).addTo(routes);
+        CatalogDatabase catalog = new CatalogDatabase();
+        new QueryRoutes(services, catalog).addTo(routes);
+        new TableRoutes(services.queries(), services.audit()).addTo(routes);
+        new HistoryRoutes(services).addTo(routes);
+        new StatusRoutes(services).addTo(routes);
+        new UserRoutes(services.users(), services.audit()).addTo(routes);
         ConsoleRoutes.addTo(routes);
-        return PostgresServer.start(services);
+        return PostgresServer.start(services, catalog);
     }
 }

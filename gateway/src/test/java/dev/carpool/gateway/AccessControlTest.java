@@ -14,11 +14,13 @@ import dev.carpool.transport.security.Credentials;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -188,8 +190,70 @@ class AccessControlTest {
             assertThatThrownBy(() -> ann.createStatement().execute("COMMIT")).hasMessageContaining("already exists");
             assertThat(queryRows(ann, "TABLE latest")).containsExactly("bob");
             assertThatThrownBy(() -> queryRows(ann, "TABLE other")).hasMessageContaining("does not exist");
-bob.createStatement().execute("DROP VIEW latest");
+            bob.createStatement().execute("DROP VIEW latest");
         }
+    }
+
+    @Test
+    void historyShowsEachQueryOnceToItsUserAndToOperators() throws SQLException {
+        setExtraUsers(createAnalyst("lee", Map.of()));
+        try (Connection connection = connect("lee", "");
+                PreparedStatement query = connection.prepareStatement("SELECT id FROM items WHERE name <> ?")) {
+            query.setString(1, "item 1");
+            query.execute();
+            assertThatThrownBy(() -> queryRows(connection, "SELECT id / 0 FROM items"))
+                    .isInstanceOf(SQLException.class);
+        }
+        cluster.scheduler.isHolding = true;
+        cluster.post(2, "lee", Map.of("sql", "SELECT 'secret'"));
+
+        for (String reader : List.of("lee", "operator")) {
+            assertThat(findRecords(
+                            reader, "/v1/history?user=lee", "sql", "parameters", "state", "row_count", "error_code"))
+                    .containsExactly(
+                            "SELECT 'secret'|null|running|null|null",
+                            "SELECT id / 0 FROM items|null|failed|null|22012",
+                            "SELECT id FROM items WHERE name <> $1|'item 1'|succeeded|249|null");
+        }
+        assertThat(findRecords("lee", "/v1/history?state=failed&limit=1", "error_code"))
+                .containsExactly("22012");
+        assertThat(findRecords("bob", "/v1/history?limit=10000", "user")).doesNotContain("lee");
+        assertThat(cluster.send(2, "bob", "GET", "/v1/history?user=lee", "").status())
+                .isEqualTo(403);
+        assertThat(cluster.send(2, "bob", "GET", "/v1/history?from_ms=0", "").status())
+                .isEqualTo(400);
+    }
+
+    @Test
+    void auditLogHasTheEventsOfEveryCoordinator() throws SQLException {
+        setExtraUsers();
+        setExtraUsers(createAnalyst("max", Map.of(), new Privileges(null, Map.of())));
+        assertThatThrownBy(() -> cluster.connect(0, "user=max&password=wrong")).isInstanceOf(SQLException.class);
+        try (Connection connection = connect("max", "")) {
+            connection.createStatement().execute("CREATE VIEW audited AS SELECT 1");
+            connection.createStatement().execute("BEGIN; DROP VIEW audited; ROLLBACK");
+            assertThatThrownBy(() -> queryRows(connection, "TABLE items")).isInstanceOf(SQLException.class);
+        }
+        assertThat(cluster.send(0, "max", "POST", "/v1/views", "{\"sql\": \"DROP VIEW audited\"}")
+                        .status())
+                .isEqualTo(200);
+        assertThat(cluster.send(0, "max", "GET", "/v1/audit", "").status()).isEqualTo(403);
+        setExtraUsers();
+
+        assertThat(findRecords("operator", "/v1/audit?user=max", "action", "node"))
+                .containsExactlyInAnyOrder(
+                        "authentication_failed|coordinator-0",
+                        "login|coordinator-1",
+                        "view_created|coordinator-1",
+                        "statement_refused|coordinator-1",
+                        "view_dropped|coordinator-0",
+                        "request_refused|coordinator-0");
+        assertThat(findRecords("operator", "/v1/audit?action=user_removed&limit=1", "user", "address", "detail"))
+                .containsExactly("operator|127.0.0.1|max");
+        assertThat(findRecords("operator", "/v1/audit?action=user_added&limit=1", "detail")
+                        .getFirst())
+                .contains("max")
+                .doesNotContain("SCRAM", "sha256");
     }
 
     @Test
@@ -246,5 +310,17 @@ bob.createStatement().execute("DROP VIEW latest");
 
     private static Connection connect(String name, String options) throws SQLException {
         return cluster.connect(1, "user=%s&password=%s&%s".formatted(name, name, options));
+    }
+
+    /** Returns the given fields of each record that coordinator 2 finds, separated by {@code |}. */
+    private static List<String> findRecords(String user, String path, String... fields) {
+        return cluster.send(2, user, "GET", path, "")
+                .body()
+                .get("records")
+                .valueStream()
+                .map(record -> Stream.of(fields)
+                        .map(field -> record.get(field).asText())
+                        .collect(Collectors.joining("|")))
+                .toList();
     }
 }

@@ -79,6 +79,26 @@ class HttpApiTest {
     }
 
     @Test
+    void catalogQueryIsAnsweredInItsOrder() {
+        String sql =
+                "SELECT column_name, ordinal_position AS row_index -- comment\nFROM information_schema.columns ORDER BY 2 DESC;";
+        JsonNode answer = cluster.awaitQuery(1, cluster.submitQuery(0, Map.of("sql", sql)))
+                .body();
+
+        assertThat(answer.get("columns").findValuesAsText("name")).containsExactly("column_name", "row_index");
+        assertThat(answer.get("rows").toString()).isEqualTo("[[\"price\",\"3\"],[\"name\",\"2\"],[\"id\",\"1\"]]");
+    }
+
+    @Test
+    void syntaxErrorHasItsPositionInCharacters() {
+        assertThat(cluster.post(0, "ann", Map.of("sql", "EXPLAIN SELECT '😀' FROM FROM"))
+                        .body()
+                        .at("/error/position")
+                        .asInt())
+                .isEqualTo(25);
+    }
+
+    @Test
     void acknowledgedQueryIsNeverUnknown() {
         for (int round = 0; round < 30; round++) {
             Map<String, String> body = Map.of("sql", "SELECT 1", "idempotency_key", "key-" + round);

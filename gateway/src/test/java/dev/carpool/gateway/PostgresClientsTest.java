@@ -187,6 +187,12 @@ class PostgresClientsTest {
     }
 
     @Test
+    void psqlPointsAtASyntaxErrorAsWithPostgres() throws Exception {
+        String[] command = {getPsql(), "-X", "-c", "/* ü */\nSELECT id,\n  FROM items"};
+        assertThat(runClient(getCarpoolPort(), command)).isEqualTo(runClient(postgres.getPort(), command));
+    }
+
+    @Test
     void setConfigTakesParameters() throws SQLException {
         assertSameRows(connection -> {
             PreparedStatement statement = connection.prepareStatement("SELECT set_config(?, ?, ?)");

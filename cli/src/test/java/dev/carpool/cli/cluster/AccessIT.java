@@ -143,6 +143,31 @@ class AccessIT {
         }
     }
 
+    @Test
+    void runningNodesFollowARotationOfTheAuthority() throws Exception {
+        Path caFile = testing.clusterDirectory.resolve("authority/ca.pem");
+        Path oldCaFile = Files.copy(caFile, caFile.resolveSibling("old.pem"));
+        CertificateRotation rotation = new CertificateRotation(testing.clusterDirectory);
+        UserFile.Entry operator = getEntry(UserFile.OPERATOR_NAME);
+        assertThatThrownBy(() -> rotation.runStep(CertificateRotation.Step.FINISH))
+                .hasMessageContaining("No rotation");
+
+        try (Connection opened = connect(operator, oldCaFile)) {
+            for (CertificateRotation.Step step : CertificateRotation.Step.values()) {
+                rotation.runStep(step);
+                connect(operator, caFile).close();
+                assertThat(TestingCluster.queryLong(opened, SUM)).isEqualTo(3);
+            }
+        }
+        assertThatThrownBy(() -> connect(operator, oldCaFile)).hasMessageContaining("PKIX");
+
+        // The restarted hub trusts only the new authority, and the other nodes must dial it with their new
+        // certificates.
+        testing.killNodeAndDeleteData("hub-1");
+        testing.cluster.startNode("hub-1");
+        assertThat(testing.querySum()).isEqualTo(3);
+    }
+
     private static Account createAnalyst(String name) {
         return new Account(name, "analyst", 0, Map.of(), null, null);
     }
@@ -152,10 +177,15 @@ class AccessIT {
     }
 
     private static Connection connect(UserFile.Entry user) throws IOException, SQLException {
+        return connect(user, testing.clusterDirectory.resolve("authority/ca.pem"));
+    }
+
+    private static Connection connect(UserFile.Entry user, Path caFile) throws IOException, SQLException {
         URI url = URI.create(Objects.requireNonNull(
                 testing.cluster.readClusterFile().getNode("coordinator-1").postgresUrl()));
         return DriverManager.getConnection(
-                "jdbc:postgresql://%s:%d/carpool".formatted(url.getHost(), url.getPort()),
+                "jdbc:postgresql://%s:%d/carpool?sslmode=verify-full&sslrootcert=%s"
+                        .formatted(url.getHost(), url.getPort(), caFile.toUri().getRawPath()),
                 user.account().name(),
                 user.password());
     }

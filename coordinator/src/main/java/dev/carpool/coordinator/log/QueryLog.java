@@ -24,6 +24,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,6 +42,7 @@ public final class QueryLog implements AutoCloseable {
     private final NavigableMap<Long, CompletableFuture<Boolean>> waitersByIndex = new TreeMap<>();
     private final Semaphore entrySignal = new Semaphore(0);
     private final String nodeName;
+    private final BiConsumer<QueryRecord.Active, Outcome> outcomeListener;
     private final ProgressMarker marker;
     private final RaftNode raft;
     private final CommandBatcher batcher;
@@ -56,7 +58,7 @@ public final class QueryLog implements AutoCloseable {
      *     them.
      * @param completion completes on the thread that applies entries, once the query is no longer active
      */
-    public record Watch(long appliedAtNanos, CompletableFuture<Boolean> completion) {
+    public record Watch(QueryRecord.Active query, long appliedAtNanos, CompletableFuture<Boolean> completion) {
         /** Returns whether the query stopped being active within the timeout. */
         public boolean awaitCompletion(Duration timeout) {
             try {
@@ -70,9 +72,11 @@ public final class QueryLog implements AutoCloseable {
         }
     }
 
-    private QueryLog(NodeConfig config, LiveTopology topology) throws IOException {
+    private QueryLog(NodeConfig config, LiveTopology topology, BiConsumer<QueryRecord.Active, Outcome> outcomeListener)
+            throws IOException {
         long snapshotEntryCount = config.settings().getLong("raft.snapshot_entries", 20_000);
         nodeName = config.name();
+        this.outcomeListener = outcomeListener;
         marker = new ProgressMarker(config.bootstrapMarker());
         raft = new RaftNode(
                 config,
@@ -82,10 +86,14 @@ public final class QueryLog implements AutoCloseable {
         batcher = new CommandBatcher(raft);
     }
 
-    /** Opens the log in the node's data directory and starts catching up with the other coordinators. */
-    public static QueryLog start(NodeConfig config, LiveTopology topology) {
+    /**
+     * Opens the log in the node's data directory and starts catching up with the other coordinators.
+     * outcomeListener runs on the thread that applies entries, and must not block.
+     */
+    public static QueryLog start(
+            NodeConfig config, LiveTopology topology, BiConsumer<QueryRecord.Active, Outcome> outcomeListener) {
         try {
-            QueryLog log = new QueryLog(config, topology);
+            QueryLog log = new QueryLog(config, topology, outcomeListener);
             try {
                 log.raft.start(log.marker);
             } catch (IOException | RuntimeException e) {
@@ -139,7 +147,7 @@ public final class QueryLog implements AutoCloseable {
         synchronized (table) {
             return table.findQuery(queryId)
                     .filter(QueryRecord.Active.class::isInstance)
-                    .map(_ -> getOrCreateWatch(queryId));
+                    .map(query -> getOrCreateWatch((QueryRecord.Active) query));
         }
     }
 
@@ -264,8 +272,9 @@ public final class QueryLog implements AutoCloseable {
         }
     }
 
-    private Watch getOrCreateWatch(long queryId) {
-        return watchesByQueryId.computeIfAbsent(queryId, _ -> new Watch(System.nanoTime(), new CompletableFuture<>()));
+    private Watch getOrCreateWatch(QueryRecord.Active query) {
+        return watchesByQueryId.computeIfAbsent(
+                query.queryId(), _ -> new Watch(query, System.nanoTime(), new CompletableFuture<>()));
     }
 
     private void completeWatch(long queryId) {
@@ -278,10 +287,13 @@ public final class QueryLog implements AutoCloseable {
     private final class ApplyListener implements RatisStateMachine.Listener {
         @Override
         public void onQueryChanged(QueryRecord query) {
-            if (query instanceof QueryRecord.Active) {
-                getOrCreateWatch(query.queryId());
-            } else {
-                completeWatch(query.queryId());
+            switch (query) {
+                case QueryRecord.Active active -> getOrCreateWatch(active);
+                case QueryRecord.Finished finished -> {
+                    Optional.ofNullable(watchesByQueryId.get(query.queryId()))
+                            .ifPresent(watch -> outcomeListener.accept(watch.query(), finished.outcome()));
+                    completeWatch(query.queryId());
+                }
             }
         }
 

@@ -21,8 +21,14 @@ public record Submission(
         QueryContext context,
         long minVersion,
         long pinnedVersion,
-        long timeoutMs) {
+        long timeoutMs,
+        long submittedAtMs) {
     private static final int CHARACTERS_PER_SLOT = 8192;
+
+    public Submission {
+        // Submissions in version 1 of the query log have no submitted_at_ms.
+        submittedAtMs = submittedAtMs == 0 ? context.nowMicros() / 1000 : submittedAtMs;
+    }
 
     /** Returns a digest of what a retry must repeat: the fields that decide which answers are right. */
     public static UUID computeDigest(String sql, ExplainMode explainMode, long minVersion) {

@@ -31,6 +31,15 @@ public record UserState(long version, Map<String, Entry> entriesByName) {
         return version == 0 || (entry != null && queryId >= entry.firstQueryId());
     }
 
+    /** Returns the first query that a user may read. It has none while this replica holds other privileges for it. */
+    public long getFirstQueryId(User user) {
+        Entry entry = entriesByName.get(user.name());
+        if (entry == null) {
+            return version == 0 ? 0 : Long.MAX_VALUE;
+        }
+        return entry.user().privileges().equals(user.privileges()) ? entry.firstQueryId() : Long.MAX_VALUE;
+    }
+
     /** Returns whether a submission is authorized. The coordinator that accepted it may have had outdated users. */
     public boolean permits(Submission submission) {
         Entry entry = entriesByName.get(submission.userName());

@@ -298,7 +298,8 @@ public final class QueryService implements AutoCloseable {
                 request.context().withNamespace(namespace),
                 request.minVersion(),
                 request.pinnedVersion(),
-                request.timeoutMs());
+                request.timeoutMs(),
+                clock.millis());
         reserveSlots(submission);
         try {
             if (join(compiler.compile(submission)).returnsEveryRow() && saturatedUsers.contains(user.name())) {
@@ -331,7 +332,7 @@ public final class QueryService implements AutoCloseable {
         checkQueryPrivilege(user);
         Predicate<QueryRecord> isVisible = query -> user.role() == UserRole.OPERATOR
                 || (query.getUserName().equals(user.name())
-                        && log.getTable().getUsers().isOwner(user.name(), queryId));
+                        && queryId >= log.getTable().getUsers().getFirstQueryId(user));
         if (!log.hasCaughtUp() || log.getTable().findQuery(queryId).isEmpty()) {
             synchronizeWithLeader();
         }

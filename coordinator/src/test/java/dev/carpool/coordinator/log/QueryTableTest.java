@@ -159,6 +159,6 @@ class QueryTableTest {
 
     private static Command createSubmit(String userName, String key) {
         QueryContext context = new QueryContext(1, "UTC", List.of(new QueryContext.Parameter(null, SqlType.DATE)));
-        return new Command.Submit(new Submission(userName, key, "SELECT $1", ExplainMode.NONE, context, 0, 0, 1000));
+        return new Command.Submit(new Submission(userName, key, "SELECT $1", ExplainMode.NONE, context, 0, 0, 1000, 1));
     }
 }

@@ -1,7 +1,6 @@
 package dev.carpool.core.syntax;
 
 import static dev.carpool.core.ErrorCode.CHARACTER_NOT_IN_REPERTOIRE;
-import static dev.carpool.core.ErrorCode.SYNTAX_ERROR;
 import static java.util.Objects.requireNonNull;
 
 import dev.carpool.core.CarpoolException;
@@ -79,8 +78,8 @@ public final class Lexer {
         return new CarpoolException(CHARACTER_NOT_IN_REPERTOIRE, "invalid byte sequence for encoding \"UTF8\"");
     }
 
-    private static CarpoolException createSyntaxError(String message) {
-        return new CarpoolException(SYNTAX_ERROR, message);
+    private CarpoolException createSyntaxError(String message) {
+        return new SyntaxException(message, sql, tokenStart);
     }
 
     private Token createToken(Token.Type type, String text) {

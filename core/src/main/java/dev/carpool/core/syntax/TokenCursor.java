@@ -1,7 +1,6 @@
 package dev.carpool.core.syntax;
 
 import dev.carpool.core.CarpoolException;
-import dev.carpool.core.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -97,10 +96,11 @@ public class TokenCursor {
     }
 
     public CarpoolException createSyntaxError() {
-        return new CarpoolException(
-                ErrorCode.SYNTAX_ERROR,
+        return new SyntaxException(
                 isAtEnd()
                         ? "syntax error at end of input"
-                        : "syntax error at or near \"%s\"".formatted(source.substring(peek().start(), peek().end())));
+                        : "syntax error at or near \"%s\"".formatted(source.substring(peek().start(), peek().end())),
+                source,
+                peek().start());
     }
 }

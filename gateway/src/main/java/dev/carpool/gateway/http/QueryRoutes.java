@@ -1,6 +1,7 @@
 package dev.carpool.gateway.http;
 
-import dev.carpool.coordinator.access.Requester;
+import dev.carpool.coordinator.CoordinatorNode;
+import dev.carpool.coordinator.audit.AuditLog;
 import dev.carpool.coordinator.log.Outcome;
 import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.coordinator.log.QueryRecord;
@@ -10,6 +11,9 @@ import dev.carpool.coordinator.query.QueryService;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.query.QueryContext;
+import dev.carpool.core.syntax.SyntaxException;
+import dev.carpool.gateway.catalog.CatalogDatabase;
+import dev.carpool.gateway.session.StatementAudit;
 import dev.carpool.transport.http.Access;
 import dev.carpool.transport.http.HttpRequest;
 import dev.carpool.transport.http.HttpResponse;
@@ -28,6 +32,8 @@ public final class QueryRoutes {
 
     private final QueryService service;
     private final QueryLog log;
+    private final AuditLog auditLog;
+    private final CatalogDatabase catalog;
 
     record SubmitRequest(
             @Nullable String sql,
@@ -37,9 +43,11 @@ public final class QueryRoutes {
 
     record SubmitResponse(String queryId) {}
 
-    public QueryRoutes(QueryService service, QueryLog log) {
-        this.service = service;
-        this.log = log;
+    public QueryRoutes(CoordinatorNode.Services services, CatalogDatabase catalog) {
+        service = services.queries();
+        log = services.log();
+        auditLog = services.audit();
+        this.catalog = catalog;
     }
 
     public void addTo(Routes routes) {
@@ -53,20 +61,21 @@ public final class QueryRoutes {
         if (body.sql() == null) {
             throw new CarpoolException(ErrorCode.INVALID_PARAMETER_VALUE, "The request has no \"sql\" field");
         }
-        QueryRequest query = new QueryRequest(
-                body.sql(),
-                new QueryContext(service.getNowMicros(), "UTC", List.of()),
-                body.idempotencyKey(),
-                Objects.requireNonNullElse(body.timeoutMs(), QueryRequest.DEFAULT_TIMEOUT_MS),
-                Objects.requireNonNullElse(body.minVersion(), 0L),
-                0);
         try {
+            CatalogSubmission submission = CatalogSubmission.translate(service, catalog, request.getUser(), body.sql());
+            QueryRequest query = new QueryRequest(
+                    submission.sql(),
+                    new QueryContext(service.getNowMicros(), "UTC", List.of()),
+                    body.idempotencyKey(),
+                    Objects.requireNonNullElse(body.timeoutMs(), QueryRequest.DEFAULT_TIMEOUT_MS),
+                    Objects.requireNonNullElse(body.minVersion(), 0L),
+                    0);
             return HttpResponse.json(
-                    202,
-                    new SubmitResponse(Long.toString(service.submitQuery(Requester.of(request.getUser()), query))));
+                    202, new SubmitResponse(Long.toString(service.submitQuery(submission.requester(), query))));
         } catch (OverloadException e) {
             return HttpResponse.error(429, e).withHeader("Retry-After", Long.toString(e.getRetryAfterSeconds()));
         } catch (CarpoolException e) {
+            new StatementAudit(auditLog, HistoryRoutes.getActor(request)).recordError(e);
             // The user is authorized, so even a privilege error from the compiler means that the SQL is invalid.
             int status = switch (e.getCode()) {
                 case CANNOT_CONNECT_NOW -> 503;
@@ -74,7 +83,8 @@ public final class QueryRoutes {
                 case INTERNAL_ERROR -> throw e;
                 default -> 400;
             };
-            return HttpResponse.error(status, e);
+            return HttpResponse.error(
+                    status, e, SyntaxException.findPosition(e, body.sql()).orElse(null));
         }
     }
 

@@ -2,30 +2,44 @@ package dev.carpool.gateway.http;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.carpool.coordinator.CoordinatorNode;
+import dev.carpool.coordinator.CoordinatorPeers;
 import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.coordinator.query.SchedulerReports;
 import dev.carpool.coordinator.query.SchedulerReports.Topic;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Json;
+import dev.carpool.core.config.Privileges;
 import dev.carpool.transport.http.Access;
 import dev.carpool.transport.http.HttpResponse;
 import dev.carpool.transport.http.Routes;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** The {@code /v1/status}, {@code /v1/savings} and {@code /v1/windows} resources. */
 public final class StatusRoutes {
     private final String nodeName;
     private final QueryLog log;
     private final SchedulerReports reports;
+    private final CoordinatorPeers peers;
 
-    public StatusRoutes(String nodeName, QueryLog log, SchedulerReports reports) {
-        this.nodeName = nodeName;
-        this.log = log;
-        this.reports = reports;
+    record CoordinatorStatus(String name, boolean reachable) {}
+
+    public StatusRoutes(CoordinatorNode.Services services) {
+        nodeName = services.config().name();
+        log = services.log();
+        reports = services.queries().getReports();
+        peers = services.peers();
     }
 
     public void addTo(Routes routes) {
-        routes.add("GET", "/v1/status", Access.QUERY, _ -> HttpResponse.json(200, getStatus()))
+        routes.add(
+                        "GET",
+                        "/v1/status",
+                        Access.QUERY,
+                        request -> HttpResponse.json(
+                                200, getStatus(request.getUser().privileges())))
                 .add(
                         "GET",
                         "/v1/windows",
@@ -46,19 +60,32 @@ public final class StatusRoutes {
     }
 
     /** Answers during an election too, without the scheduler's fields. */
-    private ObjectNode getStatus() {
+    private ObjectNode getStatus(Privileges privileges) {
         ObjectNode status = Json.MAPPER
                 .createObjectNode()
                 .put("leader", log.findLeader().orElse(null))
                 .put("node", nodeName)
+                .put("time_ms", System.currentTimeMillis())
+                .putPOJO("coordinators", describeCoordinators())
                 .put("active_query_count", log.getTable().getActiveCount())
                 .put("finished_query_count", log.getTable().getFinishedCount());
         try {
             status.setAll((ObjectNode) reports.getReport(Topic.STATUS, 0));
+            status.withArrayProperty("sites")
+                    .removeIf(
+                            site -> !privileges.allowsSite(site.path("site_id").asInt()));
         } catch (CarpoolException e) {
             status.put("unavailable_reason", e.getMessage());
         }
         return status;
+    }
+
+    private List<CoordinatorStatus> describeCoordinators() {
+        return Stream.concat(Stream.of(nodeName), peers.getPeerNames().stream())
+                .sorted()
+                .map(name -> new CoordinatorStatus(
+                        name, !peers.getDisconnectedNames().contains(name)))
+                .toList();
     }
 
     private JsonNode getWindowPlan(String windowId) {

@@ -1,6 +1,7 @@
 package dev.carpool.gateway.postgres;
 
 import dev.carpool.core.CarpoolException;
+import dev.carpool.core.syntax.SyntaxException;
 import dev.carpool.gateway.session.Notice;
 import dev.carpool.gateway.types.BinaryFormat;
 import dev.carpool.gateway.types.Field;
@@ -22,14 +23,20 @@ final class BackendMessage {
         buffer.put((byte) type).position(HEADER_LENGTH);
     }
 
-    static BackendMessage createError(CarpoolException error, boolean isFatal) {
-        return createReport('E', isFatal ? "FATAL" : "ERROR", error.getCode().getSqlState(), error.getMessage());
+    static BackendMessage createError(CarpoolException error, boolean isFatal, String sql) {
+        BackendMessage report =
+                startReport('E', isFatal ? "FATAL" : "ERROR", error.getCode().getSqlState(), error.getMessage());
+        SyntaxException.findPosition(error, sql).ifPresent(position -> report.addString("P" + position));
+        return report.addByte('\0');
     }
 
     static BackendMessage createNotice(Notice notice) {
-        return notice.isWarning()
-                ? createReport('N', "WARNING", "01000", notice.message())
-                : createReport('N', "NOTICE", "00000", notice.message());
+        return startReport(
+                        'N',
+                        notice.isWarning() ? "WARNING" : "NOTICE",
+                        notice.isWarning() ? "01000" : "00000",
+                        notice.message())
+                .addByte('\0');
     }
 
     /** Returns RowDescription, or NoData if fields is null. */
@@ -103,12 +110,11 @@ final class BackendMessage {
         return buffer;
     }
 
-    private static BackendMessage createReport(char type, String severity, String sqlState, String message) {
+    private static BackendMessage startReport(char type, String severity, String sqlState, String message) {
         return new BackendMessage(type)
                 .addString("S" + severity)
                 .addString("V" + severity)
                 .addString("C" + sqlState)
-                .addString("M" + message)
-                .addByte('\0');
+                .addString("M" + message);
     }
 }

@@ -1,15 +1,18 @@
 package dev.carpool.gateway.postgres;
 
 import dev.carpool.coordinator.CoordinatorNode;
+import dev.carpool.coordinator.audit.AuditLog;
 import dev.carpool.coordinator.query.QueryService;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.gateway.catalog.CatalogDatabase;
 import dev.carpool.gateway.session.Session;
+import dev.carpool.gateway.session.StatementAudit;
 import dev.carpool.transport.security.LiveUsers;
 import dev.carpool.transport.security.TlsContexts;
 import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -18,7 +21,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import javax.net.ssl.SSLSocketFactory;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,29 +42,30 @@ public final class PostgresServer implements AutoCloseable {
     private final CancelRouter cancelRouter;
     private final LiveUsers users;
     private final OpenLogins logins;
-    private final SSLSocketFactory tlsFactory;
+    private final AuditLog audit;
+    private final Supplier<SslContext> tls;
     private final long maxConnectionCount;
     private final ServerSocket listener;
 
-    private PostgresServer(CoordinatorNode.Services services) throws IOException {
+    private PostgresServer(CoordinatorNode.Services services, CatalogDatabase catalog) throws IOException {
         NodeConfig config = services.config();
         service = services.queries();
-        catalog = new CatalogDatabase();
+        this.catalog = catalog;
         cancelRouter = new CancelRouter(services.peers());
         users = services.users().getLiveUsers();
         logins = new OpenLogins(users);
-        tlsFactory = ((JdkSslContext) TlsContexts.createServerContext(config.tls()))
-                .context()
-                .getSocketFactory();
+        audit = services.audit();
+        tls = TlsContexts.createServerContext(config.tls());
         maxConnectionCount = config.settings().getLong("postgres.max_connections", 5000);
         listener = new ServerSocket();
         listener.bind(new InetSocketAddress(config.listenHost(), config.postgresPort()), 4096);
     }
 
-    public static PostgresServer start(CoordinatorNode.Services services) {
+    /** Closing the server also closes the catalog. */
+    public static PostgresServer start(CoordinatorNode.Services services, CatalogDatabase catalog) {
         NodeConfig config = services.config();
         try {
-            PostgresServer server = new PostgresServer(services);
+            PostgresServer server = new PostgresServer(services, catalog);
             Thread.ofVirtual().name("postgres-listener").start(server::acceptConnections);
             return server;
         } catch (IOException e) {
@@ -111,7 +115,7 @@ public final class PostgresServer implements AutoCloseable {
             try {
                 negotiateStartup(socket, stream);
             } catch (CarpoolException e) {
-                stream.write(BackendMessage.createError(e, true));
+                stream.write(BackendMessage.createError(e, true, ""));
                 stream.flush();
             }
         } catch (IOException e) {
@@ -132,7 +136,7 @@ public final class PostgresServer implements AutoCloseable {
         }
         if (code == SSL_REQUEST) {
             stream.sendByte('S');
-            stream.startTls(tlsFactory);
+            stream.startTls(((JdkSslContext) tls.get()).context().getSocketFactory());
             message = stream.readStartupMessage();
             code = message.readInt();
         }
@@ -167,7 +171,16 @@ public final class PostgresServer implements AutoCloseable {
             throw new CarpoolException(
                     ErrorCode.TOO_MANY_CONNECTIONS, "too many clients: postgres.max_connections=" + maxConnectionCount);
         }
-        ScramExchange.Login login = ScramExchange.authenticate(stream, users.getAuthenticator(), parameters.userName());
+        AuditLog.Actor actor = new AuditLog.Actor(
+                parameters.userName(), socket.getInetAddress().getHostAddress());
+        ScramExchange.Login login;
+        try {
+            login = ScramExchange.authenticate(stream, users.getAuthenticator(), parameters.userName());
+        } catch (CarpoolException e) {
+            audit.recordRefusal(actor, "authentication_failed", e.getMessage());
+            throw e;
+        }
+        audit.recordEvent(actor, "login", parameters.settings().getOrDefault("application_name", ""));
         logins.addLogin(socket, login);
         stream.write(new BackendMessage('R').addInt(0));
         CancelRouter.Key key = cancelRouter.createKey();
@@ -179,7 +192,8 @@ public final class PostgresServer implements AutoCloseable {
                         key.processId(),
                         parameters.settings(),
                         stream::isClosedByPeer,
-                        new CopyProtocol(stream)));
+                        new CopyProtocol(stream),
+                        new StatementAudit(audit, actor)));
         cancelRouter.addSession(key, session);
         try {
             stream.write(new BackendMessage('K').addInt(key.processId()).addInt(key.secret()));

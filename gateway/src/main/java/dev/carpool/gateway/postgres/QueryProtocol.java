@@ -33,6 +33,7 @@ final class QueryProtocol {
     private final Session session;
     private Map<String, String> reportedSettings = Map.of();
     private boolean isSkippingUntilSync;
+    private String latestSql = "";
 
     private interface Action {
         void run() throws IOException;
@@ -96,14 +97,15 @@ final class QueryProtocol {
             if (error.getCode() == ErrorCode.INTERNAL_ERROR) {
                 LOG.warn("A statement failed", error);
             }
-            session.abortTransaction();
+            session.abortTransaction(error);
             isSkippingUntilSync = true;
-            stream.write(BackendMessage.createError(error, false));
+            stream.write(BackendMessage.createError(error, false, latestSql));
             stream.flush();
         }
     }
 
     private void handleQuery(String sql) throws IOException {
+        latestSql = sql;
         session.getStatements().remove("");
         session.getPortals().remove("");
         for (SessionStatement statement : StatementParser.parseAll(sql)) {
@@ -118,6 +120,7 @@ final class QueryProtocol {
     private void handleParse(FrontendMessage message) throws IOException {
         String name = message.readString();
         String sql = message.readString();
+        latestSql = sql;
         List<@Nullable WireType> declaredTypes = new ArrayList<>();
         for (int remaining = message.readUnsignedShort(); remaining > 0; remaining--) {
             declaredTypes.add(WireType.fromOid(message.readInt()));

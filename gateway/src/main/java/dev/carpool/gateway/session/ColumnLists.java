@@ -35,7 +35,9 @@ final class ColumnLists {
     /** The compiler derives a precision for every numeric expression, where PostgreSQL declares none. */
     static List<ResultColumn> removeModifiers(List<ResultColumn> columns) {
         return columns.stream()
-                .map(column -> Types.isString(column.type()) ? column : new ResultColumn(column.name(), Types.removeModifiers(column.type())))
+                .map(column -> Types.isString(column.type())
+                        ? column
+                        : new ResultColumn(column.name(), Types.removeModifiers(column.type())))
                 .toList();
     }
 

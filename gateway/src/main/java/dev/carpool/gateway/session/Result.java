@@ -27,5 +27,7 @@ public record Result(
         return new Result(fields, rows, rowCount -> "SELECT " + rowCount, notices);
     }
 
-Result withTag(LongFunction<String> newTag) { return new Result(fields, rows, newTag, notices); }
+    Result withTag(LongFunction<String> newTag) {
+        return new Result(fields, rows, newTag, notices);
+    }
 }

@@ -78,7 +78,8 @@ public final class Session {
             int processId,
             Map<String, String> startupSettings,
             BooleanSupplier isGone,
-            CopyInput copyInput) {}
+            CopyInput copyInput,
+            StatementAudit audit) {}
 
     /** The client's side of COPY FROM STDIN. */
     @FunctionalInterface
@@ -95,7 +96,7 @@ public final class Session {
         Map<String, String> initialSettings = new HashMap<>(client.user().settings());
         initialSettings.putAll(client.startupSettings());
         settings = new SessionSettings(client.user().name(), initialSettings);
-        relations = new SessionRelations(client.user(), service.getNamespaces());
+        relations = new SessionRelations(client.user(), service.getNamespaces(), client.audit());
         transaction = new SessionTransaction(settings, relations);
         clusterQueries = new ClusterQueries(service, client.user(), settings, transaction, client.isGone());
         tableCommands = new TableCommands(relations, clusterQueries, client.copyInput());
@@ -104,6 +105,11 @@ public final class Session {
     /** Throws the error of SET unless a session accepts all of the values. */
     public static void checkSettings(Map<String, String> values) {
         values.forEach(SessionSettings::normalizeValue);
+    }
+
+    /** Returns the settings of a new session of the user, by display name. */
+    public static Map<String, String> getDefaultSettings(User user) {
+        return new SessionSettings(user.name(), user.settings()).getValues(false);
     }
 
     public NamedObjects<PreparedQuery> getStatements() {
@@ -141,7 +147,8 @@ public final class Session {
     }
 
     /** Aborts the current transaction after an error. */
-    public void abortTransaction() {
+    public void abortTransaction(CarpoolException error) {
+        client.audit().recordError(error);
         if (getStatus() == Status.IDLE) {
             endTransaction(false);
         } else {

@@ -28,12 +28,14 @@ final class SessionRelations {
 
     private final User user;
     private final Namespaces namespaces;
+    private final StatementAudit audit;
     private State committed = new State(List.of(), Map.of());
     private State current = committed;
 
     record State(List<ViewChange> viewChanges, Map<String, TemporaryTable> tables) {}
 
-    SessionRelations(User user, Namespaces namespaces) {
+    SessionRelations(User user, Namespaces namespaces, StatementAudit audit) {
+        this.audit = audit;
         this.user = user;
         this.namespaces = namespaces;
     }
@@ -102,6 +104,7 @@ final class SessionRelations {
     void commit() {
         if (!current.viewChanges().isEmpty()) {
             namespaces.commitViewChanges(getRequester());
+            current.viewChanges().forEach(audit::recordViewChange);
         }
         changeTables(tables -> {
             tables.values().removeIf(table -> table.commitAction() == CommitAction.DROP);

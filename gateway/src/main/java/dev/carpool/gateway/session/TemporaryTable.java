@@ -128,5 +128,7 @@ record TemporaryTable(
         keys.add(-position - 1, key);
     }
 
-private static boolean hasMaxLength(SqlType type) { return Types.isString(type) && type.precision() > 0; }
+    private static boolean hasMaxLength(SqlType type) {
+        return Types.isString(type) && type.precision() > 0;
+    }
 }

@@ -22,6 +22,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.timeout.IdleStateEvent;
 import java.io.ByteArrayOutputStream;
+import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -29,6 +30,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +51,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private static final class Exchange {
         Function<byte[], HttpResponse> action = _ -> HttpResponse.json(500, Map.of());
         ByteArrayOutputStream body = new ByteArrayOutputStream(0);
+        IntConsumer statusListener = _ -> {};
         boolean refused;
         boolean keepAlive;
     }
@@ -69,7 +72,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             receivingExchange = exchange;
             exchange.keepAlive = HttpUtil.isKeepAlive(head);
             if (head.decoderResult().isSuccess()) {
-                routeRequest(head, exchange);
+                routeRequest(
+                        head, exchange, ((InetSocketAddress) context.channel().remoteAddress()).getHostString());
                 if (HttpUtil.is100ContinueExpected(head)) {
                     if (exchange.refused) {
                         exchange.keepAlive = false;
@@ -100,7 +104,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         }
     }
 
-    private void routeRequest(io.netty.handler.codec.http.HttpRequest head, Exchange exchange) {
+    private void routeRequest(io.netty.handler.codec.http.HttpRequest head, Exchange exchange, String address) {
         QueryStringDecoder uri = new QueryStringDecoder(head.uri());
         List<Routes.Match> matches;
         Map<String, List<String>> queryParameters;
@@ -125,6 +129,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         Access access = match.route().access();
         HttpHeaders headers = head.headers();
         User user = authenticateUser(headers.get("authorization", "")).orElse(null);
+        exchange.statusListener =
+                status -> shared.routes().getObserver().onResponse(user, address, target, access, status);
         if (user == null && access != Access.PUBLIC) {
             refuseRequest(
                     exchange,
@@ -143,7 +149,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             exchange.action = body -> runHandler(
                     target,
                     match.route().handler(),
-                    new HttpRequest(user, match.pathParameters(), queryParameters, headers, body));
+                    new HttpRequest(user, address, match.pathParameters(), queryParameters, headers, body));
         }
     }
 
@@ -210,6 +216,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             try {
                 FullHttpResponse response =
                         exchange.action.apply(exchange.body.toByteArray()).toNettyResponse();
+                exchange.statusListener.accept(response.status().code());
                 response.headers().set("connection", exchange.keepAlive ? "keep-alive" : "close");
                 written = context.writeAndFlush(response);
             } catch (Throwable e) {

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** A complete, authorized request. */
 public final class HttpRequest {
     private final @Nullable User user;
+    private final String address;
     private final Map<String, String> pathParameters;
     private final Map<String, List<String>> queryParameters;
     private final HttpHeaders headers;
@@ -27,11 +28,13 @@ public final class HttpRequest {
 
     HttpRequest(
             @Nullable User user,
+            String address,
             Map<String, String> pathParameters,
             Map<String, List<String>> queryParameters,
             HttpHeaders headers,
             byte[] body) {
         this.user = user;
+        this.address = address;
         this.pathParameters = pathParameters;
         this.queryParameters = queryParameters;
         this.headers = headers;
@@ -40,6 +43,11 @@ public final class HttpRequest {
 
     public User getUser() {
         return Objects.requireNonNull(user, "A PUBLIC route has no user");
+    }
+
+    /** Returns the IP address of the client. */
+    public String getAddress() {
+        return address;
     }
 
     public String getPathParameter(String name) {

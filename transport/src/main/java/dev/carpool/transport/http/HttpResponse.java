@@ -1,5 +1,6 @@
 package dev.carpool.transport.http;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.Json;
@@ -12,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** An immutable response. */
 public final class HttpResponse {
@@ -19,7 +21,9 @@ public final class HttpResponse {
     private final Map<String, String> headers;
     private final byte[] body;
 
-    record ErrorDetail(String code, String message) {}
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    record ErrorDetail(
+            String code, String message, @Nullable Integer position) {}
 
     record ErrorBody(ErrorDetail error) {}
 
@@ -42,8 +46,13 @@ public final class HttpResponse {
     }
 
     public static HttpResponse error(int status, CarpoolException error) {
-        HttpResponse response =
-                json(status, new ErrorBody(new ErrorDetail(error.getCode().getSqlState(), error.getMessage())));
+        return error(status, error, null);
+    }
+
+    /** {@code position} is that of a syntax error in the request's SQL. */
+    public static HttpResponse error(int status, CarpoolException error, @Nullable Integer position) {
+        HttpResponse response = json(
+                status, new ErrorBody(new ErrorDetail(error.getCode().getSqlState(), error.getMessage(), position)));
         return switch (status) {
             case 401 -> response.withHeader("WWW-Authenticate", "Bearer");
             case 429 -> response.withHeader("Retry-After", "1");
@@ -61,6 +70,7 @@ public final class HttpResponse {
                 switch (error.getCode().getSqlState().substring(0, 2)) {
                     case "0A", "21", "22", "23", "25", "42", "54" -> 400;
                     case "28" -> 401;
+                    case "2B", "40" -> 409;
                     case "08" -> 503;
                     default -> 500;
                 };

@@ -16,6 +16,7 @@ import io.netty.util.concurrent.GlobalEventExecutor;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 
 /** A node's HTTP/1.1 server. It uses TLS unless it listens on a loopback address. */
 public final class HttpServer implements AutoCloseable {
@@ -33,7 +34,8 @@ public final class HttpServer implements AutoCloseable {
 
     /** Returns once the server listens. An httpPort of 0 selects a free port. */
     public static HttpServer start(NodeConfig config, LiveUsers users, Routes routes) {
-        SslContext tls = isEncrypted(config.listenHost()) ? TlsContexts.createServerContext(config.tls()) : null;
+        Supplier<SslContext> tls =
+                isEncrypted(config.listenHost()) ? TlsContexts.createServerContext(config.tls()) : null;
         int maxBodyBytes =
                 Math.clamp(config.settings().getLong("http.max_body_bytes", DEFAULT_MAX_BODY_BYTES), 0, 1 << 30);
         HttpConnection.Shared shared = new HttpConnection.Shared(
@@ -48,7 +50,8 @@ public final class HttpServer implements AutoCloseable {
                     @Override
                     protected void initChannel(Channel channel) {
                         if (tls != null) {
-                            channel.pipeline().addLast(tls.newHandler(channel.alloc(), EventLoops.VIRTUAL_THREADS));
+                            channel.pipeline()
+                                    .addLast(tls.get().newHandler(channel.alloc(), EventLoops.VIRTUAL_THREADS));
                         }
                         channel.pipeline()
                                 .addLast(

@@ -2,6 +2,7 @@ package dev.carpool.transport.http;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.config.User;
 import io.micrometer.core.instrument.Metrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -14,6 +15,7 @@ import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The route table of an {@link HttpServer}. The first matching route applies. */
 public final class Routes {
@@ -23,6 +25,12 @@ public final class Routes {
     @FunctionalInterface
     public interface Handler {
         HttpResponse handle(HttpRequest request) throws Exception;
+    }
+
+    /** Learns of each routed request, before its response is sent. The user is null unless its token was valid. */
+    @FunctionalInterface
+    public interface Observer {
+        void onResponse(@Nullable User user, String address, String target, Access access, int status);
     }
 
     record Route(String method, List<String> segments, Access access, Handler handler) {}
@@ -41,6 +49,7 @@ public final class Routes {
     }
 
     private final List<Route> routes = new CopyOnWriteArrayList<>();
+    private volatile Observer observer = (_, _, _, _, _) -> {};
 
     /** Returns routes that answer every request with 503 and the reason, since 404 would deny that a query exists. */
     public static Routes createUnavailable(String reason) {
@@ -61,6 +70,14 @@ public final class Routes {
     public Routes add(String method, String pattern, Access access, Handler handler) {
         routes.add(new Route(method, List.of(pattern.split("/", -1)), access, handler));
         return this;
+    }
+
+    public void setObserver(Observer newObserver) {
+        observer = newObserver;
+    }
+
+    Observer getObserver() {
+        return observer;
     }
 
     /** Adds {@code GET /health}, which needs no token: 503 with the reason if there is one, otherwise 200. */

@@ -21,6 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,7 +38,7 @@ public final class RpcClient implements RpcCaller, AutoCloseable {
     private final NodeAddress peer;
     private final RpcOptions options;
     private final RpcHandlers handlers;
-    private final SslContext tls;
+    private final Supplier<SslContext> tls;
     private final CompletableFuture<Boolean> firstAttempt = new CompletableFuture<>();
     private final Map<Object, CompletableFuture<RpcConnection>> waiters = new ConcurrentHashMap<>();
     private volatile @Nullable Channel channel;
@@ -189,7 +190,7 @@ public final class RpcClient implements RpcCaller, AutoCloseable {
                 .handler(new ChannelInitializer<Channel>() {
                     @Override
                     protected void initChannel(Channel newChannel) {
-                        initializer.initializeChannel(newChannel, tls.newHandler(newChannel.alloc()));
+                        initializer.initializeChannel(newChannel, tls.get().newHandler(newChannel.alloc()));
                     }
                 })
                 .connect(new InetSocketAddress(peer.host(), peer.rpcPort()));

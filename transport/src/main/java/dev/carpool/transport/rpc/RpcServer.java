@@ -10,6 +10,7 @@ import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.net.InetSocketAddress;
+import java.util.function.Supplier;
 
 /** Accepts mutual TLS connections from any node of the cluster. */
 public final class RpcServer implements AutoCloseable {
@@ -23,7 +24,7 @@ public final class RpcServer implements AutoCloseable {
 
     /** Returns once the server listens. Port 0 selects a free port. */
     public static RpcServer start(String host, int port, RpcOptions options, RpcHandlers handlers) {
-        SslContext tls = TlsContexts.createMutualServerContext(options.tls());
+        Supplier<SslContext> tls = TlsContexts.createMutualServerContext(options.tls());
         ChannelGroup connections = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
         ServerBootstrap bootstrap = EventLoops.createServerBootstrap(options.getEventLoopRole())
                 .childHandler(new ChannelInitializer<Channel>() {
@@ -32,7 +33,7 @@ public final class RpcServer implements AutoCloseable {
                         // Handshake computation leaves the event loop, so a reconnection of all sites delays no ping.
                         new ConnectionInitializer(options, handlers, null)
                                 .initializeChannel(
-                                        channel, tls.newHandler(channel.alloc(), EventLoops.VIRTUAL_THREADS));
+                                        channel, tls.get().newHandler(channel.alloc(), EventLoops.VIRTUAL_THREADS));
                         connections.add(channel);
                     }
                 });

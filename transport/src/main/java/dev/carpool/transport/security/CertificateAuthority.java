@@ -71,7 +71,7 @@ public final class CertificateAuthority {
         try {
             if (!Files.exists(caFile)) {
                 KeyPair keys = generateKeyPair();
-                X500Name name = createName("Carpool CA");
+                X500Name name = createName("Carpool CA " + Instant.now());
                 X509v3CertificateBuilder builder = createBuilder(name, name, keys.getPublic())
                         .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                         .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign));
@@ -203,9 +203,14 @@ public final class CertificateAuthority {
         try (PemWriter writer = new PemWriter(text)) {
             writer.writeObject(new PemObject(type, content));
         }
+        replaceFile(file, text.toString());
+    }
+
+    /** Replaces a file atomically. */
+    public static void replaceFile(Path file, String text) throws IOException {
         // createTempFile sets mode 0600.
         Path temporaryFile = Files.createTempFile(Files.createDirectories(file.getParent()), null, null);
-        Files.writeString(temporaryFile, text.toString(), StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
+        Files.writeString(temporaryFile, text, StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
         Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     }
 }

@@ -7,11 +7,13 @@ import java.nio.file.Files;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
+import java.security.Signature;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -35,9 +37,21 @@ record NodeKey(PrivateKey privateKey, List<X509Certificate> certificates) {
                             certificates.getFirst().getPublicKey().getAlgorithm())
                     .generatePrivate(
                             new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(block.group(1))));
+            checkPair(key, certificates.getFirst());
             return Optional.of(new NodeKey(key, certificates));
         } catch (IOException | GeneralSecurityException _) {
             return Optional.empty();
+        }
+    }
+
+    private static void checkPair(PrivateKey key, X509Certificate certificate) throws GeneralSecurityException {
+        Signature signature = Signature.getInstance(Map.of("EC", "SHA256withECDSA", "RSA", "SHA256withRSA")
+                .getOrDefault(key.getAlgorithm(), key.getAlgorithm()));
+        signature.initSign(key);
+        byte[] signed = signature.sign();
+        signature.initVerify(certificate.getPublicKey());
+        if (!signature.verify(signed)) {
+            throw new IllegalArgumentException("The key does not belong to the certificate");
         }
     }
 }

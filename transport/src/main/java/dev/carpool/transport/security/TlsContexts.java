@@ -23,19 +23,19 @@ import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
 
-/** Creates TLS contexts from PEM files. */
+/** Creates TLS contexts from PEM files. Get a node's context from its supplier for each new connection. */
 public final class TlsContexts {
     private static final String NODE_PROTOCOL = "TLSv1.3";
 
     private TlsContexts() {}
 
     /** For HTTPS and the PostgreSQL protocol, whose clients present no certificate. */
-    public static SslContext createServerContext(TlsFiles files) {
-        return buildContext(files, () -> createServerBuilder(files));
+    public static Supplier<SslContext> createServerContext(TlsFiles files) {
+        return buildReloading(files, () -> createServerBuilder(files));
     }
 
-    public static SslContext createMutualServerContext(TlsFiles files) {
-        return buildContext(
+    public static Supplier<SslContext> createMutualServerContext(TlsFiles files) {
+        return buildReloading(
                 files,
                 () -> createServerBuilder(files)
                         .trustManager(files.caFile().toFile())
@@ -44,8 +44,8 @@ public final class TlsContexts {
     }
 
     /** Verifies no host name: the caller must compare {@link #getPeerName} with the expected node name. */
-    public static SslContext createMutualClientContext(TlsFiles files) {
-        return buildContext(
+    public static Supplier<SslContext> createMutualClientContext(TlsFiles files) {
+        return buildReloading(
                 files,
                 () -> createClientBuilder(files)
                         .trustManager(files.caFile().toFile())
@@ -106,6 +106,10 @@ public final class TlsContexts {
                 .map(key -> builder.keyManager(key.privateKey(), key.certificates()))
                 .orElseGet(() -> builder.keyManager(
                         files.certificateFile().toFile(), files.keyFile().toFile()));
+    }
+
+    private static Supplier<SslContext> buildReloading(TlsFiles files, Supplier<SslContextBuilder> builder) {
+        return new ReloadingContext(files, () -> buildContext(files, builder));
     }
 
     private static SslContext buildContext(Object source, Supplier<SslContextBuilder> builder) {

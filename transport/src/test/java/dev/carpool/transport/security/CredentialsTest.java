@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.carpool.core.config.TlsFiles;
 import dev.carpool.core.config.User;
+import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Base64;
 import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -44,5 +47,19 @@ final class CredentialsTest {
             assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
                     .isEqualTo("rw-------");
         }
+    }
+
+    @Test
+    void contextChangesOnlyOnceTheKeyAndTheCertificateMatch(@TempDir Path directory) throws IOException {
+        CertificateAuthority authority = CertificateAuthority.loadOrCreate(directory);
+        TlsFiles files = authority.issue("hub-1", List.of(), directory.resolve("current"));
+        TlsFiles next = authority.issue("hub-1", List.of("hub.example.com"), directory.resolve("next"));
+        Supplier<SslContext> context = TlsContexts.createMutualServerContext(files);
+        SslContext initial = context.get();
+
+        Files.copy(next.keyFile(), files.keyFile(), StandardCopyOption.REPLACE_EXISTING);
+        assertThat(context.get()).isSameAs(initial);
+        Files.copy(next.certificateFile(), files.certificateFile(), StandardCopyOption.REPLACE_EXISTING);
+        assertThat(context.get()).isNotSameAs(initial);
     }
 }

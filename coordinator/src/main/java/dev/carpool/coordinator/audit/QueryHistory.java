@@ -1,0 +1,123 @@
+package dev.carpool.coordinator.audit;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.carpool.coordinator.CoordinatorPeers;
+import dev.carpool.coordinator.log.Outcome;
+import dev.carpool.coordinator.log.QueryRecord;
+import dev.carpool.coordinator.log.Submission;
+import dev.carpool.coordinator.schedule.QueryScheduler;
+import dev.carpool.core.Json;
+import dev.carpool.core.SqlText;
+import dev.carpool.core.config.NodeConfig;
+import dev.carpool.transport.rpc.MethodId;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Every acknowledged query. Each coordinator records an outcome when it applies it from the query log. */
+public final class QueryHistory implements AutoCloseable {
+    private static final int MAX_TEXT_LENGTH = 8192;
+
+    /** Covers clock skew, and the writes that a power loss can undo. */
+    private static final Duration REPLAY_OVERLAP = Duration.ofMinutes(10);
+
+    private final RecordLog records;
+
+    /** A restarted coordinator applies its log again. It has recorded the outcomes before this time already. */
+    private final long recordedUntilMs;
+
+    /**
+     * One query.
+     *
+     * @param timeMs the time of the outcome; for a running query, the current time
+     */
+    record Entry(
+            long timeMs,
+            String queryId,
+            String user,
+            String sql,
+            @Nullable String parameters,
+            String state,
+            long waitMs,
+            @Nullable Long rowCount,
+            @Nullable Long snapshotVersion,
+            @Nullable Long stalenessMs,
+            @Nullable String errorCode,
+            @Nullable String errorMessage) {}
+
+    public QueryHistory(NodeConfig config, CoordinatorPeers peers) {
+        records = new RecordLog("history", MethodId.SEARCH_HISTORY, false, config, peers);
+        recordedUntilMs = Math.min(records.getLastWriteMs(), System.currentTimeMillis()) - REPLAY_OVERLAP.toMillis();
+    }
+
+    /** Does not block. */
+    public void recordOutcome(QueryRecord.Active query, Outcome outcome) {
+        if (outcome.completedAtMs() >= recordedUntilMs) {
+            records.addRecord(createEntry(query, outcome, outcome.completedAtMs()));
+        }
+    }
+
+    /** Returns the matching queries. Those of {@code activeQueries} that still have no outcome count as running at nowMs. */
+    public RecordLog.Page findQueries(RecordFilter filter, List<QueryRecord.Active> activeQueries, long nowMs)
+            throws IOException, InterruptedException {
+        RecordLog.Page finished = records.findRecords(filter);
+        Set<Long> finishedIds = finished.records().stream()
+                .map(record -> record.path("query_id").asLong())
+                .collect(Collectors.toSet());
+        Stream<JsonNode> running = activeQueries.stream()
+                .filter(query -> !finishedIds.contains(query.queryId()))
+                .map(query -> Json.MAPPER.valueToTree(createEntry(query, null, nowMs)));
+        return new RecordLog.Page(
+                filter.selectNewest(Stream.concat(running, finished.records().stream())),
+                finished.unreachableCoordinators());
+    }
+
+    /** Cuts a text at the length that the logs keep. */
+    static String abbreviate(String text) {
+        return text.length() <= MAX_TEXT_LENGTH
+                ? text
+                : text.substring(0, text.offsetByCodePoints(MAX_TEXT_LENGTH + 1, -1)) + "...";
+    }
+
+    @Override
+    public void close() {
+        records.close();
+    }
+
+    private static Entry createEntry(QueryRecord.Active query, @Nullable Outcome outcome, long timeMs) {
+        Submission submission = query.submission();
+        QueryScheduler.QueryOutcome answer = outcome instanceof Outcome.Succeeded success ? success.answer() : null;
+        Outcome.Failed failure = outcome instanceof Outcome.Failed failed ? failed : null;
+        String prefix = switch (submission.explainMode()) {
+            case NONE -> "";
+            case PLAN -> "EXPLAIN ";
+            case ANALYZE -> "EXPLAIN ANALYZE ";
+        };
+        String state = switch (outcome) {
+            case null -> "running";
+            case Outcome.Succeeded _ -> "succeeded";
+            case Outcome.Failed _ -> "failed";
+            case Outcome.Cancelled _ -> "cancelled";
+        };
+        String parameters = submission.context().parameters().stream()
+                .map(parameter -> parameter.text() == null ? "NULL" : SqlText.quoteLiteral(parameter.text()))
+                .collect(Collectors.joining(", "));
+        return new Entry(
+                timeMs,
+                Long.toString(query.queryId()),
+                submission.userName(),
+                abbreviate(prefix + submission.sql()),
+                parameters.isEmpty() ? null : abbreviate(parameters),
+                state,
+                Math.max(0, timeMs - submission.submittedAtMs()),
+                answer == null ? null : answer.result().rowCount(),
+                answer == null ? null : answer.snapshotVersion(),
+                answer == null ? null : answer.stalenessMs(),
+                failure == null ? null : failure.code().getSqlState(),
+                failure == null ? null : failure.message());
+    }
+}

@@ -1,0 +1,106 @@
+package dev.carpool.gateway.http;
+
+import dev.carpool.coordinator.access.Requester;
+import dev.carpool.coordinator.access.ViewChange;
+import dev.carpool.coordinator.access.VisibleSchema;
+import dev.carpool.coordinator.audit.AuditLog;
+import dev.carpool.coordinator.query.QueryService;
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.catalog.ColumnSchema;
+import dev.carpool.gateway.session.SessionStatement;
+import dev.carpool.gateway.session.SessionStatement.ViewStatement;
+import dev.carpool.gateway.session.StatementAudit;
+import dev.carpool.gateway.session.StatementParser;
+import dev.carpool.gateway.session.ViewCommands;
+import dev.carpool.transport.http.Access;
+import dev.carpool.transport.http.HttpRequest;
+import dev.carpool.transport.http.HttpResponse;
+import dev.carpool.transport.http.Routes;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The {@code /v1/tables} and {@code /v1/views} resources. */
+public final class TableRoutes {
+    private final QueryService service;
+    private final AuditLog auditLog;
+
+    /** {@code kind} is "site table", "reference table" or "view". Only a view has an owner and a definition. */
+    record Table(
+            String name,
+            String kind,
+            List<Column> columns,
+            List<String> primaryKey,
+            @Nullable String owner,
+            @Nullable String definition) {}
+
+    record Column(String name, String type) {}
+
+    record ViewRequest(@Nullable String sql) {}
+
+    public TableRoutes(QueryService service, AuditLog auditLog) {
+        this.service = service;
+        this.auditLog = auditLog;
+    }
+
+    public void addTo(Routes routes) {
+        routes.add("GET", "/v1/tables", Access.QUERY, this::listTables)
+                .add("POST", "/v1/views", Access.QUERY, this::changeViews);
+    }
+
+    private HttpResponse listTables(HttpRequest request) {
+        VisibleSchema schema = service.getNamespaces().getVisibleSchema(Requester.of(request.getUser()));
+        Stream<Table> tables = schema.tables().stream()
+                .map(table -> new Table(
+                        table.name(),
+                        table.isReference() ? "reference table" : "site table",
+                        describeColumns(table.columns()),
+                        table.primaryKey(),
+                        null,
+                        null));
+        Stream<Table> views = schema.views().stream()
+                .map(view -> new Table(
+                        view.name(),
+                        "view",
+                        describeColumns(VisibleSchema.toColumns(view.columns())),
+                        List.of(),
+                        view.ownerName(),
+                        view.sql()));
+        return HttpResponse.json(
+                200,
+                Stream.concat(tables, views)
+                        .sorted(Comparator.comparing(Table::name))
+                        .toList());
+    }
+
+    private HttpResponse changeViews(HttpRequest request) {
+        List<SessionStatement> statements = StatementParser.parseAll(
+                Objects.toString(request.readJson(ViewRequest.class).sql(), ""));
+        if (statements.size() != 1 || !(statements.getFirst() instanceof ViewStatement statement)) {
+            throw new CarpoolException(
+                    ErrorCode.FEATURE_NOT_SUPPORTED, "sql must be one CREATE VIEW or DROP VIEW statement");
+        }
+        StatementAudit audit = new StatementAudit(auditLog, HistoryRoutes.getActor(request));
+        try {
+            ViewChange change = ViewCommands.createChange(service, Requester.of(request.getUser()), statement);
+            Requester requester = new Requester(request.getUser(), List.of(change), Map.of());
+            service.getNamespaces().checkViewChanges(requester);
+            service.getNamespaces().commitViewChanges(requester);
+            audit.recordViewChange(change);
+            return HttpResponse.json(200, Map.of("command", ViewCommands.getTag(statement)));
+        } catch (CarpoolException e) {
+            audit.recordError(e);
+            throw e;
+        }
+    }
+
+    private static List<Column> describeColumns(List<ColumnSchema> columns) {
+        return columns.stream()
+                .map(column -> new Column(column.name(), column.type().getPostgresName()))
+                .toList();
+    }
+}
