@@ -23,7 +23,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -82,7 +81,7 @@ public final class CoordinatorNode implements Node {
     public static CoordinatorNode start(
             NodeConfig config,
             ClientProtocols clientProtocols,
-            LongFunction<QueryScheduler> schedulerFactory,
+            QueryScheduler.Factory schedulerFactory,
             ResultReader resultReader,
             HubProbe hubProbe) {
         return create(
@@ -90,7 +89,7 @@ public final class CoordinatorNode implements Node {
                 clientProtocols,
                 node -> node.startServices(
                         config,
-                        (term, _) -> schedulerFactory.apply(term),
+                        schedulerFactory,
                         resultReader,
                         node.addComponent(new HubConnections(config, node.topology)),
                         hubProbe));

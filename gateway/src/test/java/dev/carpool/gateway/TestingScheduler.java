@@ -10,6 +10,7 @@ import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.core.config.Membership;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.sql.function.PostgresFunctions;
 import dev.carpool.storage.Database;
@@ -18,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -62,14 +62,23 @@ final class TestingScheduler implements ResultReader, AutoCloseable {
                 + " (i * 1.25)::DECIMAL(8, 2) AS price FROM generate_series(1, " + ITEM_COUNT + ") t(i)");
     }
 
-    QueryScheduler startScheduler(long term) {
+    QueryScheduler startScheduler(long term, Membership initial) {
         return new QueryScheduler() {
+            private volatile long membershipVersion = initial.version();
+
             @Override
-            public CompletableFuture<QueryOutcome> execute(ScheduledQuery query) {
+            public void updateMembership(Membership membership) {
+                membershipVersion = membership.version();
+            }
+
+            @Override
+            public CompletableFuture<Completion> execute(ScheduledQuery query) {
                 if (!isHolding) {
-                    return CompletableFuture.supplyAsync(() -> executeQuery(query), executor);
+                    return CompletableFuture.supplyAsync(
+                            () -> new Completion(executeQuery(query), System.currentTimeMillis(), membershipVersion),
+                            executor);
                 }
-                CompletableFuture<QueryOutcome> execution = new CompletableFuture<>();
+                CompletableFuture<Completion> execution = new CompletableFuture<>();
                 heldExecutions.add(execution);
                 return execution;
             }
@@ -78,8 +87,8 @@ final class TestingScheduler implements ResultReader, AutoCloseable {
             public void setRunningLimit(int queryCount) {}
 
             @Override
-            public Set<String> getSaturatedUsers() {
-                return Set.of();
+            public CompletableFuture<Boolean> reserveRawRowQuery(String userName) {
+                return CompletableFuture.completedFuture(true);
             }
 
             @Override
@@ -153,6 +162,7 @@ final class TestingScheduler implements ResultReader, AutoCloseable {
                 snapshotVersion,
                 stalenessMs,
                 IntRanges.of(7),
-                new ResultHandle(resultId, List.of(), rows.size(), pageCount, 0));
+                new ResultHandle(resultId, List.of(), rows.size(), pageCount, 0),
+                0);
     }
 }

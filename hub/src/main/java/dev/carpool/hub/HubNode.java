@@ -103,10 +103,11 @@ public final class HubNode implements Node {
         SiteLinks links = addComponent(new SiteLinks(config, topology, database, handlers, peers::getClient));
         ObservedSiteGateway gateway = new ObservedSiteGateway(links.getGateway());
         ReferenceStore references = gateway.observeReferences(links.getReferenceStore());
+        MemoryPool memory = MemoryPool.create(settings);
         WorkerPool workers = addComponent(new WorkerPool(Math.toIntExact(settings.getLong(
                 "retention.worker_count", Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 16)))));
-        FragmentEvaluator evaluator = addComponent(
-                new FragmentEvaluator(config::catalog, database, workers, MemoryPool.create(settings), settings));
+        FragmentEvaluator evaluator =
+                addComponent(new FragmentEvaluator(config::catalog, database, workers, memory, settings));
         HubStore store = addComponent(HubStore.start(
                 config,
                 topology,
@@ -116,7 +117,7 @@ public final class HubNode implements Node {
         HubExecutor executor = addComponent(new HubExecutor(
                 config,
                 topology,
-                new HubExecutor.Databases(database, parallelDatabase),
+                new HubExecutor.Resources(database, parallelDatabase, workers, memory, System::nanoTime),
                 new HubExecutor.Sources(gateway, references, store),
                 peers));
         executor.registerMethods(handlers);

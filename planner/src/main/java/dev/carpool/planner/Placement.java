@@ -3,6 +3,7 @@ package dev.carpool.planner;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.config.SiteLink;
+import dev.carpool.core.config.Topology;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -12,12 +13,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 
 /** Chooses the hub that reads each site, and the hub that merges each query. */
-final class Placement {
+public final class Placement {
     /** The fixed work of one residual query, and the rate at which a hub merges encoded cells. */
     private static final double RESIDUAL_SECONDS = 0.003;
 
@@ -26,33 +26,41 @@ final class Placement {
     /** Up to this multiple of the least loaded hub's work, a hub's work does not count against it. */
     private static final double TOLERATED_LOAD_RATIO = 1.5;
 
-    private final Map<String, IntRanges> siteAssignment = new TreeMap<>();
+    private final Map<String, IntRanges> siteAssignment;
     private final Map<String, Double> loadSeconds = new HashMap<>();
     private final Map<IntRanges, Map<String, Double>> siteShares = new HashMap<>();
     private final double backboneBytesPerSecond;
 
-    /** A site stays with the first hub in its order of preference that it is connected to, so assignments are stable. */
     Placement(ClusterView view) {
         backboneBytesPerSecond = view.topology().backboneMbit() * 1e6 / 8;
-        Map<String, List<Integer>> sitesByHub = new TreeMap<>();
-        view.connectedSites().keySet().forEach(hub -> sitesByHub.put(hub, new ArrayList<>()));
-        for (SiteLink site : view.topology().sites()) {
+        siteAssignment = assignSites(view.topology(), view.connectedSites());
+    }
+
+    /**
+     * Returns the sites that each hub reads. A site stays with the first hub in its order of preference that it is connected to, so assignments are stable.
+     *
+     * @param connectedSites for each usable hub, of which there is at least one
+     */
+    public static Map<String, IntRanges> assignSites(Topology topology, Map<String, IntRanges> connectedSites) {
+        TreeMap<String, IntStream.Builder> sitesByHub = new TreeMap<>();
+        connectedSites.keySet().forEach(hub -> sitesByHub.put(hub, IntStream.builder()));
+        for (SiteLink site : topology.sites()) {
             if (site.siteId() != SiteLink.REFERENCE_SITE_ID) {
-                String hub = Stream.of(
-                                site.hubs().stream()
-                                        .filter(name -> view.connectedSites()
-                                                .getOrDefault(name, IntRanges.EMPTY)
-                                                .contains(site.siteId())),
-                                site.hubs().stream().filter(sitesByHub::containsKey),
-                                sitesByHub.keySet().stream())
-                        .flatMap(Function.identity())
+                String hub = site.hubs().stream()
+                        .filter(name -> connectedSites
+                                .getOrDefault(name, IntRanges.EMPTY)
+                                .contains(site.siteId()))
                         .findFirst()
-                        .orElseThrow();
+                        .or(() -> site.hubs().stream()
+                                .filter(sitesByHub::containsKey)
+                                .findFirst())
+                        .orElseGet(sitesByHub::firstKey);
                 Objects.requireNonNull(sitesByHub.get(hub)).add(site.siteId());
             }
         }
-        sitesByHub.forEach((hub, sites) ->
-                siteAssignment.put(hub, IntRanges.from(sites.stream().mapToInt(Integer::intValue))));
+        Map<String, IntRanges> assignment = new TreeMap<>();
+        sitesByHub.forEach((hub, sites) -> assignment.put(hub, IntRanges.from(sites.build())));
+        return assignment;
     }
 
     Map<String, IntRanges> getSiteAssignment() {

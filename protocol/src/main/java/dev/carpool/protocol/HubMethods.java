@@ -19,8 +19,17 @@ public final class HubMethods {
             new RpcMethod<>(MethodId.RUN_QUERY, RunQuery.class, RunQuery.Reply.class, Priority.DELTA);
     public static final RpcMethod<ReleaseWindow, ReleaseWindow.Reply> RELEASE_WINDOW =
             new RpcMethod<>(MethodId.RELEASE_WINDOW, ReleaseWindow.class, ReleaseWindow.Reply.class, Priority.DELTA);
-    public static final RpcMethod<FetchFragment, FetchFragment.Reply> FETCH_FRAGMENT =
-            new RpcMethod<>(MethodId.FETCH_FRAGMENT, FetchFragment.class, FetchFragment.Reply.class, Priority.BULK);
+    public static final RpcMethod<ReassignSites, Empty> REASSIGN_SITES =
+            new RpcMethod<>(MethodId.REASSIGN_SITES, ReassignSites.class, Empty.class, Priority.DELTA);
+    public static final RpcMethod<ListRuns, ListRuns.Reply> LIST_RUNS =
+            new RpcMethod<>(MethodId.LIST_RUNS, ListRuns.class, ListRuns.Reply.class, Priority.DELTA);
+    public static final RpcMethod<AwaitRun, RunQuery.Reply> AWAIT_RUN =
+            new RpcMethod<>(MethodId.AWAIT_RUN, AwaitRun.class, RunQuery.Reply.class, Priority.DELTA);
+    public static final RpcMethod<FetchParts, FetchParts.Reply> FETCH_PARTS =
+            new RpcMethod<>(MethodId.FETCH_PARTS, FetchParts.class, FetchParts.Reply.class, Priority.DELTA);
+    public static final RpcMethod<ReadPart, PartReply> READ_PART =
+            new RpcMethod<>(MethodId.READ_PART, ReadPart.class, PartReply.class, Priority.BULK);
+
     public static final RpcMethod<ResultPage, Empty> STORE_PAGE =
             new RpcMethod<>(MethodId.STORE_PAGE, ResultPage.class, Empty.class, Priority.BULK);
     public static final RpcMethod<ResultPage.Key, ResultPage> READ_PAGE =

@@ -1,17 +1,44 @@
 package dev.carpool.protocol;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.dataformat.cbor.CBORFactory;
+import com.github.luben.zstd.Zstd;
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.Json;
 import dev.carpool.core.query.WindowPlan;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Map;
 
 /**
- * One hub's part of a window's plan. The hub starts to acquire the covers at once.
+ * A window's plan. Every hub gets all of it, so the leader encodes it once, and any hub can take over another's sites.
  *
- * @param covers by their index in the plan, restricted to the sites that this hub reads
- * @param fragments by their index in the plan, restricted likewise
+ * @param isBurst whether the work of other windows overtakes this one's
+ * @param siteAssignment the sites that each hub reads
+ * @param plan an encoded {@link Plan}
  */
+@SuppressWarnings("ArrayRecordComponent") // Requests are never compared.
 public record OpenWindow(
-        long term,
-        long windowId,
-        long version,
-        Map<Integer, WindowPlan.Cover> covers,
-        Map<Integer, WindowPlan.FragmentPlan> fragments) {}
+        long term, long windowId, long version, boolean isBurst, Map<String, IntRanges> siteAssignment, byte[] plan) {
+    private static final ObjectMapper MAPPER = Json.configure(new ObjectMapper(new CBORFactory()));
+
+    /** The covers and the fragments of a {@link WindowPlan}. */
+    public record Plan(List<WindowPlan.Cover> covers, List<WindowPlan.FragmentPlan> fragments) {
+        public byte[] encode() {
+            try {
+                return Zstd.compress(MAPPER.writeValueAsBytes(this), 1);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+
+    public Plan decodePlan() {
+        try {
+            return MAPPER.readValue(Zstd.decompress(plan, Math.toIntExact(Zstd.getFrameContentSize(plan))), Plan.class);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -12,16 +12,16 @@ import org.jspecify.annotations.Nullable;
  * that holds some of these inputs.
  *
  * @param inputs one for each input of the step
- * @param hubs the hub of each partition, which includes the receiver
+ * @param parts for each input, the cells of this partition
  */
 public record RunPartition(
         long term,
         long windowId,
-        String resultId,
+
         PartitionedResidual.Step step,
         List<RunQuery.Input> inputs,
         List<String> referenceTables,
-        List<String> hubs) {
+        List<List<Part>> parts) {
     public static final RpcMethod<RunPartition, Reply> METHOD =
             new RpcMethod<>(MethodId.RUN_PARTITION, RunPartition.class, Reply.class, Priority.BULK);
 

@@ -1,6 +1,7 @@
 package dev.carpool.protocol;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.carpool.core.IntRanges;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.query.PartitionedResidual;
 import java.util.List;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param replicaHubs the other live hubs, in order of preference. One of them stores the second copy of the result.
  * @param ageLimit null to answer at any snapshot age
  * @param partitioning null to run the whole residual at the merge hub
+ * @param handover null if the result is no query's answer
  */
 public record RunQuery(
         long term,
@@ -24,25 +26,31 @@ public record RunQuery(
         List<String> referenceTables,
         List<String> replicaHubs,
         @Nullable AgeLimit ageLimit,
-        @Nullable Partitioning partitioning) {
+        @Nullable Partitioning partitioning,
+        @Nullable Handover handover) {
+    /**
+     * What another leader needs to complete queries with this run's result.
+     *
+     * @param membershipVersion identifies the query log, the catalog and the sites for which the result holds
+     * @param ageNanos the snapshot's age when the request was sent, from the filters and the key queries
+     */
+    public record Handover(long membershipVersion, List<Long> queryIds, long ageNanos, IntRanges laggingSites) {}
+
     /** The form of the residual to run instead, if the inputs of its steps have at least {@code minCellCount} cells. */
     public record Partitioning(PartitionedResidual residual, long minCellCount) {}
 
     /** Returns a request that runs other SQL on other inputs, on one hub and at any snapshot age. */
     public RunQuery withResidual(List<Input> newInputs, String sql) {
         return new RunQuery(
-                term, windowId, resultId, newInputs, sql, columnCount, referenceTables, replicaHubs, null, null);
+                term, windowId, resultId, newInputs, sql, columnCount, referenceTables, replicaHubs, null, null, null);
     }
 
     /**
      * A fragment of the query.
      *
-     * @param parts its cells, which may have equal keys in different parts; empty if it selects no site or no date
+     * @param fragmentIndexes the plan's fragments with its cells; empty if it selects no site or no date
      */
-    public record Input(List<Expression.Column> columns, List<Part> parts) {}
-
-    /** The cells of one of the plan's fragments at the sites that one hub reads. */
-    public record Part(int fragmentIndex, String hub) {}
+    public record Input(List<Expression.Column> columns, List<Integer> fragmentIndexes) {}
 
     /**
      * The snapshot age above which the hub replies {@link Outdated} once the inputs have arrived.
@@ -84,6 +92,17 @@ public record RunQuery(
      *
      * @param backboneBytes the encoded cells that the merge hub pulled from other hubs
      * @param siteLinkBytes the bytes that had crossed site links for the fragment's cover when the fragment was read
+     * @param chargedBytes one query's share of siteLinkBytes
      */
-    public record InputProfile(long cellCount, long backboneBytes, long siteLinkBytes) {}
+    public record InputProfile(long cellCount, long backboneBytes, long siteLinkBytes, long chargedBytes) {
+        public static final InputProfile ZERO = new InputProfile(0, 0, 0, 0);
+
+        public InputProfile add(InputProfile other) {
+            return new InputProfile(
+                    cellCount + other.cellCount,
+                    backboneBytes + other.backboneBytes,
+                    siteLinkBytes + other.siteLinkBytes,
+                    chargedBytes + other.chargedBytes);
+        }
+    }
 }

@@ -9,26 +9,30 @@ import dev.carpool.coordinator.schedule.QueryScheduler;
 import dev.carpool.coordinator.schedule.QueryScheduler.ScheduledQuery;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.config.Membership;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.core.query.ResultColumn;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One term of leadership under one membership: hands every active query to the scheduler, and commits its outcome. */
+/** One term of leadership: hands every active query to the scheduler, and commits its outcome. */
 final class LeaderTerm implements AutoCloseable {
     /** The scheduler reports a timeout with its cause. After this much longer, the query fails without one. */
     private static final Duration TIMEOUT_GRACE_PERIOD = Duration.ofSeconds(2);
 
     private static final Logger LOG = LoggerFactory.getLogger(LeaderTerm.class);
 
+    private static final Executor RETRY_EXECUTOR = CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS);
+
     private final long term;
-    private final long membershipVersion;
+    private volatile long membershipVersion;
     private final QueryScheduler scheduler;
     private final QueryLog log;
     private final CompilerPool compiler;
@@ -54,8 +58,11 @@ final class LeaderTerm implements AutoCloseable {
         }
     }
 
-    long getMembershipVersion() {
-        return membershipVersion;
+    void updateMembership(Membership membership) {
+        if (membership.version() != membershipVersion) {
+            scheduler.updateMembership(membership);
+            membershipVersion = membership.version();
+        }
     }
 
     long getTerm() {
@@ -99,24 +106,26 @@ final class LeaderTerm implements AutoCloseable {
                     if (failure.getCode() == ErrorCode.INTERNAL_ERROR && isRunning(watch)) {
                         LOG.warn("Query {} failed", query.queryId(), failure);
                     }
-                    return new Outcome.Failed(clock.millis(), failure.getCode(), failure.getMessage());
+                    return createFinish(
+                            query,
+                            membershipVersion,
+                            new Outcome.Failed(clock.millis(), failure.getCode(), failure.getMessage()));
                 })
-                .thenAccept(outcome -> {
-                    if (isRunning(watch)) {
-                        QueryMetrics.recordOutcome(
-                                outcome, Duration.ofNanos(System.nanoTime() - watch.appliedAtNanos()));
-                    }
-                    commitOutcome(new Command.Finish(query.queryId(), term, membershipVersion, outcome), watch);
-                });
+                .thenAccept(finish -> commitOutcome(query, finish, watch));
     }
 
-    private CompletableFuture<Outcome> executeQuery(
+    private Command.Finish createFinish(QueryRecord.Active query, long validMembershipVersion, Outcome outcome) {
+        return new Command.Finish(query.queryId(), term, validMembershipVersion, outcome);
+    }
+
+    private CompletableFuture<Command.Finish> executeQuery(
             QueryRecord.Active query, CompiledQuery compiled, QueryLog.Watch watch) {
         if (!isRunning(watch)) {
-            return CompletableFuture.completedFuture(new Outcome.Cancelled(clock.millis()));
+            return CompletableFuture.completedFuture(
+                    createFinish(query, membershipVersion, new Outcome.Cancelled(clock.millis())));
         }
         Submission submission = query.submission();
-        CompletableFuture<QueryScheduler.QueryOutcome> execution = scheduler.execute(new ScheduledQuery(
+        CompletableFuture<QueryScheduler.Completion> execution = scheduler.execute(new ScheduledQuery(
                 query.queryId(),
                 submission.userName(),
                 compiled,
@@ -126,21 +135,27 @@ final class LeaderTerm implements AutoCloseable {
                 getRemainingTime(query, watch)));
         var _ = watch.completion().thenRun(() -> execution.cancel(false));
         List<ResultColumn> columns = ExplainPrefix.getResultColumns(submission.explainMode(), compiled.columns());
-        return execution.thenApply(answer -> new Outcome.Succeeded(clock.millis(), columns, answer));
+        return execution.thenApply(completion -> createFinish(
+                query,
+                completion.membershipVersion(),
+                new Outcome.Succeeded(completion.completedAtMs(), columns, completion.answer())));
     }
 
-    private void commitOutcome(Command.Finish command, QueryLog.Watch watch) {
+    /** The log ignores an outcome from before a membership change. The query then runs again, and reuses its result if that is still right. */
+    private void commitOutcome(QueryRecord.Active query, Command.Finish command, QueryLog.Watch watch) {
         if (!isRunning(watch)) {
             return;
         }
-        var _ = log.append(command)
-                .exceptionallyAsync(
-                        error -> {
-                            commitOutcome(command, watch);
-                            return null;
-                        },
-                        task -> CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS)
-                                .execute(task));
+        Duration duration = Duration.ofNanos(System.nanoTime() - watch.appliedAtNanos());
+        var _ = log.append(command).whenComplete((_, error) -> {
+            if (error != null) {
+                RETRY_EXECUTOR.execute(() -> commitOutcome(query, command, watch));
+            } else if (log.getTable().findQuery(query.queryId()).orElse(null) instanceof QueryRecord.Active) {
+                RETRY_EXECUTOR.execute(() -> startQuery(query, watch));
+            } else {
+                QueryMetrics.recordOutcome(command.outcome(), duration);
+            }
+        });
     }
 
     private boolean isRunning(QueryLog.Watch watch) {

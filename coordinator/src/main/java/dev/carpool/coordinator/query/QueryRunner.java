@@ -77,9 +77,7 @@ final class QueryRunner implements AutoCloseable {
             return;
         }
         LeaderTerm current = leaderTerm;
-        if (current == null
-                || current.getTerm() != term.getAsLong()
-                || current.getMembershipVersion() != membership.version()) {
+        if (current == null || current.getTerm() != term.getAsLong()) {
             endTerm();
             LOG.info(
                     "Leading in term {} with {} active queries",
@@ -94,6 +92,7 @@ final class QueryRunner implements AutoCloseable {
                     clock);
             leaderTerm = current;
         }
+        current.updateMembership(membership);
         current.startNewQueries();
         if (expiredCount.isPresent()) {
             // If this append fails, the next one covers it.

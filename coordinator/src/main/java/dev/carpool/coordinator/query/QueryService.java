@@ -1,6 +1,5 @@
 package dev.carpool.coordinator.query;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.carpool.coordinator.CoordinatorPeers;
 import dev.carpool.coordinator.access.Namespaces;
 import dev.carpool.coordinator.access.Requester;
@@ -38,7 +37,6 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,7 +64,7 @@ public final class QueryService implements AutoCloseable {
     private final Duration maxClockSkew;
     private final long maxRetainedCount;
     private int blockedCount;
-    private volatile Set<String> saturatedUsers = Set.of();
+    private final RawRowAdmission rawRowAdmission;
 
     /** Starts running the log's queries whenever this node leads, on a scheduler from schedulerFactory for each term. */
     public QueryService(
@@ -88,6 +86,7 @@ public final class QueryService implements AutoCloseable {
         compiler = new CompilerPool(config.catalog());
         Duration retention = Duration.ofMillis(settings.getLong("query.retention_ms", 3_600_000));
         runner = new QueryRunner(log, compiler, schedulerFactory, clock, retention);
+        rawRowAdmission = new RawRowAdmission(config.name(), log, runner, peers);
         reports = new SchedulerReports(config.name(), log, runner, peers, admission::getBacklog);
         Metrics.gauge(
                 "carpool.backlog.seconds",
@@ -302,10 +301,8 @@ public final class QueryService implements AutoCloseable {
                 clock.millis());
         reserveSlots(submission);
         try {
-            if (join(compiler.compile(submission)).returnsEveryRow() && saturatedUsers.contains(user.name())) {
-                Metrics.counter("carpool.queries.refused").increment();
-                throw new OverloadException(
-                        "User %s has too many unfinished queries that return many rows".formatted(user.name()), 10);
+            if (join(compiler.compile(submission)).returnsEveryRow()) {
+                rawRowAdmission.admitQuery(user.name());
             }
             join(log.append(new Command.Submit(submission)));
         } finally {
@@ -352,10 +349,7 @@ public final class QueryService implements AutoCloseable {
         try {
             blockedCount = reports.getReport(SchedulerReports.Topic.BLOCKED_QUERY_COUNT, 0)
                     .asInt();
-            saturatedUsers = reports.getReport(SchedulerReports.Topic.SATURATED_USERS, 0)
-                    .valueStream()
-                    .map(JsonNode::asText)
-                    .collect(Collectors.toSet());
+
         } catch (RuntimeException e) {
             LOG.trace("The leader did not report; keeping blocked_count={}", blockedCount, e);
         }

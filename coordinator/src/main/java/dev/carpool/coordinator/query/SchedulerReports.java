@@ -34,7 +34,8 @@ public final class SchedulerReports {
     /** The available reports. */
     public enum Topic {
         BLOCKED_QUERY_COUNT,
-        SATURATED_USERS,
+        /** By query id, the sites for which queries wait. */
+        AWAITED_SITES,
         STATUS,
         /** Takes a query id, or 0 for all windows. */
         WINDOWS,
@@ -85,7 +86,7 @@ public final class SchedulerReports {
                 .orElseThrow(() -> new CarpoolException(ErrorCode.CANNOT_CONNECT_NOW, nodeName + " is not leading"));
         Optional<?> value = switch (request.topic()) {
             case BLOCKED_QUERY_COUNT -> Optional.of(scheduler.getBlockedQueryCount());
-            case SATURATED_USERS -> Optional.of(scheduler.getSaturatedUsers());
+            case AWAITED_SITES -> Optional.of(scheduler.getAwaitedSites());
             case STATUS ->
                 Optional.of(Json.MAPPER
                         .<ObjectNode>valueToTree(scheduler.getStatus())

@@ -3,12 +3,16 @@ package dev.carpool.coordinator.schedule;
 import dev.carpool.coordinator.schedule.QueryScheduler.ExplainMode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.Slice;
+import dev.carpool.core.config.Membership;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.planner.QueryDemand;
 import dev.carpool.protocol.Confirmation;
+import dev.carpool.protocol.RunQuery;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One execution of a compiled query at one version. Identical queries are members of the same attempt. */
@@ -25,8 +29,15 @@ final class Attempt {
     /** One slice for each fragment, once the filters are resolved. */
     List<Slice> slices = List.of();
 
+    /** Set while the hubs execute the attempt. */
     @Nullable
-    DispatchedWindow window;
+    Execution execution;
+
+    /** The membership under which the attempt was last found valid. */
+    Membership membership;
+
+    /** The members that joined after the dispatch, and so caused no bytes. */
+    final Set<PendingQuery> lateMembers = new HashSet<>();
 
     @Nullable
     ResultHandle result;
@@ -36,9 +47,23 @@ final class Attempt {
     long unsharedBytes;
 
     /** Queries with equal keys have the same answer. {@code allowsRerun} lets an outdated attempt give up. */
-    record Key(CompiledQuery compiled, ExplainMode explainMode, long version, boolean allowsRerun) {}
+    record Key(
+            CompiledQuery compiled,
+            ExplainMode explainMode,
+            boolean isSizeChecked,
+            long version,
+            boolean allowsRerun) {}
 
-    Attempt(Key key, long queryId, long chosenAtNanos) {
+    /** Where an attempt runs. */
+    interface Execution {
+        /** Interrupts the attempt at its merge hub. Its share of the transfers remains until {@link #release}. */
+        void cancel(Attempt attempt);
+
+        void release(Attempt attempt);
+    }
+
+    Attempt(Key key, long queryId, long chosenAtNanos, Membership membership) {
+        this.membership = membership;
         this.key = key;
         this.queryId = queryId;
         completeAtNanos = chosenAtNanos;
@@ -51,6 +76,56 @@ final class Attempt {
             completeAtNanos = confirmedNanos;
         }
         unreachableSites = unreachableSites.union(confirmation.unreachableSites());
+    }
+
+    /** Returns whether the attempt's result is right under a later membership: its version has the same sites, and those that it reads remain. */
+    boolean isValidUnder(Membership later) {
+        IntRanges removedSites = membership
+                .findSites(key.version())
+                .orElse(IntRanges.EMPTY)
+                .intersect(later.getSitesAbsentSince(key.version()));
+        return key.compiled().fragments().isEmpty()
+                || (later.findSites(key.version()).equals(membership.findSites(key.version()))
+                        && !removedSites.intersects(slices.isEmpty() ? IntRanges.ALL : getSites()));
+    }
+
+    /** Returns the sites that the resolved slices read. */
+    IntRanges getSites() {
+        return slices.stream().filter(Attempt::readsData).map(Slice::sites).reduce(IntRanges.EMPTY, IntRanges::union);
+    }
+
+    /** Returns what a later leader needs to answer members with this attempt's result; null if it is no member's answer. */
+    RunQuery.@Nullable Handover createHandover(long nowNanos) {
+        List<PendingQuery> answered = members.stream()
+                .filter(query -> query.stages.getCurrent().purpose() instanceof Stage.Answer)
+                .toList();
+        return answered.isEmpty()
+                ? null
+                : new RunQuery.Handover(
+                        membership.version(),
+                        answered.stream().map(query -> query.request.queryId()).toList(),
+                        answered.stream()
+                                .mapToLong(query -> getAgeNanos(query, nowNanos))
+                                .max()
+                                .orElseThrow(),
+                        answered.stream().map(this::getLaggingSites).reduce(IntRanges.EMPTY, IntRanges::union));
+    }
+
+    /** Returns the age of a query's answer from this attempt, which also depends on its key queries. */
+    long getAgeNanos(PendingQuery query, long nowNanos) {
+        return streamWithKeyAttempts(query)
+                .mapToLong(attempt -> nowNanos - attempt.completeAtNanos)
+                .reduce(0, Math::max);
+    }
+
+    IntRanges getLaggingSites(PendingQuery query) {
+        return streamWithKeyAttempts(query)
+                .map(attempt -> attempt.unreachableSites)
+                .reduce(query.retries.getLaggingSites(), IntRanges::union);
+    }
+
+    private Stream<Attempt> streamWithKeyAttempts(PendingQuery query) {
+        return Stream.concat(query.stages.getKeyAttempts().stream(), Stream.of(this));
     }
 
     /** Returns what the planner must provide. A fragment without a site or a date reads nothing. */

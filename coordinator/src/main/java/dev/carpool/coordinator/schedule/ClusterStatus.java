@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,7 @@ record ClusterStatus(Topology topology, List<HubSnapshot> hubs) {
             String region,
             double bandwidthMbit,
             boolean connected,
+            @Nullable Long disconnectedMs,
             @Nullable String stallCause,
             List<String> absentTables,
             List<String> hubs,
@@ -46,9 +48,12 @@ record ClusterStatus(Topology topology, List<HubSnapshot> hubs) {
                 .toList();
     }
 
-    List<SiteStatus> describeSites(TrafficMonitor traffic, long nanos) {
+    List<SiteStatus> describeSites(TrafficMonitor traffic, SiteOutages outages, long nanos) {
         return topology.sites().stream()
-                .map(site -> describeSite(site, traffic.getSiteTraffic(site.siteId(), nanos)))
+                .map(site -> describeSite(
+                        site,
+                        traffic.getSiteTraffic(site.siteId(), nanos),
+                        outages.getLongestNanos(IntRanges.of(site.siteId()), nanos)))
                 .toList();
     }
 
@@ -88,7 +93,7 @@ record ClusterStatus(Topology topology, List<HubSnapshot> hubs) {
                 .orElse(SourceHealth.NORMAL);
     }
 
-    private SiteStatus describeSite(SiteLink site, TrafficMonitor.SiteTraffic traffic) {
+    private SiteStatus describeSite(SiteLink site, TrafficMonitor.SiteTraffic traffic, long outageNanos) {
         List<String> connectedHubs = hubs.stream()
                 .filter(hub -> hub.connectedSites.contains(site.siteId()))
                 .map(HubSnapshot::name)
@@ -104,6 +109,7 @@ record ClusterStatus(Topology topology, List<HubSnapshot> hubs) {
                 site.region(),
                 site.bandwidthMbit(),
                 !connectedHubs.isEmpty(),
+                connectedHubs.isEmpty() ? TimeUnit.NANOSECONDS.toMillis(outageNanos) : null,
                 health.stallCause(),
                 health.absentTables(),
                 connectedHubs,

@@ -10,13 +10,14 @@ import dev.carpool.core.query.WindowPlan;
 import dev.carpool.core.query.WindowPlan.QueryPlan;
 import dev.carpool.protocol.Failure;
 import dev.carpool.protocol.HubMethods;
+import dev.carpool.protocol.OpenWindow;
+import dev.carpool.protocol.ReassignSites;
 import dev.carpool.protocol.ReleaseWindow;
 import dev.carpool.protocol.ResultPage;
 import dev.carpool.protocol.RunQuery;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -27,6 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -35,10 +37,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * A window while the hubs execute it. Each attempt starts once its own hubs have opened the window and ends on its
  * own. A fragment or a cover is released when its last attempt is.
+ *
+ * <p>A failed hub does not end an attempt. Its sites go to other hubs, which compute the parts that it had not delivered,
+ * and the residuals that it was to merge start again elsewhere, on the same plan and version.
  */
-final class DispatchedWindow {
-    /** Releases within this interval travel in one message. */
-    private static final Duration RELEASE_DELAY = Duration.ofMillis(20);
+final class DispatchedWindow implements Attempt.Execution {
+    /** Releases within this interval travel in one message. The last one is sent at once. */
+    private static final Duration RELEASE_DELAY = Duration.ofMillis(250);
 
     private static final Duration CONTROL_TIMEOUT = Duration.ofSeconds(60);
     private static final int MAX_REPLICA_CANDIDATES = 3;
@@ -47,7 +52,20 @@ final class DispatchedWindow {
 
     private final Context context;
     private final Map<Attempt, Run> runs = new LinkedHashMap<>();
+    private final OpenWindow openRequest;
+
+    /** The sites that each hub reads now. */
+    private final Map<String, IntRanges> siteAssignment;
+
+    /** For each hub that has failed during this window, where its sites went. Such a hub gets no work of this window again. */
+    private final Map<String, Map<String, IntRanges>> replacements = new TreeMap<>();
+
+    private final Set<String> openingHubs = new HashSet<>();
     private final Set<String> openedHubs = new LinkedHashSet<>();
+
+    /** The opened hubs to which all replacements have been sent. */
+    private final Set<String> informedHubs = new HashSet<>();
+
     private final int[] fragmentUserCounts;
     private final int[] coverUserCounts;
     /** The covers with an attempt that did not complete. Their byte counts say nothing about their size. */
@@ -55,7 +73,7 @@ final class DispatchedWindow {
 
     private final List<Integer> releasedFragments = new ArrayList<>();
     private final List<Integer> releasedCovers = new ArrayList<>();
-    private boolean isReleaseScheduled;
+    private EventLoop.@Nullable Timer releaseTimer;
 
     /** What the windows of one scheduler share. */
     record Context(
@@ -70,7 +88,7 @@ final class DispatchedWindow {
 
     /** Receives the end of each attempt that was not cancelled, and then of the window. */
     interface Listener {
-        void onReply(Attempt attempt, RunQuery.Reply reply, String resultId, long sentAtNanos);
+        void onReply(PlacedWindow window, Attempt attempt, RunQuery.Reply reply, String resultId, long sentAtNanos);
 
         void onFailure(Attempt attempt, Failure failure);
 
@@ -80,11 +98,15 @@ final class DispatchedWindow {
     private static final class Run {
         final QueryPlan plan;
         final List<RunQuery.Input> inputs = new ArrayList<>();
+        final IntRanges sites;
         final Set<String> hubs = new LinkedHashSet<>();
+        String mergeHub;
         List<String> replicaHubs = List.of();
         HubCalls.@Nullable Call call;
 
-        Run(QueryPlan plan) {
+        Run(QueryPlan plan, IntRanges sites) {
+            this.sites = sites;
+            mergeHub = plan.mergeHub();
             this.plan = plan;
         }
     }
@@ -92,51 +114,67 @@ final class DispatchedWindow {
     DispatchedWindow(Context context, PlacedWindow placed) {
         this.context = context;
         this.placed = placed;
+        openRequest = placed.createOpenRequest(context.term);
+        siteAssignment = new TreeMap<>(placed.plan.siteAssignment());
         fragmentUserCounts = new int[placed.plan.fragments().size()];
         coverUserCounts = new int[placed.plan.covers().size()];
     }
 
     void start(List<Attempt> attempts) {
         attempts.forEach(this::addRun);
-        placed.createOpenRequests(context.term)
-                .forEach((hub, request) -> context.calls.send(
-                        hub,
-                        HubMethods.OPEN_WINDOW,
-                        request,
-                        CONTROL_TIMEOUT,
-                        _ -> {
-                            openedHubs.add(hub);
-                            startReadyRuns();
-                        },
-                        failure -> failRuns(run -> run.hubs.contains(hub), failure)));
-        for (Attempt attempt : attempts) {
-            if (attempt.isFinished) {
-                release(attempt);
-            } else {
-                findPlacementFailure(attempt).ifPresent(failure -> context.listener.onFailure(attempt, failure));
+        attempts.stream().filter(attempt -> attempt.isFinished).forEach(this::release);
+        checkAssignment();
+        for (String hub : List.copyOf(siteAssignment.keySet())) {
+            if (!context.monitor.isLive(hub)) {
+                handleHubFailure(hub, Failure.of(ErrorCode.CONNECTION_FAILURE, "Hub is unreachable: hub=" + hub));
             }
         }
+        openHubs();
     }
 
-    /** Fails the attempts that cannot finish without a hub. */
+    /** Moves a hub's sites and residuals to other hubs. If none is left, the attempts fail. */
     void handleHubFailure(String hub, Failure failure) {
+        openingHubs.remove(hub);
         openedHubs.remove(hub);
-        failRuns(
-                run -> run.hubs.contains(hub)
-                        || (run.replicaHubs.contains(hub)
-                                && run.replicaHubs.stream().noneMatch(context.monitor::isLive)),
-                failure);
+        informedHubs.clear();
+        Map<String, IntRanges> replacement = replacements.computeIfAbsent(hub, _ -> new TreeMap<>());
+        Map<String, IntRanges> candidates = context.monitor.assignSites(replacements.keySet());
+        if (candidates.isEmpty()) {
+            failRuns(_ -> true, failure);
+            return;
+        }
+        IntRanges movedSites = Objects.requireNonNullElse(siteAssignment.remove(hub), IntRanges.EMPTY);
+        candidates.forEach((candidate, sites) -> {
+            if (sites.intersects(movedSites)) {
+                replacement.put(candidate, sites.intersect(movedSites));
+                siteAssignment.merge(candidate, sites.intersect(movedSites), IntRanges::union);
+            }
+        });
+        checkAssignment();
+        List<String> mergeHubs = List.copyOf(candidates.keySet());
+        runs.forEach((attempt, run) -> {
+            if (run.mergeHub.equals(hub)
+                    || (run.replicaHubs.contains(hub)
+                            && run.replicaHubs.stream().noneMatch(context.monitor::isLive))) {
+                cancel(attempt);
+                run.call = null;
+                run.mergeHub = mergeHubs.get(context.random.nextInt(mergeHubs.size()));
+            }
+            updateHubs(run);
+        });
+        openHubs();
     }
 
-    /** Interrupts an attempt at its merge hub. Its share of the transfers remains until {@link #release}. */
-    void cancel(Attempt attempt) {
+    @Override
+    public void cancel(Attempt attempt) {
         Run run = runs.get(attempt);
         if (run != null && run.call != null) {
             run.call.cancel();
         }
     }
 
-    void release(Attempt attempt) {
+    @Override
+    public void release(Attempt attempt) {
         Run run = runs.remove(attempt);
         if (run == null) {
             return;
@@ -153,54 +191,106 @@ final class DispatchedWindow {
                 releasedCovers.add(coverIndex);
             }
         }
-        if (!isReleaseScheduled) {
-            isReleaseScheduled = true;
-            context.loop.schedule(RELEASE_DELAY, this::sendReleases);
+        if (runs.isEmpty()) {
+            sendReleases();
+        } else if (releaseTimer == null) {
+            releaseTimer = context.loop.schedule(RELEASE_DELAY, this::sendReleases);
         }
     }
 
     private void addRun(Attempt attempt) {
-        Run run = new Run(placed.getQueryPlan(attempt.queryId));
-        run.hubs.add(run.plan.mergeHub());
+        Run run = new Run(placed.getQueryPlan(attempt.queryId), attempt.getSites());
+        updateHubs(run);
         Iterator<List<Integer>> inputs = run.plan.inputs().iterator();
         for (Slice slice : attempt.slices) {
-            List<RunQuery.Part> parts = new ArrayList<>();
-            for (int fragmentIndex : Attempt.readsData(slice) ? inputs.next() : List.<Integer>of()) {
-                for (String hub : placed.assignSites(
-                                placed.plan.fragments().get(fragmentIndex).slice())
-                        .keySet()) {
-                    parts.add(new RunQuery.Part(fragmentIndex, hub));
-                    run.hubs.add(hub);
-                }
+            List<Integer> fragmentIndexes = Attempt.readsData(slice) ? inputs.next() : List.of();
+            for (int fragmentIndex : fragmentIndexes) {
                 fragmentUserCounts[fragmentIndex]++;
                 coverUserCounts[placed.getCoverIndex(fragmentIndex)]++;
             }
-            run.inputs.add(new RunQuery.Input(Cells.getColumns(slice.definition()), parts));
+            run.inputs.add(new RunQuery.Input(Cells.getColumns(slice.definition()), fragmentIndexes));
         }
         runs.put(attempt, run);
-        attempt.window = this;
+        attempt.execution = this;
         attempt.unsharedBytes = run.plan.unsharedBytes();
     }
 
-    /** Checks that each site is read exactly once, and that no hub failed while the window was being planned. */
-    private Optional<Failure> findPlacementFailure(Attempt attempt) {
-        for (Slice slice : attempt.toDemand().fragments()) {
-            Collection<IntRanges> parts = placed.assignSites(slice).values();
-            if (parts.stream().mapToLong(IntRanges::getSize).sum()
-                            != slice.sites().getSize()
-                    || !parts.stream().reduce(IntRanges.EMPTY, IntRanges::union).equals(slice.sites())) {
-                return Optional.of(Failure.of(
-                        ErrorCode.INTERNAL_ERROR,
-                        "Site assignment is not a partition: sites=%s, parts=%s".formatted(slice.sites(), parts)));
+    private void updateHubs(Run run) {
+        run.hubs.clear();
+        run.hubs.add(run.mergeHub);
+        siteAssignment.forEach((hub, sites) -> {
+            if (sites.intersects(run.sites)) {
+                run.hubs.add(hub);
+            }
+        });
+    }
+
+    /** Fails each attempt unless exactly one hub reads each of its sites. */
+    private void checkAssignment() {
+        IntRanges assigned = siteAssignment.values().stream().reduce(IntRanges.EMPTY, IntRanges::union);
+        boolean isDisjoint =
+                siteAssignment.values().stream().mapToLong(IntRanges::getSize).sum() == assigned.getSize();
+        failRuns(
+                run -> !isDisjoint || !assigned.containsAll(run.sites),
+                Failure.of(
+                        ErrorCode.INTERNAL_ERROR, "Site assignment is not a partition: window_id=" + placed.windowId));
+    }
+
+    /** Opens the window at the hubs that an attempt needs. */
+    private void openHubs() {
+        runs.forEach((attempt, run) -> {
+            for (String hub : run.hubs) {
+                if (!attempt.isFinished && !openedHubs.contains(hub) && openingHubs.add(hub)) {
+                    context.calls.send(
+                            hub,
+                            HubMethods.OPEN_WINDOW,
+                            openRequest,
+                            CONTROL_TIMEOUT,
+                            _ -> {
+                                if (openingHubs.remove(hub)) {
+                                    openedHubs.add(hub);
+                                    startReadyRuns();
+                                }
+                            },
+                            failure -> handleCallFailure(hub, failure, other -> other.hubs.contains(hub)));
+                }
+            }
+        });
+        startReadyRuns();
+    }
+
+    /** A hub that is unreachable or has lost the window has failed for this window, even if it answers its next heartbeat. */
+    private void handleCallFailure(String hub, Failure failure, Predicate<Run> isAffected) {
+        if (failure.code() != ErrorCode.CONNECTION_FAILURE && failure.code() != ErrorCode.CANNOT_CONNECT_NOW) {
+            openingHubs.remove(hub);
+            failRuns(isAffected, failure);
+            startReadyRuns();
+        } else if (!replacements.containsKey(hub)) {
+            handleHubFailure(hub, failure);
+        }
+    }
+
+    /** A hub learns of a replacement only once the window is open there, because it requests parts from it at once. */
+    private void sendReplacements() {
+        if (replacements.isEmpty() || !openingHubs.isEmpty()) {
+            return;
+        }
+        ReassignSites request = new ReassignSites(context.term, placed.windowId, new TreeMap<>(replacements));
+        for (String hub : openedHubs) {
+            if (informedHubs.add(hub)) {
+                context.calls.send(
+                        hub,
+                        HubMethods.REASSIGN_SITES,
+                        request,
+                        CONTROL_TIMEOUT,
+                        _ -> {},
+                        failure -> handleCallFailure(hub, failure, run -> run.hubs.contains(hub)));
             }
         }
-        return Objects.requireNonNull(runs.get(attempt)).hubs.stream()
-                .filter(hub -> !context.monitor.isLive(hub))
-                .findFirst()
-                .map(hub -> Failure.of(ErrorCode.CONNECTION_FAILURE, "Hub is unreachable: hub=" + hub));
     }
 
     private void startReadyRuns() {
+        sendReplacements();
         List<String> liveHubs = context.monitor.getLiveHubs();
         runs.forEach((attempt, run) -> {
             if (run.call == null && !attempt.isFinished && openedHubs.containsAll(run.hubs)) {
@@ -211,7 +301,7 @@ final class DispatchedWindow {
 
     private void startRun(Attempt attempt, Run run, List<String> liveHubs) {
         List<String> otherHubs = new ArrayList<>(liveHubs);
-        otherHubs.remove(run.plan.mergeHub());
+        otherHubs.remove(run.mergeHub);
         Collections.shuffle(otherHubs, context.random);
         run.replicaHubs = otherHubs.stream().limit(MAX_REPLICA_CANDIDATES).toList();
         long sentAtNanos = context.loop.getNanos();
@@ -232,14 +322,15 @@ final class DispatchedWindow {
                 List.copyOf(compiled.referenceColumns().keySet()),
                 run.replicaHubs,
                 attempt.key.allowsRerun() && attempt.unreachableSites.isEmpty() ? ageLimit : null,
-                findPartitioning(compiled, run));
+                findPartitioning(compiled, run),
+                attempt.createHandover(sentAtNanos));
         run.call = context.calls.send(
-                run.plan.mergeHub(),
+                run.mergeHub,
                 HubMethods.RUN_QUERY,
                 request,
                 HubCalls.LONG_TIMEOUT,
-                reply -> context.listener.onReply(attempt, reply, resultId, sentAtNanos),
-                failure -> context.listener.onFailure(attempt, failure));
+                reply -> context.listener.onReply(placed, attempt, reply, resultId, sentAtNanos),
+                failure -> handleCallFailure(run.mergeHub, failure, run::equals));
     }
 
     /** Counting the cells costs the merge hub a round trip, so a query with small estimates skips it. */
@@ -260,7 +351,8 @@ final class DispatchedWindow {
 
     /** A hub that misses a release closes the window at a later heartbeat, which no longer lists it. */
     private void sendReleases() {
-        isReleaseScheduled = false;
+        Optional.ofNullable(releaseTimer).ifPresent(EventLoop.Timer::cancel);
+        releaseTimer = null;
         ReleaseWindow request = new ReleaseWindow(
                 context.term,
                 placed.windowId,

@@ -8,8 +8,10 @@ import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expressions;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.core.query.PartitionedResidual;
+import dev.carpool.core.query.Reduction;
 import dev.carpool.core.query.ResultColumn;
 import dev.carpool.core.query.WindowPlan;
+import dev.carpool.planner.ReductionAdvisor;
 import dev.carpool.protocol.RunQuery;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -20,7 +22,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,15 +45,32 @@ final class ExplainText {
                 List.of(new ResultColumn("QUERY PLAN", SqlType.TEXT)));
     }
 
+    static String formatKeyQuery(ReductionAdvisor.Choice choice) {
+        Reduction reduction = choice.reduction();
+        String purpose = switch (reduction.basis()) {
+            case Reduction.TopN topN ->
+                "the candidates for the first %d groups, from the best %d of each site"
+                        .formatted(topN.rowCount(), topN.siteRowCount());
+            case Reduction.SemiJoin semiJoin ->
+                semiJoin.findsDates()
+                        ? "the dates of the rows that the join matches"
+                        : "the keys of the join's other input";
+        };
+        return "Key query: restricts %s in fragments %s to %s (estimated_bytes=%d, unreduced_bytes=%d)"
+                .formatted(
+                        SliceText.formatExpression(reduction.key()),
+                        reduction.fragmentIndexes(),
+                        purpose,
+                        choice.estimatedBytes(),
+                        choice.unreducedBytes());
+    }
+
     private static List<String> formatLines(
             PlacedWindow window, Attempt attempt, RunQuery.@Nullable Completed completed) {
         WindowPlan.QueryPlan query = window.getQueryPlan(attempt.queryId);
         PlacedWindow.Summary summary = window.summarize();
         List<String> lines = new ArrayList<>();
-        attempt.members.stream()
-                .limit(1)
-                .flatMap(member -> Stream.ofNullable(member.rounds))
-                .forEach(rounds -> lines.addAll(rounds.notes()));
+        attempt.members.stream().limit(1).forEach(member -> lines.addAll(member.stages.getNotes()));
         lines.add("Residual on " + query.mergeHub()
                 + (completed == null
                         ? ""

@@ -65,8 +65,9 @@ final class HubCalls {
         }
     }
 
-    void cancelAll() {
-        List.copyOf(outstanding).forEach(Call::cancel);
+    /** Drops the outstanding calls without cancelling them, so that the next leader can take over the running queries. */
+    void abandonAll() {
+        outstanding.clear();
     }
 
     /** An outstanding call. */
@@ -83,8 +84,9 @@ final class HubCalls {
 
         /** Cancels the call at the hub. Neither callback runs afterwards. */
         void cancel() {
-            outstanding.remove(this);
-            future.cancel(false);
+            if (outstanding.remove(this)) {
+                future.cancel(false);
+            }
         }
     }
 }

@@ -5,9 +5,11 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.SourceHealth;
 import dev.carpool.core.aggregate.HeldColumns;
 import dev.carpool.core.aggregate.Slice;
+import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.Topology;
 import dev.carpool.core.statistics.TableStatistics;
 import dev.carpool.planner.ClusterView;
+import dev.carpool.planner.Placement;
 import dev.carpool.protocol.Failure;
 import dev.carpool.protocol.GetInventory;
 import dev.carpool.protocol.Heartbeat;
@@ -20,8 +22,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,15 +36,19 @@ final class HubMonitor {
     private static final Duration INVENTORY_INTERVAL = Duration.ofMillis(500);
     private static final Duration INVENTORY_TIMEOUT = Duration.ofSeconds(30);
     private static final int RESULT_COPY_COUNT = 2;
-    private static final int BURST_ATTEMPT_COUNT = 50;
+
     private static final Duration MAX_RETURN_DELAY = Duration.ofSeconds(60);
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(30);
     /** How long a new leader waits for the slowest hub's inventory before it plans with the others. */
     private static final Duration STARTUP_WAIT = Duration.ofMillis(750);
 
+    /** Without a site's statistics a plan can transfer far too much, so windows wait this long for them, once. */
+    private static final Duration STATISTICS_WAIT = Duration.ofSeconds(2);
+
     private final EventLoop loop;
     private final HubCalls calls;
-    private final Topology topology;
+    private Topology topology;
+    private final SiteOutages outages = new SiteOutages();
     private final Duration hubTimeout;
     private final Duration slowRoundTrip;
     private final SlowHubDetector slowHubs;
@@ -51,13 +58,18 @@ final class HubMonitor {
     private Map<Integer, Map<String, TableStatistics>> statistics = Map.of();
     private final RetainedSlices retained = new RetainedSlices(this::isLive);
     private boolean hasStartupWaitEnded;
+
+    /** The sites that have statistics, or that have been waited for. */
+    private IntRanges describedSites = IntRanges.EMPTY;
+
+    private boolean isStatisticsTimerSet;
     private volatile ClusterStatus status;
 
     /** The scheduler's side of the polling. */
     interface Listener {
-        Heartbeat createHeartbeat();
+        Heartbeat createHeartbeat(String hub);
 
-        int getRunningAttemptCount();
+        boolean isBurstRunning();
 
         void onHeartbeatReply(Heartbeat.Reply reply);
 
@@ -84,6 +96,58 @@ final class HubMonitor {
         });
     }
 
+    /** Starts to poll the added hubs, and treats the removed ones as failed. */
+    void setTopology(Topology newTopology) {
+        topology = newTopology;
+        Set<String> names = Topology.getNames(topology.hubs());
+        for (HubState hub : List.copyOf(hubs.values())) {
+            if (!names.contains(hub.name)) {
+                hubs.remove(hub.name);
+                hub.isRemoved = true;
+                slowHubs.removeHub(hub.name);
+                retained.applyReport(hub.name, new GetInventory.Retained(true, List.of()));
+                markFailed(hub, "removed from the cluster");
+            }
+        }
+        for (NodeAddress address : topology.hubs()) {
+            HubState hub = new HubState(address.name());
+            if (hubs.putIfAbsent(hub.name, hub) == null) {
+                sendHeartbeat(hub);
+                requestInventory(hub);
+            }
+        }
+        status = createStatus();
+    }
+
+    /** Returns whether a window should wait for the statistics of a connected site, and starts that wait. */
+    boolean awaitStatistics() {
+        IntRanges missingSites = getConnectedSites().subtract(describedSites);
+        if (!missingSites.isEmpty() && !isStatisticsTimerSet) {
+            isStatisticsTimerSet = true;
+            loop.schedule(STATISTICS_WAIT, () -> {
+                isStatisticsTimerSet = false;
+                describedSites = describedSites.union(getConnectedSites());
+            });
+        }
+        return !missingSites.isEmpty() && missingSites.intersects(topology.getSiteIds());
+    }
+
+    /** Returns the sites that each live hub would read without some hubs; empty if no hub is left. */
+    Map<String, IntRanges> assignSites(Set<String> excludedHubs) {
+        Map<String, IntRanges> connectedSites = streamLiveHubs()
+                .filter(hub -> !excludedHubs.contains(hub.name))
+                .collect(Collectors.toMap(hub -> hub.name, hub -> hub.connectedSites));
+        return connectedSites.isEmpty() ? Map.of() : Placement.assignSites(topology, connectedSites);
+    }
+
+    boolean haveAllReached(long announcedVersion) {
+        return streamLiveHubs().allMatch(hub -> hub.reachedVersion == announcedVersion);
+    }
+
+    SiteOutages getOutages() {
+        return outages;
+    }
+
     /** Returns whether a window can be planned. */
     boolean isReady() {
         return !getLiveHubs().isEmpty()
@@ -95,7 +159,8 @@ final class HubMonitor {
     }
 
     boolean isLive(String hub) {
-        return Objects.requireNonNull(hubs.get(hub)).isLive;
+        HubState state = hubs.get(hub);
+        return state != null && state.isLive;
     }
 
     /** Returns a live hub, preferably one to which the site is connected. */
@@ -138,6 +203,9 @@ final class HubMonitor {
     }
 
     private void sendHeartbeat(HubState hub) {
+        if (hub.isRemoved) {
+            return;
+        }
         long sentAtNanos = loop.getNanos();
         EventLoop.Timer overdue = loop.schedule(slowRoundTrip, () -> {
             slowHubs.observePending(hub.name, loop.getNanos() - sentAtNanos, loop.getNanos());
@@ -146,7 +214,7 @@ final class HubMonitor {
         calls.send(
                 hub.name,
                 HubMethods.HEARTBEAT,
-                listener.createHeartbeat(),
+                listener.createHeartbeat(hub.name),
                 hubTimeout,
                 reply -> {
                     overdue.cancel();
@@ -157,6 +225,7 @@ final class HubMonitor {
                     hub.isResponsive = true;
                     hub.unreachableHubs = reply.unreachableHubs();
                     hub.reportedSites = reply.connectedSites();
+                    hub.reachedVersion = reply.reachedVersion();
                     slowHubs.addRoundTrip(
                             hub.name, loop.getNanos() - sentAtNanos, reply.handlingNanos(), loop.getNanos());
                     updateLiveHubs();
@@ -165,6 +234,7 @@ final class HubMonitor {
                             hub.isLive ? reply.connectedSites().subtract(hub.probedSites) : IntRanges.EMPTY;
                     streamLiveHubs().forEach(other -> probeSites(other, other.connectedSites.intersect(lostSites)));
                     status = createStatus();
+                    outages.setDisconnectedSites(topology.getSiteIds().subtract(getConnectedSites()), loop.getNanos());
                     listener.onHeartbeatReply(reply);
                 },
                 failure -> {
@@ -241,7 +311,7 @@ final class HubMonitor {
         return hub.hasFailed
                 && !hub.isLive
                 && loop.getNanos() - hub.responsiveSinceNanos < MAX_RETURN_DELAY.toNanos()
-                && listener.getRunningAttemptCount() >= BURST_ATTEMPT_COUNT;
+                && listener.isBurstRunning();
     }
 
     /**
@@ -277,6 +347,9 @@ final class HubMonitor {
     }
 
     private void requestInventory(HubState hub) {
+        if (hub.isRemoved) {
+            return;
+        }
         Runnable scheduleNext = () -> loop.schedule(INVENTORY_INTERVAL, () -> requestInventory(hub));
         calls.send(
                 hub.name,
@@ -306,6 +379,8 @@ final class HubMonitor {
             merged.putAll(reply.statistics());
             if (!merged.equals(statistics)) {
                 statistics = merged;
+                describedSites = describedSites.union(
+                        IntRanges.from(merged.keySet().stream().mapToInt(Integer::intValue)));
             }
         }
     }
@@ -330,6 +405,8 @@ final class HubMonitor {
         long responsiveSinceNanos;
         boolean isLive;
         boolean hasFailed;
+        boolean isRemoved;
+        long reachedVersion;
         List<String> unreachableHubs = List.of();
         IntRanges connectedSites = IntRanges.EMPTY;
         IntRanges probedSites = IntRanges.EMPTY;

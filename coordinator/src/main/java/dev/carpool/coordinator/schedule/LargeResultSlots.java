@@ -6,8 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Limits each user's running queries that return many raw rows. Each holds its rows in a hub's heap several times and
@@ -15,11 +13,6 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 final class LargeResultSlots {
     static final int SLOTS_PER_USER = 2;
-
-    /** Admission refuses further row-returning queries of a user that has this many. */
-    static final int MAX_QUERIES_PER_USER = 64;
-
-    private final Set<String> saturatedUsers = ConcurrentHashMap.newKeySet();
 
     /** In order of arrival. The first ones hold the slots. */
     private final Map<String, SequencedSet<PendingQuery>> queriesByUser = new HashMap<>();
@@ -29,10 +22,14 @@ final class LargeResultSlots {
         SequencedSet<PendingQuery> queries =
                 queriesByUser.computeIfAbsent(query.request.userName(), _ -> new LinkedHashSet<>());
         queries.add(query);
-        if (queries.size() >= MAX_QUERIES_PER_USER) {
-            saturatedUsers.add(query.request.userName());
-        }
+
         return getHolders(queries).contains(query);
+    }
+
+    boolean contains(PendingQuery query) {
+        return queriesByUser
+                .getOrDefault(query.request.userName(), new LinkedHashSet<>())
+                .contains(query);
     }
 
     /** Forgets a query, and returns the one that takes over its slot. */
@@ -43,20 +40,13 @@ final class LargeResultSlots {
         }
         boolean wasHolder = getHolders(queries).contains(query);
         queries.remove(query);
-        if (queries.size() < MAX_QUERIES_PER_USER) {
-            saturatedUsers.remove(query.request.userName());
-        }
+
         if (queries.isEmpty()) {
             queriesByUser.remove(query.request.userName());
         }
         return wasHolder && queries.size() >= SLOTS_PER_USER
                 ? Optional.of(getHolders(queries).getLast())
                 : Optional.empty();
-    }
-
-    /** Any thread may call it. */
-    Set<String> getSaturatedUsers() {
-        return Set.copyOf(saturatedUsers);
     }
 
     private static List<PendingQuery> getHolders(SequencedSet<PendingQuery> queries) {

@@ -1,73 +1,50 @@
 package dev.carpool.coordinator.schedule;
 
-import dev.carpool.coordinator.schedule.QueryScheduler.ExplainMode;
-import dev.carpool.coordinator.schedule.QueryScheduler.QueryOutcome;
 import dev.carpool.coordinator.schedule.QueryScheduler.ScheduledQuery;
 import dev.carpool.core.IntRanges;
-import dev.carpool.core.query.CompiledQuery;
-import dev.carpool.protocol.Failure;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
-/** A query from its submission until its outcome, across attempts. Only the event loop touches its mutable fields. */
+/** A query from its submission until its outcome, across attempts. Only the event loop changes it. */
 final class PendingQuery {
     final ScheduledQuery request;
-    final CompletableFuture<QueryOutcome> outcome = new CompletableFuture<>();
+    final CompletableFuture<QueryScheduler.Completion> outcome = new CompletableFuture<>();
+    final QueryStages stages;
+    final RetryPolicy retries;
 
-    /** The request's query, until EXPLAIN replaces it with the query that returns the plan's text. */
-    CompiledQuery compiled;
-
-    ExplainMode explainMode;
-    /** The lowest acceptable version for a fresh attempt: the request's, or higher after an outdated attempt. */
-    long minVersion;
-    /** The older version to read because sites are unavailable, or 0. */
-    long fallbackVersion;
-
-    IntRanges laggingSites = IntRanges.EMPTY;
     /** The sites that the latest attempt was known to need. */
     IntRanges requiredSites = IntRanges.EMPTY;
 
-    @Nullable
-    Attempt attempt;
+    /** Its share of the bytes that its completed stages caused on site links. */
+    long siteLinkBytes;
 
-    @Nullable
-    Failure lastFailure;
+    private final UserLoads loads;
+    private volatile QueryState state = new QueryState.Submitted();
 
-    /** Whether the query waits for its lagging sites to reconnect, or for a slot. Any thread may read it. */
-    volatile boolean isBlocked;
-
-    /** The query to run once {@link #compiled} has found that its result is not too large. */
-    @Nullable
-    CompiledQuery deferred;
-
-    /** Set from the query's first key query until its outcome or its next failed attempt. */
-    KeyRounds.@Nullable State rounds;
-
-    /** Whether the query runs only with one of its user's {@link LargeResultSlots}. */
-    boolean needsLargeResultSlot;
-
-    int retryCount;
-    int errorCount;
-    int rerunCount;
-    boolean hasRetriedUnavailableSites;
-
-    PendingQuery(ScheduledQuery request) {
+    PendingQuery(ScheduledQuery request, UserLoads loads, long nowNanos) {
         this.request = request;
-        compiled = request.compiled();
-        explainMode = request.explainMode();
-        minVersion = request.minVersion();
+        this.loads = loads;
+        stages = new QueryStages(request.compiled(), request.explainMode());
+        retries = new RetryPolicy(request, nowNanos);
+    }
+
+    /** Any thread may call it. */
+    QueryState getState() {
+        return state;
+    }
+
+    void transitionTo(QueryState next) {
+        if (!state.canTransitionTo(next)) {
+            throw new IllegalStateException(
+                    "Illegal transition: query_id=%d, state=%s, next=%s".formatted(request.queryId(), state, next));
+        }
+        if (state.isRunnable() != next.isRunnable()) {
+            loads.addRunnableQueries(request.userName(), next.isRunnable() ? 1 : -1);
+        }
+        state = next;
     }
 
     /** Returns the exact version that the next attempt must read, or 0 for the newest. */
     long getFixedVersion() {
-        if (rounds != null) {
-            return rounds.version();
-        }
-        return request.pinnedVersion() != 0 ? request.pinnedVersion() : fallbackVersion;
-    }
-
-    /** Returns whether the query may start again at a newer version. */
-    boolean canAdvanceVersion() {
-        return request.pinnedVersion() == 0 && fallbackVersion == 0;
+        return stages.getKeyVersion() != 0 ? stages.getKeyVersion() : retries.getFixedVersion();
     }
 }

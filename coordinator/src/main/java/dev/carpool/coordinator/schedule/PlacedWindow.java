@@ -4,7 +4,6 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.query.WindowPlan;
 import dev.carpool.core.query.WindowPlan.Cover;
-import dev.carpool.core.query.WindowPlan.FragmentPlan;
 import dev.carpool.core.query.WindowPlan.QueryPlan;
 import dev.carpool.protocol.OpenWindow;
 import java.util.HashMap;
@@ -15,7 +14,6 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** A window's plan, indexed for dispatch and for reports. Any thread may read it. */
@@ -24,6 +22,7 @@ final class PlacedWindow {
     final long version;
     final WindowPlan plan;
 
+    private final boolean isBurst;
     private final long closedAtMs;
     private final double planningMs;
     private final int queryCount;
@@ -56,6 +55,7 @@ final class PlacedWindow {
         this.windowId = windowId;
         this.plan = plan;
         version = window.version();
+        isBurst = window.isBurst();
         planningMs = TimeUnit.NANOSECONDS.toMicros(loop.getNanos() - window.closedAtNanos()) / 1000.0;
         closedAtMs = loop.getEpochMicros() / 1000 - (long) planningMs;
         siteAssignment = new TreeMap<>(plan.siteAssignment());
@@ -99,33 +99,17 @@ final class PlacedWindow {
         return assigned;
     }
 
-    /** Returns the request for each hub that reads a site or merges a query. */
-    Map<String, OpenWindow> createOpenRequests(long term) {
-        Map<String, OpenWindow> requests = new TreeMap<>();
-        Function<String, OpenWindow> getRequest = hub -> requests.computeIfAbsent(
-                hub, _ -> new OpenWindow(term, windowId, version, new LinkedHashMap<>(), new LinkedHashMap<>()));
-        for (QueryPlan query : plan.queries()) {
-            var _ = getRequest.apply(query.mergeHub());
-        }
-        for (int index = 0; index < plan.covers().size(); index++) {
-            Cover cover = plan.covers().get(index);
-            List<Long> queryIds = expandQueryIds(cover.queryIds());
-            for (var part : assignSites(cover.slice()).entrySet()) {
-                long estimatedBytes = cover.estimatedBytes()
-                        * part.getValue().getSize()
-                        / cover.slice().sites().getSize();
-                Cover restricted = new Cover(restrictSites(cover.slice(), part.getValue()), queryIds, estimatedBytes);
-                getRequest.apply(part.getKey()).covers().put(index, restricted);
-            }
-        }
-        for (int index = 0; index < plan.fragments().size(); index++) {
-            FragmentPlan fragment = plan.fragments().get(index);
-            for (var part : assignSites(fragment.slice()).entrySet()) {
-                Slice restricted = restrictSites(fragment.slice(), part.getValue());
-                getRequest.apply(part.getKey()).fragments().put(index, fragment.withSlice(restricted));
-            }
-        }
-        return requests;
+    OpenWindow createOpenRequest(long term) {
+        List<Cover> covers = plan.covers().stream()
+                .map(cover -> new Cover(cover.slice(), expandQueryIds(cover.queryIds()), cover.estimatedBytes()))
+                .toList();
+        return new OpenWindow(
+                term,
+                windowId,
+                version,
+                isBurst,
+                siteAssignment,
+                new OpenWindow.Plan(covers, plan.fragments()).encode());
     }
 
     void addActualBytes(int coverIndex, long byteCount) {
@@ -162,9 +146,5 @@ final class PlacedWindow {
 
     boolean containsQuery(long queryId) {
         return memberIds.values().stream().anyMatch(ids -> ids.contains(queryId));
-    }
-
-    private static Slice restrictSites(Slice slice, IntRanges sites) {
-        return new Slice(slice.definition(), sites, slice.dates());
     }
 }

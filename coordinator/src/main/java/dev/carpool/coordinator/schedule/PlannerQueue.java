@@ -8,6 +8,7 @@ import dev.carpool.planner.ClusterView;
 import dev.carpool.planner.Planner;
 import dev.carpool.planner.QueryDemand;
 import dev.carpool.planner.ReductionAdvisor;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,24 +40,26 @@ final class PlannerQueue {
         return outstandingPlanCount > 0;
     }
 
-    /** Plans a window unless some attempts get a verdict, and runs one of the callbacks on the event loop. */
+    /** The attempts that are not planned, and the plan of the others; empty if there is none. */
+    record Result(Map<Attempt, PlanDecision> decisions, Optional<WindowPlan> plan) {}
+
+    /** Plans a window, and runs one of the callbacks on the event loop. */
     void plan(
             Map<Attempt, QueryDemand> demands,
             ClusterView view,
             List<Slice> retained,
-            Consumer<WindowPlan> onPlan,
-            Consumer<Map<Attempt, TransferLimit.Verdict>> onVerdicts,
+            Consumer<Result> onResult,
             Consumer<Throwable> onError) {
         if (!retained.equals(knownRetained)) {
             knownRetained = retained;
             executor.execute(() -> planner.replaceRetained(retained));
         }
         outstandingPlanCount++;
-        var _ = CompletableFuture.supplyAsync(() -> runPlanner(demands, view, onPlan, onVerdicts), executor)
-                .whenComplete((callback, error) -> loop.execute(() -> {
+        var _ = CompletableFuture.supplyAsync(() -> runPlanner(demands, view), executor)
+                .whenComplete((result, error) -> loop.execute(() -> {
                     outstandingPlanCount--;
                     if (error == null) {
-                        callback.run();
+                        onResult.accept(result);
                     } else {
                         onError.accept(error);
                     }
@@ -79,31 +82,26 @@ final class PlannerQueue {
         executor.execute(() -> planner.rejectDeterminedKeys(definition));
     }
 
-    /** Returns the callback that the outcome calls for. The attempts of a window are all EXPLAIN, or none is. */
-    private Runnable runPlanner(
-            Map<Attempt, QueryDemand> demands,
-            ClusterView view,
-            Consumer<WindowPlan> onPlan,
-            Consumer<Map<Attempt, TransferLimit.Verdict>> onVerdicts) {
-        List<QueryDemand> queries = List.copyOf(demands.values());
+    /** The attempts of a window are all EXPLAIN, or none is. */
+    private Result runPlanner(Map<Attempt, QueryDemand> demands, ClusterView view) {
         boolean isPlanOnly = demands.keySet().iterator().next().key.explainMode() == ExplainMode.PLAN;
-        Map<Attempt, TransferLimit.Verdict> verdicts = new LinkedHashMap<>();
-        demands.forEach((attempt, demand) -> findReduction(attempt, view)
-                .or(() -> isPlanOnly
+        Map<Attempt, PlanDecision> decisions = new LinkedHashMap<>();
+        List<QueryDemand> queries = new ArrayList<>();
+        demands.forEach((attempt, demand) -> advisor.findChoice(attempt.key.compiled(), attempt.slices, view)
+                .<PlanDecision>map(PlanDecision.KeysFirst::new)
+                .or(() -> isPlanOnly || attempt.key.isSizeChecked()
                         ? Optional.empty()
                         : options.transferLimit()
-                                .findVerdict(attempt.key.compiled(), demand.fragments(), planner, view))
-                .ifPresent(verdict -> verdicts.put(attempt, verdict)));
-        if (!verdicts.isEmpty()) {
-            return () -> onVerdicts.accept(verdicts);
+                                .findDecision(attempt.key.compiled(), demand.fragments(), planner, view))
+                .ifPresentOrElse(decision -> decisions.put(attempt, decision), () -> queries.add(demand)));
+        if (queries.isEmpty()) {
+            return new Result(decisions, Optional.empty());
         }
-        WindowPlan plan = isPlanOnly
-                ? planner.explain(queries, view, options.planningBudget())
-                : planner.plan(queries, view, options.planningBudget());
-        return () -> onPlan.accept(plan);
-    }
-
-    private Optional<TransferLimit.Verdict> findReduction(Attempt attempt, ClusterView view) {
-        return advisor.findChoice(attempt.key.compiled(), attempt.slices, view).map(TransferLimit.KeysFirst::new);
+        return new Result(
+                decisions,
+                Optional.of(
+                        isPlanOnly
+                                ? planner.explain(queries, view, options.planningBudget())
+                                : planner.plan(queries, view, options.planningBudget())));
     }
 }

@@ -7,16 +7,15 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
-/** Runs acknowledged queries for one leader term. Closing it abandons them; the next leader runs them again. */
+/** Runs acknowledged queries for one leader term. Closing it abandons them; the next leader takes them over. */
 public interface QueryScheduler extends AutoCloseable {
     /**
      * Runs a query until it has a durable result or a final error, retrying through node failures. Cancelling the
      * future releases the query's share of its transfers.
      */
-    CompletableFuture<QueryOutcome> execute(ScheduledQuery query);
+    CompletableFuture<Completion> execute(ScheduledQuery query);
 
     /** Announces the queries of an earlier term. They have waited already, and their transfers may be running. */
     default void expectRecoveredQueries() {}
@@ -24,8 +23,16 @@ public interface QueryScheduler extends AutoCloseable {
     /** Returns the number of queries that wait for an unreachable site, or behind their user's large results. */
     int getBlockedQueryCount();
 
-    /** Returns the users with too many queries that wait to return many rows. */
-    Set<String> getSaturatedUsers();
+    /** Returns, by query id, the sites for which queries wait. */
+    default Map<Long, List<Integer>> getAwaitedSites() {
+        return Map.of();
+    }
+
+    /** Returns whether a user may submit another query for raw rows, and counts it if so. */
+    CompletableFuture<Boolean> reserveRawRowQuery(String userName);
+
+    /** Continues under a new membership. The queries that it does not affect run on. */
+    void updateMembership(Membership membership);
 
     /** Limits the distinct queries that run at once. The others wait, and start in turn by user. */
     void setRunningLimit(int queryCount);
@@ -45,7 +52,7 @@ public interface QueryScheduler extends AutoCloseable {
     @Override
     void close();
 
-    /** Starts a scheduler. The leader replaces its scheduler when the membership changes. */
+    /** Starts the scheduler of a term. */
     @FunctionalInterface
     interface Factory {
         QueryScheduler startScheduler(long term, Membership membership);
@@ -73,6 +80,10 @@ public interface QueryScheduler extends AutoCloseable {
             long pinnedVersion,
             Duration timeout) {}
 
-    /** A complete answer. stalenessMs holds at the moment that the future completes. */
-    record QueryOutcome(long snapshotVersion, long stalenessMs, IntRanges laggingSites, ResultHandle result) {}
+    /** A complete answer. {@code siteLinkBytes} is the query's share of the transfers that it caused. */
+    record QueryOutcome(
+            long snapshotVersion, long stalenessMs, IntRanges laggingSites, ResultHandle result, long siteLinkBytes) {}
+
+    /** An answer, the Unix time at which its stalenessMs holds, and the membership under which it is right. */
+    record Completion(QueryOutcome answer, long completedAtMs, long membershipVersion) {}
 }

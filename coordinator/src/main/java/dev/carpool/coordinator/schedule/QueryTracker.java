@@ -5,69 +5,60 @@ import dev.carpool.coordinator.schedule.QueryScheduler.QueryOutcome;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
-import dev.carpool.core.SharingMode;
+import dev.carpool.core.config.Membership;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.planner.ReductionAdvisor;
 import dev.carpool.protocol.Failure;
+import dev.carpool.protocol.RunQuery;
 import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The life of each query: its membership in attempts, its retries, its timeout and its outcome. */
+/** Moves each query through its states and stages. Every transition of a {@link QueryState} is made here. */
 final class QueryTracker {
     private static final Logger LOG = LoggerFactory.getLogger(QueryTracker.class);
-    private static final int MAX_RERUN_COUNT = 2;
-    /** With retention, a failed attempt keeps its transfers running for this long, so that the next can attach. */
-    private static final Duration FAILED_RELEASE_DELAY = Duration.ofSeconds(5);
-    /** With retention, a waiting query is retried this often, because a hub may have obtained the sites' data. */
-    private static final Duration SITE_RETRY_INTERVAL = Duration.ofSeconds(10);
-
     private static final Duration SITE_POLL_INTERVAL = Duration.ofMillis(500);
-    /** Bounds the reusable results while only pinned queries arrive, which do not advance the version. */
-    private static final Duration MAX_RESULT_REUSE_AGE = Duration.ofMinutes(1);
 
     private final EventLoop loop;
-    private final SharingMode sharing;
     private final HubMonitor monitor;
     private final VersionSequence versions;
     private final WindowGatherer gatherer;
-    private final KeyRounds rounds;
+    private final KeyReader keyReader;
+    private final RunTakeover takeover;
+    private final RetryPolicy.Context retryContext;
+    private final AttemptTable attempts;
+    private final RawRowQuota rawRowQuota;
     private final LargeResultSlots largeResultSlots = new LargeResultSlots();
-    /** The attempts that an identical query may join: those running, and those completed at the current version. */
-    private final Map<Attempt.Key, Attempt> sharedAttempts = new HashMap<>();
-
     private final AtomicLong answerCount = new AtomicLong();
     private final AtomicLong unsharedBytes = new AtomicLong();
-
-    private long sharedVersion;
-    private long sharedAtNanos;
-    private int runningAttemptCount;
+    private Membership membership;
 
     QueryTracker(
-            EventLoop loop,
-            SharingMode sharing,
+            RetryPolicy.Context context,
+            Membership membership,
             HubMonitor monitor,
-            VersionSequence versions,
             WindowGatherer gatherer,
-            KeyRounds rounds) {
-        this.rounds = rounds;
-        this.loop = loop;
-        this.sharing = sharing;
+            KeyReader keyReader,
+            RunTakeover takeover) {
+        this.membership = membership;
         this.monitor = monitor;
-        this.versions = versions;
         this.gatherer = gatherer;
-        sharedAtNanos = loop.getNanos();
+        this.keyReader = keyReader;
+        this.takeover = takeover;
+        retryContext = context;
+        loop = context.loop();
+        versions = context.versions();
+        attempts = new AttemptTable(loop, context.sharing(), versions);
+        rawRowQuota = new RawRowQuota(loop);
     }
 
     void submit(PendingQuery query) {
@@ -75,18 +66,22 @@ final class QueryTracker {
                 query.request.timeout(), () -> query.outcome.completeExceptionally(createTimeoutError(query)));
         var _ = query.outcome.whenComplete((_, _) -> loop.execute(() -> {
             timeout.cancel();
-            removeQuery(query);
+            finishQuery(query);
         }));
-        enqueue(query);
+        rawRowQuota.addQuery(query);
+        startStage(query);
     }
 
-    /** Any thread may call it. */
-    Set<String> getSaturatedUsers() {
-        return largeResultSlots.getSaturatedUsers();
+    Membership getMembership() {
+        return membership;
+    }
+
+    RawRowQuota getRawRowQuota() {
+        return rawRowQuota;
     }
 
     int getRunningAttemptCount() {
-        return runningAttemptCount;
+        return attempts.getRunningCount();
     }
 
     /** Any thread may call it. */
@@ -99,117 +94,105 @@ final class QueryTracker {
         return unsharedBytes.get();
     }
 
-    /** Gives each query an attempt, and returns the new attempts: one window for each version, and EXPLAIN apart. */
-    List<Window> createWindows(List<PendingQuery> queries) {
+    /** Restarts only the attempts whose sites the change affects. */
+    void updateMembership(Membership newMembership) {
+        membership = newMembership;
+        attempts.applyMembership(membership).forEach(this::restartAttempt);
+    }
+
+    /** An earlier leader's runs start again, because this leader does not have their plans. */
+    void handleHubFailure(String hub) {
+        attempts.forgetResults(hub);
+        takeover.getAttempts().forEach(this::restartAttempt);
+    }
+
+    /** Gives each query an attempt, and returns those to plan: one window for each version, and EXPLAIN apart. */
+    List<Window> createWindows(List<PendingQuery> queries, boolean isBurst) {
         record Group(long version, boolean isPlanOnly) {}
-        long newestVersion = queries.stream()
+        List<PendingQuery> planned = new ArrayList<>();
+        for (PendingQuery query : queries) {
+            if (!query.stages.getKeyAttempts().stream().allMatch(attempt -> attempt.isValidUnder(membership))) {
+                query.stages.discardKeys();
+            }
+            takeover.takeRun(query.request.queryId(), membership)
+                    .ifPresentOrElse(run -> awaitEarlierRun(query, run), () -> planned.add(query));
+        }
+        long newestVersion = planned.stream()
                 .filter(query -> query.getFixedVersion() == 0)
-                .map(query -> query.minVersion)
+                .map(query -> Math.max(query.retries.getMinVersion(), membership.getSitesVersion()))
                 .max(Comparator.naturalOrder())
                 .map(versions::chooseVersion)
                 .orElse(0L);
-        if (sharing != SharingMode.FULL) {
-            sharedAttempts.clear();
-        } else if (sharedVersion != versions.getCurrentVersion()
-                || loop.getNanos() - sharedAtNanos > MAX_RESULT_REUSE_AGE.toNanos()) {
-            sharedAtNanos = loop.getNanos();
-            sharedVersion = versions.getCurrentVersion();
-            sharedAttempts.values().removeIf(attempt -> attempt.isFinished);
-        }
-        return queries.stream()
-                .filter(query -> !query.outcome.isDone())
+        attempts.startWindow();
+        return planned.stream()
                 .collect(Collectors.groupingBy(
                         query -> new Group(
                                 query.getFixedVersion() == 0 ? newestVersion : query.getFixedVersion(),
-                                query.explainMode == ExplainMode.PLAN),
+                                query.stages.getCurrent().getExplainMode() == ExplainMode.PLAN),
                         LinkedHashMap::new,
                         Collectors.toList()))
                 .entrySet()
                 .stream()
-                .map(group -> createWindow(group.getKey().version, group.getValue()))
+                .map(group -> createWindow(group.getKey().version, group.getValue(), isBurst))
                 .toList();
     }
 
-    private Window createWindow(long version, List<PendingQuery> queries) {
-        List<Attempt> attempts = new ArrayList<>();
-        int reusedQueryCount = 0;
-        for (PendingQuery query : queries) {
-            boolean allowsRerun = query.canAdvanceVersion() && query.rerunCount < MAX_RERUN_COUNT;
-            Attempt.Key key = new Attempt.Key(query.compiled, query.explainMode, version, allowsRerun);
-            boolean isShared = sharing != SharingMode.NONE && query.explainMode == ExplainMode.NONE;
-            Attempt attempt = isShared ? sharedAttempts.get(key) : null;
-            if (attempt == null) {
-                attempt = new Attempt(key, query.request.queryId(), versions.getChosenAtNanos(version));
-                attempts.add(attempt);
-                runningAttemptCount++;
-                if (isShared) {
-                    sharedAttempts.put(key, attempt);
-                }
-            } else if (attempt.window != null || attempt.result != null) {
-                reusedQueryCount++;
-            }
-            if (attempt.result != null) {
-                completeQuery(query, attempt, attempt.result);
-            } else {
-                attempt.members.add(query);
-                query.attempt = attempt;
-            }
-        }
-        return new Window(version, loop.getNanos(), List.copyOf(attempts), reusedQueryCount);
+    void markPlanned(Attempt attempt) {
+        attempt.members.forEach(rawRowQuota::markPlanned);
     }
 
-    void completeAttempt(Attempt attempt, ResultHandle result) {
+    void completeAttempt(Attempt attempt, RunQuery.Completed completed, String resultId, long sentAtNanos) {
+        if (completed.confirmation() != null) {
+            versions.observeCommit(completed.confirmation().latestCommitVersion());
+            attempt.applyConfirmation(completed.confirmation(), sentAtNanos);
+        }
+        ResultHandle result = new ResultHandle(
+                resultId, completed.hubs(), completed.rowCount(), completed.pageCount(), completed.digest());
         attempt.result = result;
-        finishAttempt(attempt, Duration.ZERO).forEach(query -> completeQuery(query, attempt, result));
-    }
-
-    /** Ends the attempt of an EXPLAIN, and runs the query that returns the plan's text in its stead. */
-    void replaceQuery(Attempt attempt, CompiledQuery replacement) {
-        for (PendingQuery query : finishAttempt(attempt, Duration.ZERO)) {
-            query.rounds = null;
-            query.compiled = replacement;
-            query.explainMode = ExplainMode.NONE;
-            enqueue(query);
+        long chargedBytes = completed.profile().inputs().stream()
+                .mapToLong(RunQuery.InputProfile::chargedBytes)
+                .sum();
+        attempt.members.forEach(query -> query.siteLinkBytes += attempt.lateMembers.contains(query) ? 0 : chargedBytes);
+        attempt.lateMembers.clear();
+        if (attempt.key.explainMode() == ExplainMode.NONE) {
+            attempts.finish(attempt).forEach(query -> completeStage(query, attempt, result));
         }
     }
 
-    /** Ends an attempt that may be too large, or that a key query makes smaller, before it is planned. */
-    void applyVerdict(Attempt attempt, TransferLimit.Verdict verdict) {
-        switch (verdict) {
-            case TransferLimit.Refuse(Failure failure) -> failAttempt(attempt, failure);
-            case TransferLimit.KeysFirst(ReductionAdvisor.Choice choice) -> {
-                for (PendingQuery query : finishAttempt(attempt, Duration.ZERO)) {
-                    rounds.startRound(query, choice, attempt.key.version());
-                    enqueue(query);
+    /** Ends the attempt of an EXPLAIN, and runs the query that returns the plan's text. */
+    void completeExplain(Attempt attempt, CompiledQuery textQuery) {
+        for (PendingQuery query : attempts.finish(attempt)) {
+            query.stages.finishExplain(textQuery);
+            startStage(query);
+        }
+    }
+
+    /** Ends an attempt that the planner has not planned. */
+    void applyDecision(Attempt attempt, PlanDecision decision) {
+        for (PendingQuery query : attempts.finish(attempt)) {
+            switch (decision) {
+                case PlanDecision.Refuse(Failure failure) -> {
+                    handleFailure(query, attempt.key.version(), failure);
+                    continue;
+                }
+                case PlanDecision.KeysFirst(ReductionAdvisor.Choice choice) ->
+                    query.stages.addKeyQuery(choice, attempt.key.version());
+                case PlanDecision.AwaitSlot _ -> requireSlot(query);
+                case PlanDecision.CountFirst(CompiledQuery countQuery) -> {
+                    requireSlot(query);
+                    query.stages.addRowCount(countQuery);
                 }
             }
-            case TransferLimit.AwaitSlot(CompiledQuery original) -> {
-                for (PendingQuery query : finishAttempt(attempt, Duration.ZERO)) {
-                    query.compiled = original;
-                    query.needsLargeResultSlot = true;
-                    enqueue(query);
-                }
-            }
-            case TransferLimit.CountFirst(CompiledQuery countQuery, CompiledQuery original) -> {
-                for (PendingQuery query : finishAttempt(attempt, Duration.ZERO)) {
-                    query.deferred = original;
-                    query.compiled = countQuery;
-                    query.explainMode = ExplainMode.NONE;
-                    enqueue(query);
-                }
-            }
+            startStage(query);
         }
     }
 
     /** Runs the queries of an outdated attempt again, at a newer version. */
     void rerunAttempt(Attempt attempt, long latestCommitVersion) {
         Metrics.counter("carpool.scheduler.reruns").increment();
-        for (PendingQuery query : finishAttempt(attempt, getFailedReleaseDelay())) {
-            KeyRounds.restartQuery(query, false);
-            query.rerunCount++;
-            query.minVersion = Math.max(attempt.key.version() + 1, latestCommitVersion);
-            enqueue(query);
-        }
+        attempt.members.forEach(
+                query -> query.retries.recordRerun(Math.max(attempt.key.version() + 1, latestCommitVersion)));
+        restartAttempt(attempt);
     }
 
     void failAttempt(Attempt attempt, Failure failure) {
@@ -219,108 +202,172 @@ final class QueryTracker {
                         failure.code().name())
                 .increment();
         LOG.debug("Attempt failed: query_id={}, failure={}", attempt.queryId, failure);
-        IntRanges connectedSites = monitor.getConnectedSites();
-        for (PendingQuery query : finishAttempt(attempt, getFailedReleaseDelay())) {
-            RetryPolicy.Decision decision = RetryPolicy.decide(query, attempt.key.version(), failure, connectedSites);
-            boolean dropsReductions = decision instanceof RetryPolicy.Fail && KeyRounds.canCauseFailure(query, failure);
-            KeyRounds.restartQuery(query, dropsReductions);
-            switch (dropsReductions ? new RetryPolicy.Retry(Duration.ZERO) : decision) {
-                case RetryPolicy.Retry retry -> loop.schedule(retry.delay(), () -> enqueue(query));
-                case RetryPolicy.WaitForSites _ -> waitForSites(query, loop.getNanos());
-                case RetryPolicy.Fail _ -> query.outcome.completeExceptionally(failure.toException());
+        attempts.finish(attempt).forEach(query -> handleFailure(query, attempt.key.version(), failure));
+    }
+
+    private void restartAttempt(Attempt attempt) {
+        for (PendingQuery query : attempts.finish(attempt)) {
+            query.stages.discardKeys();
+            startStage(query);
+        }
+    }
+
+    private void requireSlot(PendingQuery query) {
+        rawRowQuota.markLarge(query);
+        query.stages.addSlotWait();
+    }
+
+    private void awaitEarlierRun(PendingQuery query, RunTakeover.HubRun found) {
+        Attempt attempt = attempts.add(createKey(query, found.run().version()), query.request.queryId(), membership);
+        attempt.members.add(query);
+        query.transitionTo(new QueryState.Running(attempt));
+        takeover.awaitRun(
+                attempt,
+                found,
+                (_, completed, resultId, sentAtNanos) -> {
+                    // A hub may have failed, with its copy of the result, while there was no leader.
+                    if (completed.hubs().stream().allMatch(monitor::isLive)) {
+                        completeAttempt(attempt, completed, resultId, sentAtNanos);
+                    } else {
+                        restartAttempt(attempt);
+                    }
+                },
+                this::restartAttempt);
+    }
+
+    private Window createWindow(long version, List<PendingQuery> queries, boolean isBurst) {
+        List<Attempt> added = new ArrayList<>();
+        int reusedQueryCount = 0;
+        for (PendingQuery query : queries) {
+            Attempt attempt =
+                    attempts.joinOrAdd(createKey(query, version), query.request.queryId(), membership, added::add);
+            query.transitionTo(new QueryState.Running(attempt));
+            if (attempt.result != null) {
+                reusedQueryCount++;
+                completeStage(query, attempt, attempt.result);
+                continue;
+            }
+            attempt.members.add(query);
+            if (attempt.execution != null) {
+                reusedQueryCount++;
+                attempt.lateMembers.add(query);
+                rawRowQuota.markPlanned(query);
+            }
+        }
+        return new Window(version, loop.getNanos(), List.copyOf(added), reusedQueryCount, isBurst);
+    }
+
+    private static Attempt.Key createKey(PendingQuery query, long version) {
+        Stage stage = query.stages.getCurrent();
+        return new Attempt.Key(
+                stage.query(), stage.getExplainMode(), stage.isSizeChecked(), version, query.retries.allowsRerun());
+    }
+
+    /** Starts the query's current stage, unless the query has finished during a wait. */
+    private void startStage(PendingQuery query) {
+        if (query.getState() instanceof QueryState.Finished) {
+            return;
+        }
+        if (query.stages.getCurrent().purpose() instanceof Stage.AcquireSlot) {
+            if (!largeResultSlots.tryAcquire(query)) {
+                query.transitionTo(new QueryState.WaitingForSlot());
+                return;
+            }
+            query.stages.finishCurrent();
+        }
+        query.transitionTo(new QueryState.Gathering());
+        gatherer.add(query);
+    }
+
+    private void completeStage(PendingQuery query, Attempt attempt, ResultHandle result) {
+        switch (query.stages.getCurrent().purpose()) {
+            case Stage.FindKeys(ReductionAdvisor.Choice choice) -> {
+                unsharedBytes.addAndGet(attempt.unsharedBytes);
+                query.transitionTo(new QueryState.ReadingKeys());
+                keyReader.applyKeys(query.stages, choice, attempt, result, () -> startStage(query));
+            }
+            case Stage.CountRows _ -> {
+                query.stages.finishCurrent();
+                startStage(query);
+            }
+            case Stage.Answer _ -> answerQuery(query, attempt, result);
+            case Stage.AcquireSlot _, Stage.Explain _ ->
+                throw new IllegalStateException("The stage has no result: query_id=" + query.request.queryId());
+        }
+    }
+
+    private void answerQuery(PendingQuery query, Attempt attempt, ResultHandle result) {
+        answerCount.incrementAndGet();
+        unsharedBytes.addAndGet(attempt.unsharedBytes);
+        Metrics.counter("carpool.links.estimated_unshared.bytes").increment((double) attempt.unsharedBytes);
+        // The age is measured after the completion time, so that it holds at that time whatever pauses in between.
+        long completedAtMs = loop.getEpochMicros() / 1000;
+        long stalenessMs = Math.ceilDiv(attempt.getAgeNanos(query, loop.getNanos()), TimeUnit.MILLISECONDS.toNanos(1));
+        finishQuery(query);
+        query.outcome.complete(new QueryScheduler.Completion(
+                new QueryOutcome(
+                        attempt.key.version(),
+                        stalenessMs,
+                        attempt.getLaggingSites(query),
+                        result,
+                        query.siteLinkBytes),
+                completedAtMs,
+                membership.version()));
+    }
+
+    private void handleFailure(PendingQuery query, long version, Failure failure) {
+        switch (query.retries.decide(version, failure, retryContext)) {
+            case RetryPolicy.Retry(Duration delay) -> {
+                query.stages.discardKeys();
+                query.transitionTo(new QueryState.BackingOff());
+                loop.schedule(delay, () -> startStage(query));
+            }
+            case RetryPolicy.WaitForSites wait -> {
+                query.stages.discardKeys();
+                query.transitionTo(new QueryState.WaitingForSites(wait.sites()));
+                if (largeResultSlots.contains(query)) {
+                    query.stages.addSlotWait();
+                    largeResultSlots.release(query).ifPresent(this::startStage);
+                }
+                pollSites(query, wait, loop.getNanos());
+            }
+            case RetryPolicy.Fail _
+            when query.stages.canKeysCause(failure) -> {
+                query.stages.disableReductions();
+                startStage(query);
+            }
+            case RetryPolicy.Fail _ -> {
+                finishQuery(query);
+                query.outcome.completeExceptionally(failure.toException());
             }
         }
     }
 
-    /** Stops reusing the results that a failed hub holds, since they no longer have two copies. */
-    void forgetResults(String hub) {
-        sharedAttempts
-                .values()
-                .removeIf(attempt ->
-                        attempt.result != null && attempt.result.hubs().contains(hub));
-    }
-
-    private Duration getFailedReleaseDelay() {
-        return sharing == SharingMode.FULL ? FAILED_RELEASE_DELAY : Duration.ZERO;
-    }
-
-    /** Ends an attempt, and returns its members. */
-    private List<PendingQuery> finishAttempt(Attempt attempt, Duration releaseDelay) {
-        if (attempt.isFinished) {
-            return List.of();
-        }
-        attempt.isFinished = true;
-        runningAttemptCount--;
-        if (attempt.result == null) {
-            sharedAttempts.remove(attempt.key, attempt);
-        }
-        DispatchedWindow window = attempt.window;
-        attempt.window = null;
-        if (window != null) {
-            window.cancel(attempt);
-            loop.schedule(releaseDelay, () -> window.release(attempt));
-        }
-        List<PendingQuery> members = List.copyOf(attempt.members);
-        attempt.members.clear();
-        members.forEach(query -> query.attempt = null);
-        return members;
-    }
-
-    private void completeQuery(PendingQuery query, Attempt attempt, ResultHandle result) {
-        if (KeyRounds.isRunningKeyQuery(query)) {
-            unsharedBytes.addAndGet(attempt.unsharedBytes);
-            rounds.applyKeys(query, attempt, result, () -> enqueue(query));
-            return;
-        }
-        if (query.deferred != null) {
-            query.compiled = query.deferred;
-            query.explainMode = query.request.explainMode();
-            query.deferred = null;
-            query.needsLargeResultSlot = true;
-            enqueue(query);
-            return;
-        }
-        answerCount.incrementAndGet();
-        unsharedBytes.addAndGet(attempt.unsharedBytes);
-        Metrics.counter("carpool.links.estimated_unshared.bytes").increment((double) attempt.unsharedBytes);
-        IntRanges laggingSites = query.fallbackVersion == 0 ? IntRanges.EMPTY : query.laggingSites;
-        long ageNanos = 0;
-        for (Attempt round : KeyRounds.listAttempts(query, attempt)) {
-            ageNanos = Math.max(ageNanos, loop.getNanos() - round.completeAtNanos);
-            laggingSites = laggingSites.union(round.unreachableSites);
-        }
-        query.outcome.complete(new QueryOutcome(
-                attempt.key.version(), Math.ceilDiv(ageNanos, TimeUnit.MILLISECONDS.toNanos(1)), laggingSites, result));
-    }
-
-    private void enqueue(PendingQuery query) {
-        query.isBlocked = !query.outcome.isDone() && query.needsLargeResultSlot && !largeResultSlots.tryAcquire(query);
-        if (!query.outcome.isDone() && !query.isBlocked) {
-            gatherer.add(query);
-        }
-    }
-
-    private void waitForSites(PendingQuery query, long startNanos) {
-        query.isBlocked = true;
-        largeResultSlots.release(query).ifPresent(this::enqueue);
-        loop.schedule(SITE_POLL_INTERVAL, () -> {
-            if (monitor.getConnectedSites().containsAll(query.laggingSites)
-                    || (sharing == SharingMode.FULL && loop.getNanos() - startNanos >= SITE_RETRY_INTERVAL.toNanos())) {
-                enqueue(query);
+    private void pollSites(PendingQuery query, RetryPolicy.WaitForSites wait, long startNanos) {
+        loop.schedule(Collections.min(List.of(SITE_POLL_INTERVAL, wait.maxWait())), () -> {
+            if (monitor.getConnectedSites().containsAll(wait.sites().intersect(membership.getSites()))
+                    || loop.getNanos() - startNanos >= TimeUnit.NANOSECONDS.convert(wait.maxWait())) {
+                startStage(query);
             } else if (!query.outcome.isDone()) {
-                waitForSites(query, startNanos);
+                pollSites(query, wait, startNanos);
             }
         });
     }
 
-    /** Drops a query that has its outcome. An attempt runs on while it has another member. */
-    private void removeQuery(PendingQuery query) {
+    /** Releases what a query holds. Its attempt runs on while it has another member. */
+    private void finishQuery(PendingQuery query) {
+        QueryState state = query.getState();
+        if (state instanceof QueryState.Finished) {
+            return;
+        }
+        query.transitionTo(new QueryState.Finished());
         gatherer.remove(query);
-        largeResultSlots.release(query).ifPresent(this::enqueue);
-        Attempt attempt = query.attempt;
-        query.attempt = null;
-        if (attempt != null && attempt.members.remove(query) && attempt.members.isEmpty()) {
-            finishAttempt(attempt, Duration.ZERO);
+        rawRowQuota.removeQuery(query);
+        largeResultSlots.release(query).ifPresent(this::startStage);
+        if (state instanceof QueryState.Running(Attempt attempt)
+                && attempt.members.remove(query)
+                && attempt.members.isEmpty()) {
+            attempts.finish(attempt);
         }
     }
 
@@ -331,7 +378,7 @@ final class QueryTracker {
             return new CarpoolException(ErrorCode.CONNECTION_FAILURE, prefix + ". No hub is reachable");
         }
         ClusterStatus status = monitor.getStatus();
-        IntRanges sites = query.requiredSites.union(query.laggingSites);
+        IntRanges sites = query.requiredSites.union(query.retries.getUnavailableSites());
         IntRanges missingSites = sites.subtract(monitor.getConnectedSites()).subtract(status.getStalledSites());
         List<String> causes = new ArrayList<>();
         if (!missingSites.isEmpty()) {
@@ -341,7 +388,7 @@ final class QueryTracker {
         if (!causes.isEmpty()) {
             return new CarpoolException(ErrorCode.CONNECTION_FAILURE, prefix + ". " + String.join(". ", causes));
         }
-        Failure failure = query.lastFailure;
+        Failure failure = query.retries.findLastFailure().orElse(null);
         return new CarpoolException(
                 ErrorCode.QUERY_CANCELED,
                 failure == null ? prefix : prefix + ". Its last failed attempt reported: " + failure.message());

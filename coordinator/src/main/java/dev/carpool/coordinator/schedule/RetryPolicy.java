@@ -1,87 +1,176 @@
 package dev.carpool.coordinator.schedule;
 
+import dev.carpool.coordinator.schedule.QueryScheduler.ScheduledQuery;
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.SharingMode;
 import dev.carpool.protocol.Failure;
 import java.time.Duration;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
-/** Decides what happens to a query after a failed attempt, and records that decision in the query. */
+/** Decides what one query does after each failed attempt, and remembers what that implies for its next version. */
 final class RetryPolicy {
     /** Errors that another attempt may not repeat, but that waiting does not cure. */
     private static final int MAX_ERROR_COUNT = 3;
+
     /** Each violation rules out one assumption, and a query has few. */
     private static final int MAX_VIOLATION_COUNT = 8;
 
-    /** A version this close to the failed one gives an answer that is not stale. */
-    private static final long RECENT_FALLBACK_MICROS = TimeUnit.SECONDS.toMicros(30);
+    private static final int MAX_RERUN_COUNT = 2;
+
+    /** An older version up to this age gives an answer that is not stale, so the query does not wait for a newer one. */
+    private static final Duration RECENT_FALLBACK_AGE = Duration.ofSeconds(30);
+
+    /** A site that has been unreachable for less than this may only be restarting. */
+    private static final Duration BRIEF_OUTAGE = Duration.ofSeconds(20);
+
+    /** With retention, a waiting query is retried this often, because a hub may have obtained the sites' data. */
+    private static final Duration SITE_RETRY_INTERVAL = Duration.ofSeconds(10);
 
     private static final Duration FIRST_DELAY = Duration.ofMillis(50);
     private static final Duration MAX_DELAY = Duration.ofSeconds(2);
 
-    private RetryPolicy() {}
+    private final ScheduledQuery request;
+    private final long deadlineNanos;
+
+    /** The lowest acceptable version for a fresh attempt: the request's, or higher after an outdated attempt. */
+    private long minVersion;
+
+    /** The older version to read because sites are unavailable, or 0. */
+    private long fallbackVersion;
+
+    private IntRanges laggingSites = IntRanges.EMPTY;
+
+    /** When the query stops waiting for a fresh answer; empty until a site has been unavailable. */
+    private OptionalLong fallbackAtNanos = OptionalLong.empty();
+
+    private @Nullable Failure lastFailure;
+    private int retryCount;
+    private int errorCount;
+    private int rerunCount;
 
     sealed interface Decision {}
 
     record Retry(Duration delay) implements Decision {}
 
-    /** Retry when the query's lagging sites have reconnected. */
-    record WaitForSites() implements Decision {}
+    /** Retry when the sites have reconnected, or after {@code maxWait}. */
+    record WaitForSites(IntRanges sites, Duration maxWait) implements Decision {}
 
     record Fail() implements Decision {}
 
-    /** {@code version} is the failed attempt's, and {@code connectedSites} are those of all live hubs. */
-    static Decision decide(PendingQuery query, long version, Failure failure, IntRanges connectedSites) {
-        query.lastFailure = failure;
-        boolean wasFallback = query.fallbackVersion != 0;
-        query.fallbackVersion = 0;
+    /** What a decision reads of the cluster. */
+    record Context(EventLoop loop, SiteOutages outages, VersionSequence versions, SharingMode sharing) {}
+
+    RetryPolicy(ScheduledQuery request, long nowNanos) {
+        this.request = request;
+        deadlineNanos = nowNanos + TimeUnit.NANOSECONDS.convert(request.timeout());
+        minVersion = request.minVersion();
+    }
+
+    long getMinVersion() {
+        return minVersion;
+    }
+
+    /** Returns the exact version that the query must read, or 0 for the newest. */
+    long getFixedVersion() {
+        return request.pinnedVersion() != 0 ? request.pinnedVersion() : fallbackVersion;
+    }
+
+    /** Returns the sites that earlier attempts could not read. */
+    IntRanges getUnavailableSites() {
+        return laggingSites;
+    }
+
+    /** Returns the sites because of which the query reads an older version. */
+    IntRanges getLaggingSites() {
+        return fallbackVersion == 0 ? IntRanges.EMPTY : laggingSites;
+    }
+
+    Optional<Failure> findLastFailure() {
+        return Optional.ofNullable(lastFailure);
+    }
+
+    /** Returns whether the query may start again at a newer version. */
+    boolean allowsRerun() {
+        return getFixedVersion() == 0 && rerunCount < MAX_RERUN_COUNT;
+    }
+
+    void recordRerun(long newMinVersion) {
+        rerunCount++;
+        minVersion = newMinVersion;
+    }
+
+    /** {@code version} is the failed attempt's. */
+    Decision decide(long version, Failure failure, Context context) {
+        lastFailure = failure;
+        boolean wasFallback = fallbackVersion != 0;
+        fallbackVersion = 0;
         if (!failure.unavailableSites().isEmpty()) {
-            return decideUnavailable(query, version, failure, connectedSites);
+            return decideUnavailable(version, failure, context);
         }
         return switch (failure.code()) {
-            case CONNECTION_FAILURE, CANNOT_CONNECT_NOW, INSUFFICIENT_RESOURCES -> createRetry(query);
-            case CHECK_VIOLATION -> ++query.errorCount <= MAX_VIOLATION_COUNT ? new Retry(Duration.ZERO) : new Fail();
+            case CONNECTION_FAILURE, CANNOT_CONNECT_NOW, INSUFFICIENT_RESOURCES -> createRetry();
+            case CHECK_VIOLATION -> ++errorCount <= MAX_VIOLATION_COUNT ? new Retry(Duration.ZERO) : new Fail();
             case SNAPSHOT_TOO_OLD -> {
-                if (query.request.pinnedVersion() != 0) {
+                if (request.pinnedVersion() != 0) {
                     yield new Fail();
                 }
-                query.minVersion = Math.max(query.minVersion, version + 1);
-                yield wasFallback ? new WaitForSites() : createBoundedRetry(query);
+                minVersion = Math.max(minVersion, version + 1);
+                yield wasFallback ? createLongWait(context) : createBoundedRetry();
             }
             case DATA_CORRUPTED, DISK_FULL, IO_ERROR, OBJECT_NOT_IN_PREREQUISITE_STATE, OUT_OF_MEMORY ->
-                createBoundedRetry(query);
+                createBoundedRetry();
             default -> new Fail();
         };
     }
 
-    private static Decision decideUnavailable(
-            PendingQuery query, long version, Failure failure, IntRanges connectedSites) {
-        query.laggingSites = query.laggingSites.subtract(connectedSites).union(failure.unavailableSites());
+    private Decision decideUnavailable(long version, Failure failure, Context context) {
+        long nowNanos = context.loop().getNanos();
+        IntRanges disconnectedSites = context.outages().getDisconnectedSites();
+        laggingSites = laggingSites.intersect(disconnectedSites).union(failure.unavailableSites());
         long readableVersion = failure.readableVersion();
-        boolean canFallBack = query.request.pinnedVersion() == 0
+        boolean canFallBack = request.pinnedVersion() == 0
                 && readableVersion > 0
                 && readableVersion < version
-                && readableVersion >= query.request.minVersion();
-        boolean hasRecentFallback = canFallBack && version - readableVersion < RECENT_FALLBACK_MICROS;
-        if (!hasRecentFallback
-                && connectedSites.containsAll(failure.unavailableSites())
-                && !query.hasRetriedUnavailableSites) {
-            // Another hub reaches the sites, so a fresh answer is possible.
-            query.hasRetriedUnavailableSites = true;
-            return createRetry(query);
+                && readableVersion >= request.minVersion();
+        if (!canFallBack
+                || nowNanos - context.versions().getChosenAtNanos(readableVersion) > RECENT_FALLBACK_AGE.toNanos()) {
+            if (fallbackAtNanos.isEmpty()) {
+                // Half of the remaining time is left for the older version.
+                fallbackAtNanos =
+                        OptionalLong.of(nowNanos + Math.min(BRIEF_OUTAGE.toNanos(), (deadlineNanos - nowNanos) / 2));
+                if (!disconnectedSites.intersects(failure.unavailableSites())) {
+                    // Another hub reaches the sites, so a fresh answer is possible.
+                    return createRetry();
+                }
+            }
+            if (!canFallBack) {
+                return createLongWait(context);
+            }
+            long waitNanos = Math.min(
+                    fallbackAtNanos.getAsLong() - nowNanos,
+                    BRIEF_OUTAGE.toNanos() - context.outages().getLongestNanos(laggingSites, nowNanos));
+            if (waitNanos > 0) {
+                return new WaitForSites(laggingSites, Duration.ofNanos(waitNanos));
+            }
         }
-        if (canFallBack) {
-            query.fallbackVersion = readableVersion;
-            return new Retry(Duration.ZERO);
-        }
-        return new WaitForSites();
+        fallbackVersion = readableVersion;
+        return new Retry(Duration.ZERO);
     }
 
-    private static Decision createBoundedRetry(PendingQuery query) {
-        return ++query.errorCount < MAX_ERROR_COUNT ? createRetry(query) : new Fail();
+    private Decision createLongWait(Context context) {
+        return new WaitForSites(
+                laggingSites, context.sharing() == SharingMode.FULL ? SITE_RETRY_INTERVAL : request.timeout());
     }
 
-    private static Decision createRetry(PendingQuery query) {
-        Duration delay = FIRST_DELAY.multipliedBy(1L << Math.min(query.retryCount++, 10));
+    private Decision createBoundedRetry() {
+        return ++errorCount < MAX_ERROR_COUNT ? createRetry() : new Fail();
+    }
+
+    private Decision createRetry() {
+        Duration delay = FIRST_DELAY.multipliedBy(1L << Math.min(retryCount++, 10));
         return new Retry(delay.compareTo(MAX_DELAY) < 0 ? delay : MAX_DELAY);
     }
 }

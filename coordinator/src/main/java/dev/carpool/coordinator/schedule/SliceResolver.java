@@ -16,13 +16,17 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +34,12 @@ import org.jspecify.annotations.Nullable;
 /** Turns fragments into slices, by evaluating their site and date filters at a hub at the window's version. */
 final class SliceResolver {
     private static final int MAX_CACHED_SELECTIONS = 20_000;
+    private static final int MAX_VERSIONS_PER_FILTER = 4;
+
+    /** The filters that are resolved at each announced version: the most recently used, from at most this long ago. */
+    private static final int MAX_RECENT_FILTER_COUNT = 2048;
+
+    private static final Duration MAX_RECENT_FILTER_AGE = Duration.ofMinutes(65);
     /** After this long, the attempts that need nothing from site 0 stop waiting for those that do. */
     private static final Duration SPLIT_DELAY = Duration.ofSeconds(2);
 
@@ -37,15 +47,46 @@ final class SliceResolver {
     private final HubCalls calls;
     private final HubMonitor monitor;
     private final VersionSequence versions;
-    private final Membership membership;
-    private final Map<CacheKey, Resolution> cache = new LinkedHashMap<>(16, 0.75f, true);
+    private final Supplier<Membership> membership;
 
-    /** {@code version} is 0 for a filter that reads no reference table. */
-    private record CacheKey(FragmentFilter filter, long version, IntRanges sites) {}
+    /** In the order of their last use by a query. */
+    private final SequencedMap<CacheKey, CacheEntry> cache = new LinkedHashMap<>(16, 0.75f, true);
+
+    private record CacheKey(FragmentFilter filter, IntRanges sites) {}
 
     private record Resolution(Selection selection, @Nullable Confirmation confirmation, long sentAtNanos) {}
 
-    SliceResolver(EventLoop loop, HubCalls calls, HubMonitor monitor, VersionSequence versions, Membership membership) {
+    /** A filter's resolutions at a few versions. One that reads no reference table has a single one. */
+    private static final class CacheEntry {
+        final boolean isVersioned;
+        final SequencedMap<Long, Resolution> resolutions = new LinkedHashMap<>(4, 0.75f, true);
+        long usedAtNanos;
+
+        CacheEntry(CacheKey key) {
+            isVersioned = key.filter().readsReferenceTables();
+        }
+
+        @Nullable
+        Resolution findResolution(long version) {
+            return resolutions.get(isVersioned ? version : 0);
+        }
+
+        void addResolution(long version, Resolution resolution) {
+            if (resolution.selection.failure() == null) {
+                resolutions.put(isVersioned ? version : 0, resolution);
+            }
+            if (resolutions.size() > MAX_VERSIONS_PER_FILTER) {
+                resolutions.pollFirstEntry();
+            }
+        }
+    }
+
+    SliceResolver(
+            EventLoop loop,
+            HubCalls calls,
+            HubMonitor monitor,
+            VersionSequence versions,
+            Supplier<Membership> membership) {
         this.loop = loop;
         this.calls = calls;
         this.monitor = monitor;
@@ -55,7 +96,7 @@ final class SliceResolver {
 
     /** Sets the slices of the window's attempts, and passes each attempt to exactly one of the callbacks. */
     void resolve(Window window, Consumer<Window> onResolved, BiConsumer<Attempt, Failure> onFailure) {
-        Optional<IntRanges> sites = membership.findSites(window.version());
+        Optional<IntRanges> sites = membership.get().findSites(window.version());
         if (sites.isPresent()) {
             new Task(window, sites.get(), onResolved, onFailure).start();
         } else {
@@ -64,6 +105,52 @@ final class SliceResolver {
                     "The sites of snapshot_version=%d are no longer recorded".formatted(window.version()));
             window.attempts().forEach(attempt -> onFailure.accept(attempt, failure));
         }
+    }
+
+    /** Resolves the recently used filters at a version that queries will use next. The hub evaluates only those whose columns have changed. */
+    void resolveAhead(long version, Runnable onDone) {
+        IntRanges sites = membership.get().getSites().subtract(IntRanges.of(SiteLink.REFERENCE_SITE_ID));
+        Map<FragmentFilter, CacheEntry> entries = new LinkedHashMap<>();
+        cache.reversed().entrySet().stream()
+                .limit(MAX_RECENT_FILTER_COUNT)
+                .takeWhile(entry -> loop.getNanos() - entry.getValue().usedAtNanos < MAX_RECENT_FILTER_AGE.toNanos())
+                .filter(entry ->
+                        entry.getValue().isVersioned && entry.getKey().sites().equals(sites))
+                .forEach(entry -> entries.put(entry.getKey().filter(), entry.getValue()));
+        if (entries.isEmpty()) {
+            onDone.run();
+        } else {
+            requestFilters(version, sites, entries, _ -> onDone.run());
+        }
+    }
+
+    private void requestFilters(
+            long version,
+            IntRanges sites,
+            Map<FragmentFilter, CacheEntry> entries,
+            Consumer<Map<FragmentFilter, Resolution>> onResolved) {
+        long sentAtNanos = loop.getNanos();
+        Consumer<ResolveFilters.Reply> onReply = reply -> {
+            if (reply.confirmation() != null) {
+                versions.observeCommit(reply.confirmation().latestCommitVersion());
+            }
+            Iterator<Selection> selections = reply.selections().iterator();
+            Map<FragmentFilter, Resolution> resolutions = new HashMap<>();
+            entries.forEach((filter, entry) -> {
+                Resolution resolution = new Resolution(selections.next(), reply.confirmation(), sentAtNanos);
+                entry.addResolution(version, resolution);
+                resolutions.put(filter, resolution);
+            });
+            onResolved.accept(resolutions);
+        };
+        calls.send(
+                monitor.findHub(SiteLink.REFERENCE_SITE_ID).orElseThrow(),
+                HubMethods.RESOLVE_FILTERS,
+                new ResolveFilters(version, sites, List.copyOf(entries.keySet())),
+                HubCalls.LONG_TIMEOUT,
+                onReply,
+                failure -> onReply.accept(new ResolveFilters.Reply(
+                        Collections.nCopies(entries.size(), new Selection(IntRanges.EMPTY, failure)), null)));
     }
 
     private static Stream<FragmentFilter> streamFilters(Attempt attempt) {
@@ -86,73 +173,44 @@ final class SliceResolver {
         Task(Window window, IntRanges sites, Consumer<Window> onResolved, BiConsumer<Attempt, Failure> onFailure) {
             remaining = window;
             snapshotSites = sites.subtract(IntRanges.of(SiteLink.REFERENCE_SITE_ID));
-            removedSites = snapshotSites.intersect(membership.getSitesAbsentSince(window.version()));
+            removedSites = snapshotSites.intersect(membership.get().getSitesAbsentSince(window.version()));
             this.onResolved = onResolved;
             this.onFailure = onFailure;
         }
 
         void start() {
-            List<FragmentFilter> missing = new ArrayList<>();
+            Map<Boolean, Map<FragmentFilter, CacheEntry>> missing = new TreeMap<>();
             remaining.attempts().stream()
                     .flatMap(SliceResolver::streamFilters)
                     .distinct()
                     .forEach(filter -> {
-                        Resolution cached = cache.get(toCacheKey(filter));
+                        CacheEntry entry = cache.computeIfAbsent(new CacheKey(filter, snapshotSites), CacheEntry::new);
+                        entry.usedAtNanos = loop.getNanos();
+                        Resolution cached = entry.findResolution(remaining.version());
                         if (cached == null) {
-                            missing.add(filter);
+                            missing.computeIfAbsent(entry.isVersioned, _ -> new LinkedHashMap<>())
+                                    .put(filter, entry);
                         } else {
                             resolutions.put(filter, cached);
+                        }
+                        if (cache.size() > MAX_CACHED_SELECTIONS) {
+                            cache.pollFirstEntry();
                         }
                     });
             if (missing.isEmpty()) {
                 finish();
                 return;
             }
-            missing.stream().collect(Collectors.partitioningBy(FragmentFilter::readsReferenceTables)).values().stream()
-                    .filter(filters -> !filters.isEmpty())
-                    .forEach(this::requestFilters);
+            outstandingCallCount = missing.size();
+            missing.values()
+                    .forEach(entries -> requestFilters(remaining.version(), snapshotSites, entries, resolved -> {
+                        resolutions.putAll(resolved);
+                        if (--outstandingCallCount == 0) {
+                            finish();
+                        }
+                    }));
             boolean isReferenceSiteConnected = monitor.getConnectedSites().contains(SiteLink.REFERENCE_SITE_ID);
             loop.schedule(isReferenceSiteConnected ? SPLIT_DELAY : SPLIT_DELAY.dividedBy(20), this::splitResolved);
-        }
-
-        private CacheKey toCacheKey(FragmentFilter filter) {
-            return new CacheKey(filter, filter.readsReferenceTables() ? remaining.version() : 0, snapshotSites);
-        }
-
-        private void requestFilters(List<FragmentFilter> filters) {
-            long sentAtNanos = loop.getNanos();
-            outstandingCallCount++;
-            Consumer<ResolveFilters.Reply> onReply = reply -> {
-                applyReply(filters, reply, sentAtNanos);
-                if (--outstandingCallCount == 0) {
-                    finish();
-                }
-            };
-            calls.send(
-                    monitor.findHub(SiteLink.REFERENCE_SITE_ID).orElseThrow(),
-                    HubMethods.RESOLVE_FILTERS,
-                    new ResolveFilters(remaining.version(), snapshotSites, filters),
-                    HubCalls.LONG_TIMEOUT,
-                    onReply,
-                    failure -> onReply.accept(new ResolveFilters.Reply(
-                            Collections.nCopies(filters.size(), new Selection(IntRanges.EMPTY, failure)), null)));
-        }
-
-        private void applyReply(List<FragmentFilter> filters, ResolveFilters.Reply reply, long sentAtNanos) {
-            if (reply.confirmation() != null) {
-                versions.observeCommit(reply.confirmation().latestCommitVersion());
-            }
-            for (int index = 0; index < filters.size(); index++) {
-                Resolution resolution =
-                        new Resolution(reply.selections().get(index), reply.confirmation(), sentAtNanos);
-                resolutions.put(filters.get(index), resolution);
-                if (resolution.selection.failure() == null) {
-                    cache.put(toCacheKey(filters.get(index)), resolution);
-                }
-                if (cache.size() > MAX_CACHED_SELECTIONS) {
-                    cache.remove(cache.keySet().iterator().next());
-                }
-            }
         }
 
         private void splitResolved() {

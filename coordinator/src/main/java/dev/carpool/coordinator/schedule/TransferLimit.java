@@ -11,7 +11,6 @@ import dev.carpool.core.config.Settings;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.planner.ClusterView;
 import dev.carpool.planner.Planner;
-import dev.carpool.planner.ReductionAdvisor;
 import dev.carpool.protocol.Failure;
 import java.util.List;
 import java.util.Map;
@@ -32,20 +31,6 @@ record TransferLimit(long maxSiteMib, long maxFragmentMib, long maxResultMib) {
     /** From this share of the largest result, a query needs one of the {@link LargeResultSlots}. */
     private static final int SLOT_THRESHOLD_DIVISOR = 1024;
 
-    /** What to do with a query instead of planning it. */
-    sealed interface Verdict {}
-
-    record Refuse(Failure failure) implements Verdict {}
-
-    /** Runs a key query, and then the original with smaller fragments. */
-    record KeysFirst(ReductionAdvisor.Choice choice) implements Verdict {}
-
-    /** Runs a query that counts the rows and fails if there are too many, and then the original. */
-    record CountFirst(CompiledQuery countQuery, CompiledQuery original) implements Verdict {}
-
-    /** Runs the original once its user has a slot for a large result. */
-    record AwaitSlot(CompiledQuery original) implements Verdict {}
-
     static TransferLimit from(Settings settings) {
         return new TransferLimit(
                 settings.getLong("query.max_site_transfer_mib", 128),
@@ -54,7 +39,7 @@ record TransferLimit(long maxSiteMib, long maxFragmentMib, long maxResultMib) {
     }
 
     /** Runs on the planner's thread. A derived source, such as the first rows of each site, has no usable estimate. */
-    Optional<Verdict> findVerdict(CompiledQuery query, List<Slice> fragments, Planner planner, ClusterView view) {
+    Optional<PlanDecision> findDecision(CompiledQuery query, List<Slice> fragments, Planner planner, ClusterView view) {
         for (Slice fragment : fragments) {
             if (!(fragment.definition().source() instanceof Source.Table)) {
                 continue;
@@ -70,7 +55,7 @@ record TransferLimit(long maxSiteMib, long maxFragmentMib, long maxResultMib) {
                     ? planner.findEstimateAbove(fragment, view, Math.min(siteLimit, hubLimit))
                     : OptionalLong.empty();
             if (estimate.isPresent()) {
-                return Optional.of(new Refuse(Failure.of(
+                return Optional.of(new PlanDecision.Refuse(Failure.of(
                         ErrorCode.PROGRAM_LIMIT_EXCEEDED,
                         "The query would transfer an estimated %d MiB from the sites, and exceed %s; add a filter or an aggregate"
                                 .formatted(
@@ -85,15 +70,10 @@ record TransferLimit(long maxSiteMib, long maxFragmentMib, long maxResultMib) {
                         .anyMatch(fragment -> planner.findEstimateAbove(
                                         fragment, view, (maxResultMib << 20) / SLOT_THRESHOLD_DIVISOR)
                                 .isPresent());
-        return hasLargeResult ? Optional.of(new AwaitSlot(markChecked(query))) : Optional.empty();
+        return hasLargeResult ? Optional.of(new PlanDecision.AwaitSlot()) : Optional.empty();
     }
 
-    /** Returns the query without the flag that would bring it here again. */
-    private static CompiledQuery markChecked(CompiledQuery query) {
-        return new CompiledQuery(query.fragments(), query.residualSql(), query.referenceColumns(), query.columns());
-    }
-
-    private CountFirst createCountFirst(CompiledQuery query) {
+    private PlanDecision createCountFirst(CompiledQuery query) {
         Fragment rows = query.fragments().getFirst();
         Fragment count = new Fragment(
                 new AggregateDefinition(
@@ -109,7 +89,7 @@ record TransferLimit(long maxSiteMib, long maxFragmentMib, long maxResultMib) {
                 ErrorCode.PROGRAM_LIMIT_EXCEEDED.getSqlState(),
                 maxResultMib,
                 SqlText.quoteIdentifier(CompiledQuery.getFragmentName(0)));
-        return new CountFirst(
-                new CompiledQuery(List.of(count), sql, Map.of(), query.columns().subList(0, 1)), markChecked(query));
+        return new PlanDecision.CountFirst(
+                new CompiledQuery(List.of(count), sql, Map.of(), query.columns().subList(0, 1)));
     }
 }

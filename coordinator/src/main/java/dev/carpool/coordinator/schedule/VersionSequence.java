@@ -1,21 +1,30 @@
 package dev.carpool.coordinator.schedule;
 
 import java.time.Duration;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
-/** Chooses snapshot versions, and remembers on the monotonic clock when each was chosen. */
+/**
+ * Chooses snapshot versions, and remembers on the monotonic clock when each was chosen. Queries use the current version.
+ * The next one may be announced before they do, so that the hubs reach it in the background.
+ */
 final class VersionSequence {
     private static final int MAX_REMEMBERED_VERSIONS = 16_384;
+    private static final Duration MAX_ANNOUNCEMENT_WAIT = Duration.ofSeconds(4);
 
     private final EventLoop loop;
-    private final Duration interval;
+    private final long intervalNanos;
+    private final long announcementWaitNanos;
     private final TreeMap<Long, Long> chosenAtNanos = new TreeMap<>();
     private long latestCommitVersion;
+    private long announcedVersion;
+    private volatile long currentVersion;
 
     VersionSequence(EventLoop loop, Duration interval) {
         this.loop = loop;
-        this.interval = interval;
+        intervalNanos = interval.toNanos();
+        announcementWaitNanos = Math.min(MAX_ANNOUNCEMENT_WAIT.toNanos(), intervalNanos / 2);
     }
 
     /** Records a commit that a site reported. Later versions include it, whatever the clocks say. */
@@ -23,27 +32,47 @@ final class VersionSequence {
         latestCommitVersion = Math.max(latestCommitVersion, commitVersion);
     }
 
-    /** Returns the current version, or a new one if that is older than the interval or below minVersion. */
+    /** Returns the version for a window. It moves on when it is below minVersion, or too old without an announced successor. */
     long chooseVersion(long minVersion) {
-        long current = getCurrentVersion();
-        long ageNanos = current == 0 ? 0 : loop.getNanos() - getChosenAtNanos(current);
-        if (current != 0 && current >= minVersion && ageNanos < interval.toNanos()) {
-            return current;
+        if (isAnnouncing() && (currentVersion < minVersion || getAgeNanos(announcedVersion) >= announcementWaitNanos)) {
+            useAnnouncedVersion();
         }
-        // After a version ahead of the clocks, sites number their commits just above it. Advancing at half speed
-        // includes those commits, and lets the clocks catch up.
-        long advanced = current + 1 + TimeUnit.NANOSECONDS.toMicros(ageNanos) / 2;
-        long version = Math.max(Math.max(loop.getEpochMicros(), advanced), Math.max(latestCommitVersion, minVersion));
-        chosenAtNanos.put(version, loop.getNanos());
-        if (chosenAtNanos.size() > MAX_REMEMBERED_VERSIONS) {
-            chosenAtNanos.pollFirstEntry();
+        if (currentVersion == 0
+                || currentVersion < minVersion
+                || (!isAnnouncing() && getAgeNanos(currentVersion) >= intervalNanos)) {
+            currentVersion = createVersion(minVersion);
         }
-        return version;
+        return currentVersion;
     }
 
-    /** Returns the newest version, or 0 before the first. */
+    /** Announces a version if the newest has reached the interval, and returns whether it did. After a pause, no usable version is left to wait on. */
+    boolean announceIfDue() {
+        if (chosenAtNanos.isEmpty()) {
+            return false;
+        }
+        long overdueNanos = getAgeNanos(chosenAtNanos.lastKey()) - intervalNanos;
+        if (overdueNanos < 0 || overdueNanos > announcementWaitNanos) {
+            return false;
+        }
+        useAnnouncedVersion();
+        announcedVersion = createVersion(0);
+        return true;
+    }
+
+    /** Returns the last announced version, or 0. */
+    long getAnnouncedVersion() {
+        return announcedVersion;
+    }
+
+    void useAnnouncedVersion() {
+        if (isAnnouncing()) {
+            currentVersion = announcedVersion;
+        }
+    }
+
+    /** Returns the version that queries use, or 0 before the first. Any thread may call it. */
     long getCurrentVersion() {
-        return chosenAtNanos.isEmpty() ? 0 : chosenAtNanos.lastKey();
+        return currentVersion;
     }
 
     /**
@@ -55,5 +84,30 @@ final class VersionSequence {
         return nanos != null
                 ? nanos
                 : loop.getNanos() - TimeUnit.MICROSECONDS.toNanos(Math.max(0, loop.getEpochMicros() - version));
+    }
+
+    private boolean isAnnouncing() {
+        return announcedVersion > currentVersion;
+    }
+
+    private long getAgeNanos(long version) {
+        return loop.getNanos() - getChosenAtNanos(version);
+    }
+
+    private long createVersion(long minVersion) {
+        // The monotonic clock is read first, so that a pause between the two readings can only overstate an age.
+        long nowNanos = loop.getNanos();
+        Map.Entry<Long, Long> newest = chosenAtNanos.lastEntry();
+        // After a version ahead of the clocks, sites number their commits just above it. Advancing at half speed
+        // includes those commits, and lets the clocks catch up.
+        long advanced = newest == null
+                ? 1
+                : newest.getKey() + 1 + TimeUnit.NANOSECONDS.toMicros(nowNanos - newest.getValue()) / 2;
+        long version = Math.max(Math.max(loop.getEpochMicros(), advanced), Math.max(latestCommitVersion, minVersion));
+        chosenAtNanos.put(version, nowNanos);
+        if (chosenAtNanos.size() > MAX_REMEMBERED_VERSIONS) {
+            chosenAtNanos.pollFirstEntry();
+        }
+        return version;
     }
 }

@@ -8,13 +8,13 @@ import java.util.List;
  * @param closedAtNanos when the gathering ended
  * @param reusedQueryCount the queries that joined an earlier window's attempt or took its result
  */
-record Window(long version, long closedAtNanos, List<Attempt> attempts, int reusedQueryCount) {
+record Window(long version, long closedAtNanos, List<Attempt> attempts, int reusedQueryCount, boolean isBurst) {
     /** Returns a window that was split off this one. */
     Window split(List<Attempt> subset) {
-        return new Window(version, closedAtNanos, subset, 0);
+        return new Window(version, closedAtNanos, subset, 0, isBurst);
     }
 
     Window withAttempts(List<Attempt> remaining) {
-        return new Window(version, closedAtNanos, remaining, reusedQueryCount);
+        return new Window(version, closedAtNanos, remaining, reusedQueryCount, isBurst);
     }
 }

@@ -2,7 +2,6 @@ package dev.carpool.coordinator.schedule;
 
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
-import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.config.Membership;
 import dev.carpool.core.config.Topology;
 import dev.carpool.core.query.WindowPlan;
@@ -14,18 +13,21 @@ import dev.carpool.protocol.HubCaller;
 import dev.carpool.protocol.RunQuery;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Metrics;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,6 +49,9 @@ final class WindowScheduler implements QueryScheduler {
     private final VersionSequence versions;
     private final WindowGatherer gatherer;
     private final QueryTracker tracker;
+    private final UserLoads loads;
+    private final RunTakeover takeover;
+    private final VersionAnnouncer announcer;
     private final SliceResolver resolver;
     private final PlannerQueue planner;
 
@@ -57,9 +62,8 @@ final class WindowScheduler implements QueryScheduler {
     private final Map<Long, DispatchedWindow> openWindows = new LinkedHashMap<>();
     private final Set<PendingQuery> pendingQueries = ConcurrentHashMap.newKeySet();
     private long nextWindowId;
-    private volatile long currentVersion;
-    private volatile int runningLimit = Integer.MAX_VALUE;
-    private volatile boolean isClosed;
+
+    private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
 
     /**
      * What the scheduler needs from outside.
@@ -82,11 +86,19 @@ final class WindowScheduler implements QueryScheduler {
         monitor = new HubMonitor(loop, calls, topology, options, events);
         versions = new VersionSequence(loop, options.versionInterval());
         versions.observeCommit(membership.getSitesVersion());
-        gatherer = new WindowGatherer(loop, options, this::getRunningAttemptCount, this::closeWindowIfDue);
-        resolver = new SliceResolver(loop, calls, monitor, versions, membership);
+        loads = new UserLoads(options.maxRunningQueries());
+        gatherer = new WindowGatherer(loop, options, loads, this::closeWindowIfDue);
         this.planner = new PlannerQueue(loop, environment.plannerExecutor, planner, options);
+        takeover = new RunTakeover(term, loop, calls);
         tracker = new QueryTracker(
-                loop, options.sharing(), monitor, versions, gatherer, new KeyRounds(calls, this.planner));
+                new RetryPolicy.Context(loop, monitor.getOutages(), versions, options.sharing()),
+                membership,
+                monitor,
+                gatherer,
+                new KeyReader(calls, this.planner),
+                takeover);
+        resolver = new SliceResolver(loop, calls, monitor, versions, tracker::getMembership);
+        announcer = new VersionAnnouncer(loop, options, versions, monitor, resolver);
 
         dispatchContext = new DispatchedWindow.Context(
                 term, options, loop, environment.random, calls, monitor, this.planner, events);
@@ -95,16 +107,17 @@ final class WindowScheduler implements QueryScheduler {
         nextWindowId = loop.getEpochMicros();
         loop.execute(() -> {
             monitor.start();
+            takeover.listRuns(topology);
             runTick();
         });
     }
 
     @Override
-    public CompletableFuture<QueryOutcome> execute(ScheduledQuery request) {
-        PendingQuery query = new PendingQuery(request);
+    public CompletableFuture<Completion> execute(ScheduledQuery request) {
+        PendingQuery query = new PendingQuery(request, loads, loop.getNanos());
         pendingQueries.add(query);
         var _ = query.outcome.whenComplete((_, _) -> pendingQueries.remove(query));
-        if (isClosed) {
+        if (closed.isDone()) {
             query.outcome.cancel(false);
         } else {
             loop.execute(() -> tracker.submit(query));
@@ -119,17 +132,42 @@ final class WindowScheduler implements QueryScheduler {
 
     @Override
     public void setRunningLimit(int queryCount) {
-        runningLimit = queryCount;
+        loads.setRunningLimit(queryCount);
     }
 
     @Override
-    public Set<String> getSaturatedUsers() {
-        return tracker.getSaturatedUsers();
+    public CompletableFuture<Boolean> reserveRawRowQuery(String userName) {
+        CompletableFuture<Boolean> isAdmitted = new CompletableFuture<>();
+        loop.execute(() -> tracker.getRawRowQuota().reserve(userName, isAdmitted));
+        return isAdmitted.applyToEither(closed, Function.identity());
+    }
+
+    @Override
+    public void updateMembership(Membership membership) {
+        loop.execute(() -> {
+            versions.observeCommit(membership.getSitesVersion());
+            tracker.updateMembership(membership);
+            monitor.setTopology(membership.getPlannedTopology());
+        });
+    }
+
+    @Override
+    public Map<Long, List<Integer>> getAwaitedSites() {
+        Map<Long, List<Integer>> sitesByQueryId = new TreeMap<>();
+        for (PendingQuery query : pendingQueries) {
+            if (query.getState() instanceof QueryState.WaitingForSites(IntRanges sites)) {
+                sitesByQueryId.put(
+                        query.request.queryId(), sites.stream().boxed().toList());
+            }
+        }
+        return sitesByQueryId;
     }
 
     @Override
     public int getBlockedQueryCount() {
-        return (int) pendingQueries.stream().filter(query -> query.isBlocked).count();
+        return (int) pendingQueries.stream()
+                .filter(query -> query.getState().isBlocked())
+                .count();
     }
 
     @Override
@@ -158,22 +196,22 @@ final class WindowScheduler implements QueryScheduler {
         ClusterStatus cluster = monitor.getStatus();
         Map<String, Object> status = new LinkedHashMap<>();
         status.put("sharing", options.sharing().name().toLowerCase(Locale.ROOT));
-        status.put("snapshot_version", currentVersion);
+        status.put("snapshot_version", versions.getCurrentVersion());
 
         status.put("hubs", cluster.describeHubs());
-        status.put("sites", cluster.describeSites(monitor.getTraffic(), loop.getNanos()));
+        status.put("sites", cluster.describeSites(monitor.getTraffic(), monitor.getOutages(), loop.getNanos()));
         return status;
     }
 
     @Override
     public void close() {
-        isClosed = true;
+        closed.complete(true);
         gauges.forEach(Metrics.globalRegistry::remove);
-        pendingQueries.forEach(query -> query.outcome.cancel(false));
         loop.execute(() -> {
-            calls.cancelAll();
+            calls.abandonAll();
             environment.onClose.run();
         });
+        pendingQueries.forEach(query -> query.outcome.cancel(false));
     }
 
     /** Only the leader has these gauges. */
@@ -202,33 +240,40 @@ final class WindowScheduler implements QueryScheduler {
     private void runTick() {
         loop.schedule(TICK_INTERVAL, this::runTick);
         savings.addIfDue(loop.getNanos(), sampleSavings());
+        announcer.runStep();
+        tracker.getRawRowQuota().checkTimeouts();
         closeWindowIfDue();
     }
 
     /** A due window keeps gathering while the planner is busy, no hub is live or too many attempts are running. */
     private void closeWindowIfDue() {
-        if (monitor.isReady()) {
-            startWindows(gatherer.takeQueriesWithoutFragments(getCapacity()));
-            if (gatherer.isDue() && !planner.isBusy()) {
-                startWindows(gatherer.takeQueries(getCapacity()));
-            }
+        if (gatherer.isEmpty() || !monitor.isReady() || !takeover.isReady()) {
+            return;
         }
-    }
-
-    private int getRunningAttemptCount() {
-        return tracker.getRunningAttemptCount();
-    }
-
-    private int getCapacity() {
-        return Math.min(options.maxRunningQueries(), runningLimit) - getRunningAttemptCount();
+        startWindows(gatherer.takeQueriesWithoutFragments(tracker.getRunningAttemptCount()));
+        if (!planner.isBusy() && !monitor.awaitStatistics()) {
+            startWindows(gatherer.takeDueQueries(false, tracker.getRunningAttemptCount()));
+            startWindows(gatherer.takeDueQueries(true, tracker.getRunningAttemptCount()));
+            startWindows(
+                    gatherer.takeEarly(tracker.getRawRowQuota().getAwaitedQueries(), tracker.getRunningAttemptCount()));
+        }
     }
 
     private void startWindows(List<PendingQuery> queries) {
-        if (!queries.isEmpty()) {
-            List<Window> windows = tracker.createWindows(queries);
-            currentVersion = versions.getCurrentVersion();
-            windows.forEach(window -> resolver.resolve(window, this::planWindow, tracker::failAttempt));
+        if (queries.isEmpty()) {
+            return;
         }
+        if (queries.stream()
+                .map(query -> query.request.compiled())
+                .anyMatch(query -> !query.fragments().isEmpty()
+                        || !query.referenceColumns().isEmpty())) {
+            announcer.recordDemand();
+        }
+        announcer.runStep();
+        boolean isBurst = loads.isBurst(queries.size())
+                || queries.stream().allMatch(query -> loads.isBurst(loads.getRunnableCount(query.request.userName())));
+        tracker.createWindows(queries, isBurst)
+                .forEach(window -> resolver.resolve(window, this::planWindow, tracker::failAttempt));
     }
 
     private void planWindow(Window resolved) {
@@ -254,22 +299,25 @@ final class WindowScheduler implements QueryScheduler {
         Map<Attempt, QueryDemand> demands = new LinkedHashMap<>();
         for (Attempt attempt : window.attempts()) {
 
-            QueryDemand demand = attempt.toDemand();
-            demands.put(attempt, demand);
-            IntRanges sites = demand.fragments().stream().map(Slice::sites).reduce(IntRanges.EMPTY, IntRanges::union);
+            demands.put(attempt, attempt.toDemand());
+            IntRanges sites = attempt.getSites();
             attempt.members.forEach(query -> query.requiredSites = sites);
         }
         planner.plan(
                 demands,
                 monitor.getView(),
                 monitor.getRetained(),
-                plan -> {
-                    dispatchWindow(window, plan);
+                result -> {
+                    result.decisions().forEach(tracker::applyDecision);
+                    result.plan().ifPresent(plan -> {
+                        gatherer.observePlan(plan);
+                        dispatchWindow(
+                                window.withAttempts(window.attempts().stream()
+                                        .filter(attempt -> !result.decisions().containsKey(attempt))
+                                        .toList()),
+                                plan);
+                    });
                     closeWindowIfDue();
-                },
-                verdicts -> {
-                    verdicts.forEach(tracker::applyVerdict);
-                    planWindow(window);
                 },
                 error -> bisectWindow(window, error));
     }
@@ -281,7 +329,11 @@ final class WindowScheduler implements QueryScheduler {
                 .map(attempt -> new WindowPlan.QueryPlan(
                         attempt.queryId, List.of(), hubs.get(Math.floorMod(attempt.queryId, hubs.size())), 0))
                 .toList();
-        return new WindowPlan(List.of(), List.of(), queries, Map.of());
+        return new WindowPlan(
+                List.of(),
+                List.of(),
+                queries,
+                hubs.stream().collect(Collectors.toMap(hub -> hub, _ -> IntRanges.EMPTY)));
     }
 
     /** Isolates a query that the planner cannot handle, so that it fails alone. */
@@ -301,45 +353,49 @@ final class WindowScheduler implements QueryScheduler {
         if (window.attempts().getFirst().key.explainMode() == ExplainMode.PLAN) {
 
             window.attempts()
-                    .forEach(attempt -> tracker.replaceQuery(attempt, ExplainText.createQuery(placed, attempt, null)));
+                    .forEach(attempt ->
+                            tracker.completeExplain(attempt, ExplainText.createQuery(placed, attempt, null)));
+            return;
+        }
+        DispatchedWindow dispatched;
+        try {
+            dispatched = new DispatchedWindow(dispatchContext, placed);
+        } catch (UncheckedIOException e) {
+            bisectWindow(window, e);
             return;
         }
         history.add(placed);
-        DispatchedWindow dispatched = new DispatchedWindow(dispatchContext, placed);
+        window.attempts().forEach(tracker::markPlanned);
         openWindows.put(placed.windowId, dispatched);
         dispatched.start(window.attempts());
     }
 
-    private void completeAttempt(Attempt attempt, RunQuery.Completed completed, String resultId, long sentAtNanos) {
-
-        if (completed.confirmation() != null) {
-            versions.observeCommit(completed.confirmation().latestCommitVersion());
-            attempt.applyConfirmation(completed.confirmation(), sentAtNanos);
+    private void failRun(PlacedWindow placed, Attempt attempt, Failure failure) {
+        if (failure.code() == ErrorCode.CHECK_VIOLATION && failure.fragmentIndex() != Failure.NO_FRAGMENT) {
+            planner.rejectDeterminedKeys(placed.plan
+                    .covers()
+                    .get(placed.getCoverIndex(failure.fragmentIndex()))
+                    .slice()
+                    .definition());
         }
-        if (attempt.key.explainMode() == ExplainMode.ANALYZE) {
-            PlacedWindow placed = Objects.requireNonNull(attempt.window).placed;
-            tracker.replaceQuery(attempt, ExplainText.createQuery(placed, attempt, completed));
-        } else {
-            tracker.completeAttempt(
-                    attempt,
-                    new ResultHandle(
-                            resultId,
-                            completed.hubs(),
-                            completed.rowCount(),
-                            completed.pageCount(),
-                            completed.digest()));
-        }
+        tracker.failAttempt(attempt, failure);
     }
 
     private final class Events implements HubMonitor.Listener, DispatchedWindow.Listener {
         @Override
-        public Heartbeat createHeartbeat() {
-            return new Heartbeat(term, List.copyOf(openWindows.keySet()), nextWindowId);
+        public Heartbeat createHeartbeat(String hub) {
+            return new Heartbeat(
+                    term,
+                    Stream.concat(openWindows.keySet().stream(), takeover.streamWindowIds())
+                            .toList(),
+                    nextWindowId,
+                    announcer.getAnnouncedVersion(),
+                    announcer.getSites(hub));
         }
 
         @Override
-        public int getRunningAttemptCount() {
-            return tracker.getRunningAttemptCount();
+        public boolean isBurstRunning() {
+            return loads.isBurstRunning();
         }
 
         @Override
@@ -349,29 +405,27 @@ final class WindowScheduler implements QueryScheduler {
 
         @Override
         public void onHubFailure(String hub, Failure failure) {
-            tracker.forgetResults(hub);
+            tracker.handleHubFailure(hub);
             List.copyOf(openWindows.values()).forEach(window -> window.handleHubFailure(hub, failure));
         }
 
         @Override
-        public void onReply(Attempt attempt, RunQuery.Reply reply, String resultId, long sentAtNanos) {
+        public void onReply(
+                PlacedWindow placed, Attempt attempt, RunQuery.Reply reply, String resultId, long sentAtNanos) {
             switch (reply) {
-                case RunQuery.Completed completed -> completeAttempt(attempt, completed, resultId, sentAtNanos);
+                case RunQuery.Completed completed -> {
+                    tracker.completeAttempt(attempt, completed, resultId, sentAtNanos);
+                    if (attempt.key.explainMode() == ExplainMode.ANALYZE) {
+                        tracker.completeExplain(attempt, ExplainText.createQuery(placed, attempt, completed));
+                    }
+                }
                 case RunQuery.Outdated outdated -> tracker.rerunAttempt(attempt, outdated.latestCommitVersion());
-                case RunQuery.Failed failed -> onFailure(attempt, failed.failure());
+                case RunQuery.Failed failed -> failRun(placed, attempt, failed.failure());
             }
         }
 
         @Override
         public void onFailure(Attempt attempt, Failure failure) {
-            DispatchedWindow window = attempt.window;
-            if (failure.code() == ErrorCode.CHECK_VIOLATION
-                    && failure.fragmentIndex() != Failure.NO_FRAGMENT
-                    && window != null) {
-                int coverIndex = window.placed.getCoverIndex(failure.fragmentIndex());
-                planner.rejectDeterminedKeys(
-                        window.placed.plan.covers().get(coverIndex).slice().definition());
-            }
             tracker.failAttempt(attempt, failure);
         }
 

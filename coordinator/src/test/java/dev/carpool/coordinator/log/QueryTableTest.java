@@ -29,7 +29,7 @@ class QueryTableTest {
     private static final Outcome SUCCESS = new Outcome.Succeeded(
             5,
             List.of(new ResultColumn("total", SqlType.numeric(10, 2))),
-            new QueryOutcome(77, 61_000, IntRanges.of(3), new ResultHandle("r1", List.of("hub-1"), 1, 1, 9)));
+            new QueryOutcome(77, 61_000, IntRanges.of(3), new ResultHandle("r1", List.of("hub-1"), 1, 1, 9), 0));
 
     private final QueryTable table = new QueryTable();
 

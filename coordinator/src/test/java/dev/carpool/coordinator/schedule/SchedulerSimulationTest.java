@@ -6,11 +6,13 @@ import dev.carpool.coordinator.schedule.QueryScheduler.ExplainMode;
 import dev.carpool.coordinator.schedule.TestingSimulation.Sites;
 import dev.carpool.coordinator.schedule.TestingSimulation.Submission;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.IntRanges;
 import dev.carpool.core.query.CompiledQuery;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -75,6 +77,11 @@ class SchedulerSimulationTest {
             }
             if (random.nextInt(5) == 0) {
                 injectFault(simulation);
+            }
+            if (random.nextInt(25) == 0) {
+                simulation.changeMembership(
+                        IntRanges.of(random.nextInt(1, 2 * TestingHubs.SITE_COUNT)),
+                        Set.of("hub-" + random.nextInt(1, 7)));
             }
             simulation.runFor(Duration.ofMillis(random.nextInt(random.nextBoolean() ? 30 : 1500)));
         }

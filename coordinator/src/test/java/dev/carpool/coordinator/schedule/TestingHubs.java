@@ -8,14 +8,18 @@ import dev.carpool.core.config.Topology;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.query.WindowPlan;
 import dev.carpool.core.statistics.TableStatistics;
+import dev.carpool.protocol.AwaitRun;
 import dev.carpool.protocol.Confirmation;
 import dev.carpool.protocol.Failure;
 import dev.carpool.protocol.GetInventory;
 import dev.carpool.protocol.Heartbeat;
 import dev.carpool.protocol.HubCaller;
 import dev.carpool.protocol.LinkTraffic;
+import dev.carpool.protocol.ListRuns;
 import dev.carpool.protocol.OpenWindow;
+import dev.carpool.protocol.Part;
 import dev.carpool.protocol.ProbeSite;
+import dev.carpool.protocol.ReassignSites;
 import dev.carpool.protocol.ReleaseWindow;
 import dev.carpool.protocol.ResolveFilters;
 import dev.carpool.protocol.ResultPage;
@@ -27,6 +31,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -53,18 +58,20 @@ final class TestingHubs implements HubCaller {
 
     private static final TableStatistics.ColumnStatistics FOUR_VALUES = new TableStatistics.ColumnStatistics(4, 2, 0);
     /** They claim that column b determines a and c, which the sites' rows contradict. */
-    private static final Map<Integer, Map<String, TableStatistics>> STATISTICS = IntStream.rangeClosed(1, SITE_COUNT)
+    private static final Map<Integer, Map<String, TableStatistics>> STATISTICS = IntStream.rangeClosed(0, SITE_COUNT)
             .boxed()
             .collect(Collectors.toMap(
                     siteId -> siteId,
-                    _ -> Map.of(
-                            "facts",
-                            new TableStatistics(
-                                    1_000_000,
-                                    IntRanges.ALL,
-                                    Map.of("a", FOUR_VALUES, "c", FOUR_VALUES),
-                                    List.of("b"),
-                                    List.of("a", "c")))));
+                    siteId -> siteId == 0
+                            ? Map.of()
+                            : Map.of(
+                                    "facts",
+                                    new TableStatistics(
+                                            1_000_000,
+                                            IntRanges.ALL,
+                                            Map.of("a", FOUR_VALUES, "c", FOUR_VALUES),
+                                            List.of("b"),
+                                            List.of("a", "c")))));
 
     final Map<String, Hub> hubs = new TreeMap<>();
     private Map<Integer, SourceHealth> sourceHealth = Map.of();
@@ -80,6 +87,15 @@ final class TestingHubs implements HubCaller {
     int violationCount;
     int runCount;
 
+    /** The runs that needed a version which some site had not closed yet. */
+    int siteWaitCount;
+
+    int announcementCount;
+    int resolutionCount;
+
+    /** The time that this site takes to confirm an announced version. */
+    final Map<Integer, Duration> confirmationDelays = new HashMap<>();
+
     private final TestingEventLoop loop;
     private final Random random;
     private final Map<Integer, Long> closedVersions = new HashMap<>();
@@ -88,9 +104,47 @@ final class TestingHubs implements HubCaller {
 
     record Answer(String residualSql, long version, List<List<Integer>> sitesByInput, List<String> hubs) {}
 
+    /** An open window at one hub. */
+    static final class HubWindow {
+        final OpenWindow request;
+        final OpenWindow.Plan plan;
+        final long openedAtNanos;
+        final Set<Integer> releasedCovers = new HashSet<>();
+        final Set<Integer> releasedFragments = new HashSet<>();
+        final Map<String, Map<String, IntRanges>> replacements = new HashMap<>();
+        final Map<String, Run> runs = new TreeMap<>();
+
+        HubWindow(OpenWindow request, long openedAtNanos) {
+            this.request = request;
+            this.openedAtNanos = openedAtNanos;
+            plan = request.decodePlan();
+        }
+
+        List<Part> getParts(RunQuery.Input input) {
+            return input.fragmentIndexes().stream()
+                    .flatMap(index -> splitPart(
+                            new Part(
+                                    "",
+                                    index,
+                                    plan.fragments().get(index).slice().sites(),
+                                    null),
+                            request.siteAssignment()))
+                    .toList();
+        }
+
+        private Stream<Part> splitPart(Part whole, Map<String, IntRanges> assignment) {
+            return whole.splitAmong(assignment).stream()
+                    .flatMap(part -> replacements.containsKey(part.hub())
+                            ? splitPart(part, replacements.get(part.hub()))
+                            : Stream.of(part));
+        }
+    }
+
+    record Run(RunQuery request, long receivedAtNanos, CompletableFuture<RunQuery.Reply> reply) {}
+
     /** The volatile state of one hub. */
     static final class Hub {
-        final Map<Long, OpenWindow> windows = new HashMap<>();
+        final Map<Long, HubWindow> windows = new TreeMap<>();
         final Map<Long, CompletableFuture<?>> calls = new TreeMap<>();
         final List<Runnable> deferred = new ArrayList<>();
         /** The sites whose loss the hub notices only by a probe. */
@@ -98,6 +152,10 @@ final class TestingHubs implements HubCaller {
 
         List<String> unreachableHubs = List.of();
         long term;
+        long termStartNanos;
+        EventLoop.Timer leaderTimeout = () -> {};
+        long announcedVersion;
+        long reachedVersion;
         boolean isDown;
         boolean isPaused;
         /** The time that the hub's link adds to each message. */
@@ -196,13 +254,20 @@ final class TestingHubs implements HubCaller {
             case Heartbeat heartbeat -> {
                 checkTerm(hub, heartbeat.term());
                 hub.windows
-                        .keySet()
-                        .removeIf(id -> id < heartbeat.nextWindowId()
-                                && !heartbeat.openWindowIds().contains(id));
+                        .values()
+                        .removeIf(window -> !heartbeat.openWindowIds().contains(window.request.windowId())
+                                && (window.request.term() == hub.term
+                                        ? window.request.windowId() < heartbeat.nextWindowId()
+                                        : loop.getNanos() - hub.termStartNanos
+                                                > Duration.ofSeconds(5).toNanos()));
+                announceVersion(hub, heartbeat);
+                hub.leaderTimeout.cancel();
+                hub.leaderTimeout = loop.schedule(Duration.ofSeconds(20), hub.windows::clear);
                 reply.accept(new Heartbeat.Reply(
                         IntRanges.range(0, SITE_COUNT + 1)
                                 .subtract(getOfflineSites().subtract(hub.idleSites)),
                         0,
+                        hub.reachedVersion,
                         hub.unreachableHubs,
                         hub.isBusy ? 2 * hub.linkDelay.toNanos() : 0));
             }
@@ -222,29 +287,98 @@ final class TestingHubs implements HubCaller {
             case ResolveFilters resolve -> reply.accept(resolveFilters(resolve));
             case OpenWindow open -> {
                 checkTerm(hub, open.term());
-                hub.windows.put(open.windowId(), open);
+                hub.windows.putIfAbsent(open.windowId(), new HubWindow(open, loop.getNanos()));
                 reply.accept(Empty.INSTANCE);
             }
             case ReleaseWindow release -> {
-                OpenWindow window = getWindow(hub, release.term(), release.windowId());
-                release.coverIndexes().forEach(window.covers()::remove);
-                release.fragmentIndexes().forEach(window.fragments()::remove);
+                checkTerm(hub, release.term());
+                HubWindow window = getWindow(hub, release.term(), release.windowId());
+                window.releasedCovers.addAll(release.coverIndexes());
+                window.releasedFragments.addAll(release.fragmentIndexes());
                 if (release.isLast()) {
                     hub.windows.remove(release.windowId());
                 }
                 reply.accept(new ReleaseWindow.Reply(Map.of()));
             }
-            case RunQuery run -> {
+            case RunQuery query -> {
+                checkTerm(hub, query.term());
                 runCount++;
-                long version = getWindow(hub, run.term(), run.windowId()).version();
-                long receivedAtNanos = loop.getNanos();
-                loop.schedule(transferTime, () -> runQuery(name, run, version, receivedAtNanos, reply));
+                Run run = new Run(query, loop.getNanos(), new CompletableFuture<>());
+                getWindow(hub, query.term(), query.windowId()).runs.put(query.resultId(), run);
+                var _ = run.reply.thenAccept(reply);
+                loop.schedule(transferTime, () -> runQuery(name, run, loop.getNanos()));
+            }
+            case ReassignSites reassign -> {
+                checkTerm(hub, reassign.term());
+                getWindow(hub, reassign.term(), reassign.windowId())
+                        .replacements
+                        .putAll(reassign.replacements());
+                reply.accept(Empty.INSTANCE);
+            }
+            case ListRuns list -> {
+                checkTerm(hub, list.term());
+                reply.accept(new ListRuns.Reply(hub.windows.values().stream()
+                        .flatMap(window -> window.runs.values().stream()
+                                .map(Run::request)
+                                .filter(run -> run.term() < list.term() && run.handover() != null)
+                                .map(run -> new ListRuns.Run(
+                                        run.term(),
+                                        run.windowId(),
+                                        run.resultId(),
+                                        window.request.version(),
+                                        run.handover())))
+                        .toList()));
+            }
+            case AwaitRun await -> {
+                checkTerm(hub, await.term());
+                awaitRun(getWindow(hub, await.runTerm(), await.windowId()), await.resultId(), reply);
             }
             default -> throw new IllegalArgumentException("Unexpected request: " + request);
         }
     }
 
+    private void announceVersion(Hub hub, Heartbeat heartbeat) {
+        long version = heartbeat.announcedVersion();
+        if (version != 0 && version != hub.announcedVersion) {
+            announcementCount++;
+            hub.announcedVersion = version;
+            Duration longestDelay = Duration.ZERO;
+            for (int siteId : heartbeat.sites().union(IntRanges.of(0)).stream().toArray()) {
+                Duration delay = confirmationDelays.getOrDefault(siteId, Duration.ofMillis(50));
+                loop.schedule(delay, () -> closeVersion(List.of(siteId), version));
+                longestDelay = Collections.max(List.of(longestDelay, delay));
+            }
+            loop.schedule(longestDelay, () -> hub.reachedVersion = version);
+        }
+    }
+
+    private void awaitRun(HubWindow window, String resultId, Consumer<Object> reply) {
+        Run run = window.runs.get(resultId);
+        long receivedAtNanos = loop.getNanos();
+        var _ = run.reply.thenAccept(outcome -> {
+            if (outcome instanceof RunQuery.Completed completed) {
+                Confirmation first = completed.confirmation();
+                long completeAtNanos = Math.min(
+                        run.receivedAtNanos + first.completeAtOffsetNanos(),
+                        window.openedAtNanos - run.request.handover().ageNanos());
+                reply.accept(new RunQuery.Completed(
+                        completed.hubs(),
+                        1,
+                        1,
+                        0,
+                        new Confirmation(
+                                completeAtNanos - receivedAtNanos,
+                                first.latestCommitVersion(),
+                                first.unreachableSites()),
+                        completed.profile()));
+            } else {
+                reply.accept(outcome);
+            }
+        });
+    }
+
     private ResolveFilters.Reply resolveFilters(ResolveFilters request) {
+        resolutionCount++;
         ResolveFilters.Selection selection = new ResolveFilters.Selection(
                 selectSites(request.version()),
                 closeVersion(List.of(0), request.version()).orElse(null));
@@ -253,50 +387,56 @@ final class TestingHubs implements HubCaller {
                 confirmVersion(List.of(0), request.version(), loop.getNanos()));
     }
 
-    /** A paused source hub, or replica hubs that are all paused, leave the call without a reply for now. */
-    private void runQuery(String name, RunQuery run, long version, long receivedAtNanos, Consumer<Object> reply) {
-        List<String> holders = Stream.concat(
-                        Stream.of(name),
-                        run.replicaHubs().stream()
-                                .filter(hub -> !hubs.get(hub).isPaused && !hubs.get(hub).isDown)
-                                .limit(1))
-                .toList();
-        Optional<Hub> pausedHub = Stream.concat(
-                        run.inputs().stream()
-                                .flatMap(input -> input.parts().stream().map(RunQuery.Part::hub)),
-                        holders.size() == 1 ? run.replicaHubs().stream() : Stream.empty())
-                .map(hubs::get)
-                .filter(hub -> hub.isPaused)
-                .findFirst();
-        if (pausedHub.isPresent()) {
-            pausedHub.get().deferred.add(() -> runQuery(name, run, version, receivedAtNanos, reply));
-            return;
-        }
+    /** A paused source hub, or replica hubs that are all paused, delay the reply. A lost source has a second to be replaced. */
+    private void runQuery(String name, Run run, long startNanos) {
+        RunQuery request = run.request;
         try {
-            boolean isSourceUnreachable = run.inputs().stream()
-                    .flatMap(input -> input.parts().stream().map(RunQuery.Part::hub))
-                    .anyMatch(hubs.get(name).unreachableHubs::contains);
-            if (isSourceUnreachable
-                    || (holders.size() == 1 && !run.replicaHubs().isEmpty())) {
+            HubWindow window = getWindow(hubs.get(name), request.term(), request.windowId());
+            List<String> holders = Stream.concat(
+                            Stream.of(name),
+                            request.replicaHubs().stream()
+                                    .filter(hub -> !hubs.get(hub).isPaused && !hubs.get(hub).isDown)
+                                    .limit(1))
+                    .toList();
+            List<String> sources = request.inputs().stream()
+                    .flatMap(input -> window.getParts(input).stream())
+                    .map(Part::hub)
+                    .toList();
+            boolean isPaused = Stream.concat(
+                            sources.stream(), holders.size() == 1 ? request.replicaHubs().stream() : Stream.empty())
+                    .anyMatch(hub -> hubs.get(hub).isPaused);
+            boolean isSourceLost = sources.stream()
+                    .anyMatch(hub -> hubs.get(name).unreachableHubs.contains(hub)
+                            || !hubs.get(hub).windows.containsKey(request.windowId()));
+            if (isPaused
+                    || (isSourceLost
+                            && loop.getNanos() - startNanos
+                                    < Duration.ofSeconds(1).toNanos())) {
+                loop.schedule(Duration.ofMillis(50), () -> runQuery(name, run, startNanos));
+            } else if (isSourceLost
+                    || (holders.size() == 1 && !request.replicaHubs().isEmpty())) {
                 throw createConnectionFailure();
+            } else {
+                run.reply.complete(computeAnswer(request, window, run.receivedAtNanos, holders));
             }
-            reply.accept(computeAnswer(run, version, receivedAtNanos, holders));
         } catch (CarpoolException e) {
-            reply.accept(new RunQuery.Failed(Failure.from(e)));
+            run.reply.complete(new RunQuery.Failed(Failure.from(e)));
         }
     }
 
-    private RunQuery.Reply computeAnswer(RunQuery run, long version, long receivedAtNanos, List<String> holders) {
+    private RunQuery.Reply computeAnswer(
+            RunQuery run, HubWindow mergeWindow, long receivedAtNanos, List<String> holders) {
+        long version = mergeWindow.request.version();
         List<List<Integer>> sitesByInput = new ArrayList<>();
         for (RunQuery.Input input : run.inputs()) {
             List<Integer> sites = new ArrayList<>();
             Map<Integer, IntRanges> datesBySite = new HashMap<>();
-            for (RunQuery.Part part : input.parts()) {
-                OpenWindow window = getWindow(hubs.get(part.hub()), run.term(), run.windowId());
-                WindowPlan.FragmentPlan fragment = window.fragments().get(part.fragmentIndex());
-                WindowPlan.Cover cover =
-                        fragment == null ? null : window.covers().get(fragment.coverIndex());
-                if (cover == null) {
+            for (Part part : mergeWindow.getParts(input)) {
+                HubWindow window = getWindow(hubs.get(part.hub()), run.term(), run.windowId());
+                WindowPlan.FragmentPlan fragment = window.plan.fragments().get(part.fragmentIndex());
+                WindowPlan.Cover cover = window.plan.covers().get(fragment.coverIndex());
+                if (window.releasedFragments.contains(part.fragmentIndex())
+                        || window.releasedCovers.contains(fragment.coverIndex())) {
                     // A running attempt that sees this reports an error that the simulation does not accept.
                     throw new CarpoolException(ErrorCode.INTERNAL_ERROR, "Fragment or cover was released");
                 }
@@ -314,7 +454,7 @@ final class TestingHubs implements HubCaller {
                         });
                 // A site is listed again only if some of its dates are read twice.
                 IntRanges dates = fragment.slice().dates();
-                fragment.slice().sites().stream().forEach(siteId -> {
+                part.sites().stream().forEach(siteId -> {
                     IntRanges readDates = datesBySite.get(siteId);
                     if (readDates == null || !readDates.intersect(dates).isEmpty()) {
                         sites.add(siteId);
@@ -325,6 +465,7 @@ final class TestingHubs implements HubCaller {
             sitesByInput.add(sites.stream().sorted().toList());
         }
         List<Integer> sites = sitesByInput.stream().flatMap(List::stream).toList();
+        siteWaitCount += sites.stream().anyMatch(site -> closedVersions.getOrDefault(site, 0L) < version) ? 1 : 0;
         Optional<Failure> failure = closeVersion(sites, version);
         if (failure.isPresent()) {
             return new RunQuery.Failed(failure.get());
@@ -345,7 +486,7 @@ final class TestingHubs implements HubCaller {
         }
         answers.put(run.resultId(), new Answer(run.residualSql(), version, sitesByInput, holders));
         List<RunQuery.InputProfile> profiles =
-                Collections.nCopies(run.inputs().size(), new RunQuery.InputProfile(1, 2, 3));
+                Collections.nCopies(run.inputs().size(), new RunQuery.InputProfile(1, 2, 3, 1));
         return new RunQuery.Completed(holders, 1, 1, 0, confirmation, new RunQuery.Profile(profiles, 0, 0));
     }
 
@@ -379,18 +520,19 @@ final class TestingHubs implements HubCaller {
         return IntRanges.from(offlineSites.stream().mapToInt(site -> site));
     }
 
-    private static void checkTerm(Hub hub, long term) {
+    private void checkTerm(Hub hub, long term) {
         if (term < hub.term) {
             throw new CarpoolException(ErrorCode.CANNOT_CONNECT_NOW, "A newer leader exists");
         }
         if (term > hub.term) {
             hub.term = term;
-            hub.windows.clear();
+            hub.termStartNanos = loop.getNanos();
         }
     }
 
-    private static OpenWindow getWindow(Hub hub, long term, long windowId) {
-        if (hub.term != term || !hub.windows.containsKey(windowId)) {
+    private static HubWindow getWindow(Hub hub, long term, long windowId) {
+        if (!hub.windows.containsKey(windowId)
+                || hub.windows.get(windowId).request.term() != term) {
             throw new CarpoolException(ErrorCode.CANNOT_CONNECT_NOW, "Window is not open");
         }
         return hub.windows.get(windowId);

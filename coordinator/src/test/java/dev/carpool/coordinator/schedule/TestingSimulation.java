@@ -36,6 +36,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -64,6 +65,8 @@ final class TestingSimulation {
     private final SchedulerOptions options;
     private final Deque<Submission> unchecked = new ArrayDeque<>();
     private long term;
+    private Membership membership;
+    private long answeredVersion;
 
     /** The user of the next submissions. */
     String userName = "analyst";
@@ -75,6 +78,7 @@ final class TestingSimulation {
         CompletableFuture<QueryOutcome> outcome;
         long term;
         long completedAtNanos;
+        QueryScheduler.Completion completion;
 
         Submission(ScheduledQuery query) {
             this.query = query;
@@ -114,6 +118,7 @@ final class TestingSimulation {
         // The planner's deadline is on the real clock, and reaching it would make a run depend on the machine.
         allSettings.put("window.planning_budget_ms", "600000");
         options = SchedulerOptions.from(new Settings(allSettings));
+        membership = Membership.createInitial(1, topology);
         hubs = new TestingHubs(loop, random, topology);
         startLeader();
         runFor(Duration.ofSeconds(1));
@@ -153,6 +158,21 @@ final class TestingSimulation {
         submissions.stream().filter(submission -> !submission.outcome.isDone()).forEach(this::execute);
     }
 
+    /** Commits a membership that lacks some of the initial sites and hubs. */
+    void changeMembership(IntRanges absentSites, Set<String> absentHubs) {
+        Topology next = new Topology(
+                List.of(),
+                topology.hubs().stream()
+                        .filter(hub -> !absentHubs.contains(hub.name()))
+                        .toList(),
+                topology.sites().stream()
+                        .filter(site -> !absentSites.contains(site.siteId()))
+                        .toList(),
+                topology.backboneMbit());
+        membership = membership.change(membership.version() + 1, next, List.of(), next.getSiteIds(), answeredVersion);
+        scheduler.updateMembership(membership);
+    }
+
     void runFor(Duration duration) {
         loop.runFor(duration, () -> {
             for (Submission submission = unchecked.poll(); submission != null; submission = unchecked.poll()) {
@@ -168,23 +188,22 @@ final class TestingSimulation {
     private void startLeader() {
         WindowScheduler.Environment environment = new WindowScheduler.Environment(
                 loop, task -> loop.schedule(Duration.ofMillis(1), task), hubs, random, () -> {});
-        scheduler = new WindowScheduler(
-                ++term,
-                Membership.createInitial(1, topology),
-                options,
-                new Planner(CATALOG, options.sharing()),
-                environment);
+        scheduler =
+                new WindowScheduler(++term, membership, options, new Planner(CATALOG, options.sharing()), environment);
     }
 
     private void execute(Submission submission) {
-        CompletableFuture<QueryOutcome> outcome = scheduler.execute(submission.query);
+        CompletableFuture<QueryScheduler.Completion> completion = scheduler.execute(submission.query);
+        CompletableFuture<QueryOutcome> outcome = completion.thenApply(QueryScheduler.Completion::answer);
         submission.outcome = outcome;
         submission.term = term;
         long executionTerm = term;
         var _ = outcome.whenComplete((_, error) -> {
+            completion.cancel(false);
             if (submission.term == executionTerm) {
                 submission.completedAtNanos = loop.getNanos();
                 if (error == null) {
+                    submission.completion = completion.resultNow();
                     unchecked.add(submission);
                 }
             }
@@ -194,6 +213,9 @@ final class TestingSimulation {
     private void checkAnswer(Submission submission) {
         QueryOutcome outcome = submission.outcome.resultNow();
         TestingHubs.Answer answer = getAnswer(submission);
+        answeredVersion = Math.max(answeredVersion, outcome.snapshotVersion());
+        assertThat(submission.completion.membershipVersion()).isEqualTo(membership.version());
+        assertThat(submission.completion.completedAtMs()).isEqualTo(loop.getEpochMicros() / 1000);
         assertThat(outcome.snapshotVersion())
                 .isEqualTo(answer.version())
                 .isGreaterThanOrEqualTo(submission.query.minVersion());
@@ -206,8 +228,11 @@ final class TestingSimulation {
         IntRanges sites = fragment.siteFilter().isEmpty()
                 ? IntRanges.range(1, TestingHubs.SITE_COUNT + 1)
                 : TestingHubs.selectSites(answer.version());
-        List<Integer> expectedSites =
-                fragment.dates().isEmpty() ? List.of() : sites.stream().boxed().toList();
+        List<Integer> expectedSites = fragment.dates().isEmpty()
+                ? List.of()
+                : sites.intersect(membership.findSites(answer.version()).orElseThrow()).stream()
+                        .boxed()
+                        .toList();
         assertThat(answer.residualSql()).isEqualTo(submission.query.compiled().residualSql());
         assertThat(answer.sitesByInput())
                 .as("each site is read once, as of the answer's version")

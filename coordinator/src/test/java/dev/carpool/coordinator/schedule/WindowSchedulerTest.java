@@ -21,12 +21,16 @@ import dev.carpool.core.expression.Expression.Literal;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.core.query.ResultColumn;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Scenarios on virtual time, so the bounds on waits do not depend on the machine. */
 class WindowSchedulerTest {
@@ -170,18 +174,18 @@ class WindowSchedulerTest {
     @Test
     void runsAFewLargeResultsOfOneUserAtATime() {
         TestingSimulation limited = new TestingSimulation(1, 3, Map.of("result.max_mib", "0"));
-        List<Submission> submissions = IntStream.range(0, 2 * LargeResultSlots.MAX_QUERIES_PER_USER)
+        List<Submission> submissions = IntStream.range(0, 2 * RawRowQuota.MAX_QUERIES_PER_USER)
                 .mapToObj(index -> TestingSimulation.createQuery("SELECT " + index, Sites.ALL, "a"))
                 .map(query -> new CompiledQuery(
                         query.fragments(), query.residualSql(), Map.of(), query.columns(), true, List.of(), null))
                 .map(query -> limited.submit(query, ExplainMode.NONE, 0))
                 .toList();
         limited.runFor(SECOND.dividedBy(2));
-        assertThat(limited.scheduler.getSaturatedUsers()).hasSize(1);
-        assertThat(limited.scheduler.getBlockedQueryCount()).isGreaterThan(LargeResultSlots.MAX_QUERIES_PER_USER);
+        assertThat(reserveRawRowQuery(limited)).isFalse();
+        assertThat(limited.scheduler.getBlockedQueryCount()).isGreaterThan(RawRowQuota.MAX_QUERIES_PER_USER);
         limited.runFor(SECOND.multipliedBy(30));
 
-        assertThat(limited.scheduler.getSaturatedUsers()).isEmpty();
+        assertThat(reserveRawRowQuery(limited)).isTrue();
         // One window counts the rows of all queries.
         assertThat(limited.scheduler.getWindows(0))
                 .filteredOn(window -> window.queryCount() > LargeResultSlots.SLOTS_PER_USER)
@@ -303,7 +307,7 @@ class WindowSchedulerTest {
     }
 
     @Test
-    void replansTheQueriesOfAPausedHubWithinThreeSeconds() {
+    void answersTheQueriesOfAPausedHubWithinThreeSeconds() {
         simulation.hubs.pauseHub("hub-1");
         Submission query = simulation.submit("SELECT 1", Sites.FILTERED);
         simulation.runFor(Duration.ofSeconds(3));
@@ -471,6 +475,175 @@ class WindowSchedulerTest {
         assertThat(simulation.hubs.violationCount).isPositive();
         assertThat(simulation.submissions)
                 .allSatisfy(query -> assertThat(query.outcome).isCompleted());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 64", "256, 1000"})
+    void countsSimultaneousQueriesForRawRowsUntilTheyAreKnownToBeSmall(String maxResultMib, int expectedCount) {
+        TestingSimulation limited = new TestingSimulation(1, 3, Map.of("result.max_mib", maxResultMib));
+        limited.hubs.transferTime = Duration.ofSeconds(20);
+        for (int index = 0; index < 1000; index++) {
+            CompiledQuery query = TestingSimulation.createQuery("SELECT " + index, Sites.ALL, "a");
+            var _ = limited.scheduler.reserveRawRowQuery(limited.userName).thenAccept(isAdmitted -> {
+                if (isAdmitted) {
+                    limited.submit(
+                            new CompiledQuery(
+                                    query.fragments(),
+                                    query.residualSql(),
+                                    Map.of(),
+                                    query.columns(),
+                                    true,
+                                    List.of(),
+                                    null),
+                            ExplainMode.NONE,
+                            0);
+                }
+            });
+        }
+        limited.runFor(Duration.ofSeconds(3));
+
+        assertThat(limited.submissions).hasSize(expectedCount);
+    }
+
+    @Test
+    void answersAnotherUserAtOnceWhileABurstIsGatheredAndFillsTheCapacity() {
+        simulation.hubs.transferTime = Duration.ofSeconds(20);
+        for (int index = 0; index < 6000; index++) {
+            simulation.submit("SELECT " + index, Sites.ALL);
+            simulation.runFor(Duration.ofNanos(900_000));
+        }
+        simulation.userName = "light";
+        simulation.hubs.transferTime = Duration.ZERO;
+        Submission light = simulation.submit("SELECT -1", Sites.ALL);
+        simulation.runFor(Duration.ofMillis(5));
+        assertThat(simulation.scheduler.getWindows(light.query.queryId()))
+                .singleElement()
+                .returns(1, PlacedWindow.Summary::queryCount);
+
+        simulation.runFor(SECOND);
+        assertThat(light.outcome).isCompleted();
+        assertThat(simulation.hubs.hubs.get("hub-1").windows.values())
+                .isNotEmpty()
+                .allMatch(window -> window.request.isBurst());
+    }
+
+    @Test
+    void warmQueriesWaitForNoSiteAndAnIdleClusterAnnouncesNothing() {
+        simulation.submit("SELECT 1", Sites.FILTERED);
+        runQuery(0);
+        simulation.hubs.siteWaitCount = 0;
+        Set<Long> versions = new HashSet<>();
+        for (int index = 0; index < 200; index++) {
+            Submission query = simulation.submit("SELECT " + index, index % 2 == 0 ? Sites.ALL : Sites.FILTERED);
+            simulation.runFor(Duration.ofMillis(330));
+            assertThat(query.outcome.resultNow().stalenessMs()).isLessThan(12_000);
+            versions.add(query.outcome.resultNow().snapshotVersion());
+        }
+        assertThat(versions).hasSize(7);
+        assertThat(simulation.hubs.siteWaitCount).isZero();
+        // The simulated planner takes 1 ms, so no later window has waited for a filter.
+        assertThat(simulation.scheduler.getWindows(0).stream().skip(1)).allMatch(window -> window.planningMs() <= 1);
+
+        simulation.runFor(Duration.ofMinutes(3));
+        simulation.hubs.announcementCount = 0;
+        simulation.hubs.resolutionCount = 0;
+        simulation.runFor(Duration.ofMinutes(3));
+        assertThat(simulation.hubs.announcementCount + simulation.hubs.resolutionCount)
+                .isZero();
+        assertThat(runQuery(0).stalenessMs()).isLessThan(1000);
+    }
+
+    @Test
+    void slowSiteDoesNotHoldTheVersionBack() {
+        simulation.hubs.confirmationDelays.put(4, Duration.ofMinutes(5));
+        for (int index = 0; index < 60; index++) {
+            assertThat(runQuery(0).stalenessMs()).isLessThan(15_000);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void movesTheWorkOfAFailedHubWithoutANewPlan(boolean isPaused) {
+        simulation.hubs.transferTime = Duration.ofSeconds(4);
+        IntStream.range(0, 30).forEach(index -> simulation.submit("SELECT " + index, Sites.ALL));
+        simulation.runFor(SECOND);
+        int mergedCount = simulation
+                .hubs
+                .hubs
+                .get("hub-1")
+                .windows
+                .values()
+                .iterator()
+                .next()
+                .runs
+                .size();
+        if (isPaused) {
+            simulation.hubs.pauseHub("hub-1");
+        } else {
+            simulation.hubs.crashHub("hub-1");
+        }
+        simulation.runFor(Duration.ofSeconds(7));
+
+        assertThat(simulation.submissions)
+                .allSatisfy(query -> assertThat(query.outcome).isCompleted());
+        assertThat(simulation.scheduler.getWindows(0)).hasSize(1);
+        assertThat(simulation.hubs.runCount).isEqualTo(30 + mergedCount);
+    }
+
+    @Test
+    void newLeaderTakesOverRunningQueries() {
+        simulation.hubs.transferTime = Duration.ofSeconds(20);
+        IntStream.range(0, 30).forEach(index -> simulation.submit("SELECT " + index % 20, Sites.FILTERED));
+        simulation.runFor(SECOND);
+        simulation.replaceLeader();
+        simulation.runFor(Duration.ofSeconds(20));
+
+        assertThat(simulation.submissions)
+                .allSatisfy(query -> assertThat(query.outcome).isCompleted());
+        assertThat(simulation.scheduler.getWindows(0)).isEmpty();
+        assertThat(simulation.hubs.runCount).isEqualTo(20);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 5, 1", "false, 6, 2"})
+    void addedSiteRestartsAQueryOnlyIfItJoinsItsSnapshot(
+            boolean isVersionAnswered, int expectedSiteCount, int expectedWindowCount) {
+        simulation.changeMembership(IntRanges.of(6), Set.of("hub-3"));
+        if (isVersionAnswered) {
+            runQuery(0);
+        }
+        simulation.hubs.transferTime = Duration.ofSeconds(3);
+        Submission running = simulation.submit("SELECT 2", Sites.ALL);
+        simulation.runFor(SECOND);
+        simulation.changeMembership(IntRanges.EMPTY, Set.of());
+        Submission later = simulation.submit("SELECT 1", Sites.ALL);
+        simulation.runFor(Duration.ofSeconds(4));
+
+        assertThat(simulation.getAnswer(running).sitesByInput().getFirst()).hasSize(expectedSiteCount);
+        assertThat(simulation.scheduler.getWindows(running.query.queryId())).hasSize(expectedWindowCount);
+        assertThat(simulation.getAnswer(later).sitesByInput().getFirst()).hasSize(6);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"6, false", "25, true"})
+    void waitsOutABriefOutageInsteadOfAnsweringFromAStaleVersion(int outageSeconds, boolean isStale) {
+        runQuery(0);
+        simulation.runFor(Duration.ofMinutes(6));
+        simulation.hubs.setSiteOffline(4, true);
+        Submission query = simulation.submit("SELECT 1", Sites.ALL);
+        simulation.runFor(Duration.ofSeconds(outageSeconds));
+        assertThat(simulation.scheduler.getAwaitedSites())
+                .isEqualTo(isStale ? Map.of() : Map.of(query.query.queryId(), List.of(4)));
+        simulation.hubs.setSiteOffline(4, false);
+        simulation.runFor(SECOND);
+
+        assertThat(query.outcome.resultNow().stalenessMs() > 60_000).isEqualTo(isStale);
+    }
+
+    private static boolean reserveRawRowQuery(TestingSimulation simulation) {
+        CompletableFuture<Boolean> isAdmitted = simulation.scheduler.reserveRawRowQuery(simulation.userName);
+        simulation.runFor(Duration.ZERO);
+        return isAdmitted.resultNow();
     }
 
     private QueryOutcome runQuery(long minVersion) {

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.PriorityBlockingQueue;
@@ -22,21 +23,47 @@ public final class WorkerPool implements AutoCloseable {
     private static final long DELAY_NANOS_PER_ROW = 500;
     private static final long MAX_DELAY_NANOS = Duration.ofSeconds(60).toNanos();
 
+    private static final long PRIORITY_LEAD_NANOS = Duration.ofSeconds(30).toNanos();
+    private static final Duration LONG_TASK_DURATION = Duration.ofSeconds(1);
+    private static final int MAX_GROWTH_FACTOR = 4;
+
+    /** It is inherited, because a read submits its work from the virtual threads that it starts. */
+    private static final ThreadLocal<Boolean> HAS_PRIORITY = new InheritableThreadLocal<>();
+
+    private final int workerCount;
+    private int longTaskCount;
     private final long startNanos = System.nanoTime();
     private final ThreadPoolExecutor executor;
 
     public WorkerPool(int workerCount) {
+        this.workerCount = workerCount;
         executor = new ThreadPoolExecutor(
                 workerCount,
-                workerCount,
+                MAX_GROWTH_FACTOR * workerCount,
                 0,
                 TimeUnit.SECONDS,
                 new PriorityBlockingQueue<>(workerCount, Comparator.comparingLong(task -> ((Task<?>) task).rank)),
-                Thread.ofPlatform().name("hub-worker-", 0).daemon().factory());
+                Thread.ofPlatform()
+                        .name("hub-worker-", 0)
+                        .inheritInheritableThreadLocals(false)
+                        .daemon()
+                        .factory());
+    }
+
+    /** Runs {@code body}. With {@code hasPriority}, the work that it and the threads that it starts submit overtakes a burst's. */
+    public static <T> T callWithPriority(boolean hasPriority, Supplier<T> body) {
+        Boolean previous = HAS_PRIORITY.get();
+        HAS_PRIORITY.set(hasPriority);
+        try {
+            return body.get();
+        } finally {
+            HAS_PRIORITY.set(previous);
+        }
     }
 
     public <T> CompletableFuture<T> submit(long inputRowCount, Supplier<T> work) {
-        long delayNanos = Math.min(inputRowCount * DELAY_NANOS_PER_ROW, MAX_DELAY_NANOS);
+        long delayNanos = Math.min(inputRowCount * DELAY_NANOS_PER_ROW, MAX_DELAY_NANOS)
+                - (Objects.equals(HAS_PRIORITY.get(), true) ? PRIORITY_LEAD_NANOS : 0);
         Task<T> task = new Task<>(System.nanoTime() - startNanos + delayNanos, work);
         executor.execute(task);
         return task.result;
@@ -45,6 +72,29 @@ public final class WorkerPool implements AutoCloseable {
     /** Blocks the calling thread until the work has run. */
     public <T> T call(long inputRowCount, Supplier<T> work) {
         return await(submit(inputRowCount, work));
+    }
+
+    /** Like {@link #call}, for work whose input does not bound its duration, such as a user's SQL. The pool gains a thread while it runs long. */
+    public <T> T callUnbounded(long inputRowCount, Supplier<T> work) {
+        return call(inputRowCount, () -> {
+            CompletableFuture<Integer> addedCount = new CompletableFuture<Integer>()
+                    .completeOnTimeout(1, LONG_TASK_DURATION.toMillis(), TimeUnit.MILLISECONDS);
+            CompletableFuture<Void> resized = addedCount.thenAccept(this::addLongTasks);
+            try {
+                return work.get();
+            } finally {
+                addedCount.complete(0);
+                resized.join();
+                addLongTasks(-addedCount.join());
+            }
+        });
+    }
+
+    private synchronized void addLongTasks(int count) {
+        if (count != 0) {
+            longTaskCount += count;
+            executor.setCorePoolSize(Math.min(workerCount + longTaskCount, executor.getMaximumPoolSize()));
+        }
     }
 
     /** Runs work that many reads wait for ahead of everything that is queued, and blocks until it has run. */

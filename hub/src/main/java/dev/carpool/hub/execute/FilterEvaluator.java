@@ -1,21 +1,20 @@
 package dev.carpool.hub.execute;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.query.FragmentFilter;
+import dev.carpool.hub.compute.WorkerPool;
 import dev.carpool.hub.link.ReferenceStore;
 import dev.carpool.hub.link.ReferenceStore.ReferenceSnapshot;
 import dev.carpool.protocol.ResolveFilters;
 import dev.carpool.protocol.ResolveFilters.Selection;
-import dev.carpool.storage.Database;
 import dev.carpool.storage.FilterQuery;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates site filters and date filters. A result is reused until a reference column that it read changes. */
@@ -23,23 +22,24 @@ final class FilterEvaluator {
     private static final int MAX_CACHED_SELECTIONS = 50_000;
 
     private final Catalog catalog;
-    private final Database database;
-    private final ReferenceStore references;
-    private final Executor executor;
 
-    private final Map<CacheKey, Selection> cache = new ConcurrentHashMap<>();
+    private final ReferenceStore references;
+    private final HubExecutor.Resources resources;
+
+    private final Cache<CacheKey, Selection> cache =
+            Caffeine.newBuilder().maximumSize(MAX_CACHED_SELECTIONS).build();
 
     private record CacheKey(FragmentFilter filter, IntRanges sites, List<Long> changeVersions) {}
 
-    FilterEvaluator(Catalog catalog, Database database, ReferenceStore references, Executor executor) {
+    FilterEvaluator(Catalog catalog, ReferenceStore references, HubExecutor.Resources resources) {
         this.catalog = catalog;
-        this.database = database;
+
         this.references = references;
-        this.executor = executor;
+        this.resources = resources;
     }
 
     CompletableFuture<ResolveFilters.Reply> resolveFilters(ResolveFilters request) {
-        long receivedAtNanos = System.nanoTime();
+        long receivedAtNanos = resources.nanoClock().getAsLong();
         if (request.filters().stream().noneMatch(FragmentFilter::readsReferenceTables)) {
             return evaluateAll(request, null).thenApply(selections -> new ResolveFilters.Reply(selections, null));
         }
@@ -54,9 +54,7 @@ final class FilterEvaluator {
 
     private CompletableFuture<List<Selection>> evaluateAll(
             ResolveFilters request, @Nullable ReferenceSnapshot snapshot) {
-        if (cache.size() > MAX_CACHED_SELECTIONS) {
-            cache.clear();
-        }
+
         return Replies.collectAll(request.filters().stream()
                 .map(filter -> evaluateCached(filter, request.sites(), snapshot))
                 .toList());
@@ -71,15 +69,17 @@ final class FilterEvaluator {
                         .map(lookup ->
                                 Objects.requireNonNull(snapshot).getLastChangeVersion(lookup.table(), lookup.column()))
                         .toList());
-        Selection cached = cache.get(key);
+        Selection cached = cache.getIfPresent(key);
         if (cached != null) {
             return CompletableFuture.completedFuture(cached);
         }
-        return CompletableFuture.supplyAsync(
-                        () -> {
+        // A window's queries all wait for its filters, so these overtake a burst.
+        return WorkerPool.callWithPriority(
+                        true,
+                        () -> resources.workers().submit(0, () -> {
                             Selection selection = new Selection(
                                     FilterQuery.evaluate(
-                                            database,
+                                            resources.serial(),
                                             catalog,
                                             filter,
                                             sites,
@@ -88,8 +88,7 @@ final class FilterEvaluator {
                                     null);
                             cache.put(key, selection);
                             return selection;
-                        },
-                        executor)
+                        }))
                 .exceptionally(FilterEvaluator::toFailedSelection);
     }
 

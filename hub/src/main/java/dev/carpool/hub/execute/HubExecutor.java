@@ -4,19 +4,22 @@ import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.Settings;
+import dev.carpool.hub.compute.WorkerPool;
 import dev.carpool.hub.link.ReferenceStore;
-import dev.carpool.hub.memory.HeapShare;
+import dev.carpool.hub.memory.MemoryPool;
 import dev.carpool.hub.result.ResultLog;
 import dev.carpool.hub.result.ResultRepairer;
 import dev.carpool.hub.result.ResultReplicator;
 import dev.carpool.hub.store.AggregateStore;
+import dev.carpool.protocol.AwaitRun;
 import dev.carpool.protocol.CommitMark;
-import dev.carpool.protocol.FetchFragment;
 import dev.carpool.protocol.Heartbeat;
 import dev.carpool.protocol.HubCaller;
 import dev.carpool.protocol.HubMethods;
+import dev.carpool.protocol.ListRuns;
 import dev.carpool.protocol.OpenWindow;
 import dev.carpool.protocol.PublishTopology;
+import dev.carpool.protocol.ReassignSites;
 import dev.carpool.protocol.ReleaseWindow;
 import dev.carpool.protocol.RunPartition;
 import dev.carpool.protocol.RunQuery;
@@ -27,24 +30,24 @@ import dev.carpool.transport.rpc.RpcHandlers;
 import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
 import java.time.InstantSource;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /** The hub's end of {@link HubMethods}: it executes the leader's windows and serves the results. */
 public final class HubExecutor implements AutoCloseable {
     /** Results outlive their queries' records, whose retention starts a little later. */
     private static final Duration RETENTION_MARGIN = Duration.ofMinutes(10);
 
-    private final NodeConfig config;
     private final LiveTopology topology;
     private final ObservedSiteGateway gateway;
 
-    private final WindowRegistry windows = new WindowRegistry();
+    private final WindowRegistry windows;
+    private final VersionAdvancer versions;
+    private final LongSupplier nanoClock;
     private final ResultLog resultLog;
     private final ResultRepairer repairer;
     private final HubCaller peers;
@@ -63,21 +66,25 @@ public final class HubExecutor implements AutoCloseable {
     public record Sources(ObservedSiteGateway gateway, ReferenceStore references, AggregateStore store) {}
 
     /**
-     * Where a hub runs SQL.
+     * What a hub computes with.
      *
      * @param serial holds the reference tables and the cells. Each statement runs on its caller's thread, which makes a
      *     small one several times cheaper.
      * @param parallel holds nothing, and runs large residuals on several threads
      */
-    public record Databases(Database serial, Database parallel) {}
+    public record Resources(
+            Database serial, Database parallel, WorkerPool workers, MemoryPool memory, LongSupplier nanoClock) {}
 
     public HubExecutor(
-            NodeConfig config, LiveTopology topology, Databases databases, Sources sources, HubCaller peers) {
-        this.config = config;
+            NodeConfig config, LiveTopology topology, Resources resources, Sources sources, HubCaller peers) {
+
         this.topology = topology;
         this.peers = peers;
         gateway = sources.gateway;
 
+        nanoClock = resources.nanoClock;
+        windows = new WindowRegistry(nanoClock);
+        versions = new VersionAdvancer(sources.store, sources.references);
         Settings settings = config.settings();
         resultLog = ResultLog.open(
                 new ResultLog.Options(
@@ -85,7 +92,7 @@ public final class HubExecutor implements AutoCloseable {
                         Duration.ofMillis(settings.getLong("query.retention_ms", 3_600_000))
                                 .plus(RETENTION_MARGIN),
                         settings.getLong("result.disk_mib", 16_384) << 20),
-                System::nanoTime);
+                nanoClock);
         repairer = new ResultRepairer(
                 config.name(),
                 resultLog,
@@ -93,38 +100,35 @@ public final class HubExecutor implements AutoCloseable {
                 () -> topology.get().hubs().stream().map(NodeAddress::name).toList(),
                 InstantSource.system());
         replicator = new ResultReplicator(config.name(), resultLog, peers, repairer);
-        FragmentMemory memory = new FragmentMemory(
-                settings.getLong("hub.max_fragment_mib", 512) << 20,
-                settings.getLong("hub.fragment_memory_mib", HeapShare.RUNNING_FRAGMENTS.getMib()) << 20);
-
-        CostOrderedPool pool = new CostOrderedPool(
-                "residual",
-                Math.toIntExact(settings.getLong(
-                        "hub.residual_threads", Math.clamp(Runtime.getRuntime().availableProcessors(), 4, 16))));
-        windowServices =
-                new HubWindow.Services(config.name(), sources.store, new FragmentExchange(peers), memory, pool);
-        ResidualRunner runner =
-                new ResidualRunner(config.catalog(), databases, settings.getLong("result.max_mib", 256) << 20);
+        windowServices = new HubWindow.Services(
+                config.name(),
+                sources.store,
+                peers,
+                resources,
+                PartCache.createSharedCache(resources.memory),
+                settings.getLong("hub.max_fragment_mib", 512) << 20);
+        ResidualRunner runner = new ResidualRunner(
+                config.catalog(), resources.serial, resources.parallel, settings.getLong("result.max_mib", 256) << 20);
+        InputLoader loader = new InputLoader(resources.memory, resources.workers);
         services = new QueryExecution.Services(
                 sources.references,
-                pool,
+                loader,
                 runner,
-                new ResidualCache(
-                        config.catalog(),
-                        settings.getLong("hub.residual_cache_mib", Math.min(256, HeapShare.RESIDUAL_CACHE.getMib()))
-                                << 20),
+                new ResidualCache(config.catalog(), resources.memory),
                 replicator,
-                new PartitionedMerge(config.name(), peers, sources.references, pool, runner));
-        // A window's queries all wait for its filters, so they overtake the queued residuals.
-        filters = new FilterEvaluator(
-                config.catalog(), databases.serial, sources.references, pool.getExecutor(Duration.ofMinutes(-1)));
+                new PartitionedMerge(config.name(), peers, sources.references, loader, runner),
+                nanoClock);
+        filters = new FilterEvaluator(config.catalog(), sources.references, resources);
         store = sources.store;
         inventory = new HubInventory(gateway, sources.store, traffic);
         Metrics.gauge("carpool.hub.connected_sites", gateway, sites ->
                 (double) sites.getConnectedSites().getSize());
-        Metrics.gauge("carpool.hub.open_windows", windows, WindowRegistry::getWindowCount);
+        Metrics.gauge(
+                "carpool.hub.open_windows",
+                windows,
+                registry -> registry.getWindows().size());
         var _ = timer.scheduleWithFixedDelay(windows::expireLeader, 1, 1, TimeUnit.SECONDS);
-        var _ = timer.scheduleWithFixedDelay(pool::adjustThreadCount, 0, 250, TimeUnit.MILLISECONDS);
+        Metrics.gauge("carpool.hub.reserved.bytes", resources.memory, MemoryPool::getReservedBytes);
         long repairIntervalMs = ResultRepairer.PASS_INTERVAL.toMillis();
         var _ = timer.scheduleWithFixedDelay(
                 repairer::runPass, repairIntervalMs, repairIntervalMs, TimeUnit.MILLISECONDS);
@@ -143,11 +147,23 @@ public final class HubExecutor implements AutoCloseable {
                 HubMethods.PROBE_SITE,
                 (request, _) -> gateway.probeSite(request.siteId()).handle((_, _) -> Empty.INSTANCE));
         forCoordinators.register(HubMethods.OPEN_WINDOW, (request, _) -> openWindow(request));
-        forCoordinators.registerAsync(HubMethods.RUN_QUERY, (request, _) -> runQuery(request));
+        forCoordinators.register(HubMethods.RUN_QUERY, this::runQuery);
+        forCoordinators.register(HubMethods.REASSIGN_SITES, (request, _) -> reassignSites(request));
+        forCoordinators.register(HubMethods.LIST_RUNS, (request, _) -> listRuns(request));
+        forCoordinators.register(HubMethods.AWAIT_RUN, this::awaitRun);
         forCoordinators.register(HubMethods.RELEASE_WINDOW, (request, _) -> releaseWindow(request));
         forCoordinators.register(HubMethods.READ_PAGE, (key, _) -> resultLog.readPage(key));
         RpcHandlers forHubs = handlers.restrictTo(topology::isHub);
-        forHubs.registerAsync(HubMethods.FETCH_FRAGMENT, (request, _) -> fetchFragment(request));
+        forHubs.register(
+                HubMethods.FETCH_PARTS,
+                (request, _) -> windows.getWindow(request.term(), request.windowId())
+                        .sender
+                        .fetchParts(request, nanoClock.getAsLong()));
+        forHubs.register(
+                HubMethods.READ_PART,
+                (request, _) -> windows.getWindow(request.term(), request.windowId())
+                        .sender
+                        .readPart(request, nanoClock.getAsLong()));
         forHubs.registerAsync(
                 HubMethods.STORE_PAGE,
                 (page, call) -> replicator.storeCopy(page, call.getPeerName()).thenApply(_ -> Empty.INSTANCE));
@@ -165,46 +181,69 @@ public final class HubExecutor implements AutoCloseable {
     @Override
     public void close() {
         timer.shutdownNow();
-        windows.closeWindows(_ -> true);
-        services.pool().close();
+        windows.closeAllWindows();
         resultLog.close();
     }
 
     private Heartbeat.Reply handleHeartbeat(Heartbeat request, RpcCall call) {
         windows.applyHeartbeat(request);
+        versions.announceVersion(request.announcedVersion(), request.sites());
         return new Heartbeat.Reply(
                 gateway.getConnectedSites().subtract(store.getUnfilledSites()),
                 gateway.getLatestCommitVersion(),
+                versions.getReachedVersion(),
                 peers.getUnreachableHubs(),
                 call.getElapsedNanos());
     }
 
     private Empty openWindow(OpenWindow request) {
         windows.checkTerm(request.term());
-        windows.addWindow(request.term(), request.windowId(), new HubWindow(request, windowServices));
+        windows.addWindow(new HubWindow(request, windowServices));
         return Empty.INSTANCE;
     }
 
-    private CompletableFuture<RunQuery.Reply> runQuery(RunQuery request) {
-        return new QueryExecution(services, windows.getWindow(request.term(), request.windowId()), request).start();
+    private Empty reassignSites(ReassignSites request) {
+        windows.getWindowOfLeader(request.term(), request.windowId()).failover.reassignSites(request);
+        return Empty.INSTANCE;
     }
 
-    private CompletableFuture<FetchFragment.Reply> fetchFragment(FetchFragment request) {
-        long receivedAtNanos = System.nanoTime();
-        CompletableFuture<FragmentInput> part = windows.getWindow(request.term(), request.windowId())
-                .getFragmentPart(request.fragmentIndex(), config.name(), request.partition());
-        boolean isDigest = request.firstChunkIndex() == FetchFragment.DIGEST_ONLY;
-        return (isDigest ? part.thenApplyAsync(FragmentInput::toDigest) : part)
-                .thenApply(cells ->
-                        FragmentExchange.createReply(cells, isDigest ? 0 : request.firstChunkIndex(), receivedAtNanos))
-                .exceptionally(error -> new FetchFragment.Reply(List.of(), null, Replies.toFailure(error)));
+    private RunQuery.Reply runQuery(RunQuery request, RpcCall call) {
+        QueryExecution execution =
+                new QueryExecution(services, windows.getWindowOfLeader(request.term(), request.windowId()), request);
+        cancelWithCall(execution, request.term(), call);
+        return execution.start().join();
+    }
+
+    private ListRuns.Reply listRuns(ListRuns request) {
+        windows.checkTerm(request.term());
+        return new ListRuns.Reply(windows.getWindows().stream()
+                .filter(window -> window.request.term() < request.term())
+                .flatMap(HubWindow::streamRuns)
+                .toList());
+    }
+
+    private RunQuery.Reply awaitRun(AwaitRun request, RpcCall call) {
+        windows.checkTerm(request.term());
+        QueryExecution execution =
+                windows.getWindow(request.runTerm(), request.windowId()).getExecution(request.resultId());
+        cancelWithCall(execution, request.term(), call);
+        return execution.handOver().join();
+    }
+
+    /** A run outlives a leader that has failed or been replaced, since the next one can take it over. */
+    private void cancelWithCall(QueryExecution execution, long term, RpcCall call) {
+        call.onCancel(() -> {
+            if (call.getConnection().isOpen() && windows.isCurrentTerm(term)) {
+                execution.cancel();
+            }
+        });
     }
 
     private ReleaseWindow.Reply releaseWindow(ReleaseWindow request) {
-        Map<Integer, Long> transferredBytes = windows.getWindow(request.term(), request.windowId())
+        Map<Integer, Long> transferredBytes = windows.getWindowOfLeader(request.term(), request.windowId())
                 .release(request.coverIndexes(), request.fragmentIndexes());
         if (request.isLast()) {
-            windows.closeWindows(windowId -> windowId == request.windowId());
+            windows.closeWindow(request.term(), request.windowId());
         }
         return new ReleaseWindow.Reply(transferredBytes);
     }

@@ -1,249 +1,104 @@
 package dev.carpool.hub.execute;
 
-import dev.carpool.core.CarpoolException;
-import dev.carpool.core.ErrorCode;
-import dev.carpool.core.aggregate.Slice;
-import dev.carpool.core.query.WindowPlan;
+import com.github.benmanes.caffeine.cache.Cache;
+import dev.carpool.hub.compute.WorkerPool;
 import dev.carpool.hub.store.AggregateStore;
-import dev.carpool.hub.store.AggregateStore.CoverLease;
-import dev.carpool.protocol.Failure;
-import dev.carpool.protocol.FetchFragment;
+import dev.carpool.protocol.HubCaller;
+import dev.carpool.protocol.ListRuns;
 import dev.carpool.protocol.OpenWindow;
+import dev.carpool.protocol.Part;
 import dev.carpool.protocol.RunQuery;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** An open window at one hub: its leases, and each fragment's cells, which are read or pulled once. Thread-safe. */
+/** An open window at one hub: its parts, and the work that ends with it. It is thread-safe. */
 final class HubWindow {
-    private static final Logger LOG = LoggerFactory.getLogger(HubWindow.class);
+    final OpenWindow request;
+    final long openedAtNanos;
+    final HubFailover failover = new HubFailover();
+    final PartFetcher fetcher;
+    final PartSender sender;
 
-    private final OpenWindow request;
-    private final Services services;
-    private final Map<Integer, CoverLease> leases = new HashMap<>();
-    /** By fragment index. */
-    private final Map<Integer, Map<PartKey, Part>> parts = new HashMap<>();
+    private final OpenWindow.Plan plan;
+    private final PartCache cache;
+    private final PartReader reader;
 
-    /** The partitions of this hub's own cells, by fragment index, then by their keys and count with index 0. */
-    private final Map<Integer, Map<FetchFragment.Partition, CompletableFuture<List<FragmentInput>>>> partitions =
-            new HashMap<>();
+    /** By result id. A finished one stays, since its leader may fail before it commits the outcome. */
+    private final Map<String, QueryExecution> executions = new ConcurrentHashMap<>();
 
-    private final BitSet releasedFragments = new BitSet();
-    private final Map<String, CompletableFuture<?>> queries = new HashMap<>();
-    private boolean isClosed;
+    private final Set<Task<?>> tasks = ConcurrentHashMap.newKeySet();
+    private volatile boolean isClosed;
 
     /** What the windows of one hub share. */
     record Services(
             String hubName,
             AggregateStore store,
-            FragmentExchange exchange,
-            FragmentMemory memory,
-            CostOrderedPool pool) {}
-
-    private record PartKey(String hub, FetchFragment.@Nullable Partition partition) {}
-
-    /** The cells of one fragment at the sites of one hub. */
-    private record Part(int fragmentIndex, CompletableFuture<FragmentInput> cells, FragmentMemory.Reservation memory) {
-        <T> void completeFrom(CompletableFuture<T> source, Function<T, FragmentInput> converter) {
-            var _ = cells.whenComplete((_, _) -> source.cancel(false));
-            var _ = source.thenApply(converter).whenComplete((input, error) -> {
-                if (error == null) {
-                    cells.complete(input);
-                } else {
-                    completeWithError(error);
-                }
-            });
-        }
-
-        void completeWithError(Throwable error) {
-            memory.close();
-            Failure cause = Replies.toFailure(error);
-            Failure reported = cause.withFragmentIndex(fragmentIndex);
-            if (!reported.message().equals(cause.message())) {
-                LOG.info("A shared transfer failed: fragment_index={}, cause={}", fragmentIndex, cause.message());
-            }
-            cells.completeExceptionally(new Replies.FailureException(reported));
-        }
-
-        void releaseCells() {
-            cells.cancel(false);
-            memory.close();
-        }
-    }
+            HubCaller peers,
+            HubExecutor.Resources resources,
+            Cache<PartCache.Key, List<PartCells>> parts,
+            long maxFragmentBytes) {}
 
     HubWindow(OpenWindow request, Services services) {
         this.request = request;
-        this.services = services;
-        List<Integer> coverIndexes = List.copyOf(request.covers().keySet());
-        if (!coverIndexes.isEmpty()) {
-            Map<Integer, List<Slice>> slicesByCover = request.fragments().values().stream()
-                    .collect(Collectors.groupingBy(
-                            WindowPlan.FragmentPlan::coverIndex,
-                            Collectors.mapping(WindowPlan.FragmentPlan::slice, Collectors.toList())));
-            List<CoverLease> acquired = services.store.acquire(
-                    request.covers().entrySet().stream()
-                            .map(cover -> new AggregateStore.CoverDemand(
-                                    cover.getValue(), slicesByCover.getOrDefault(cover.getKey(), List.of())))
-                            .toList(),
-                    request.version());
-            for (int index = 0; index < coverIndexes.size(); index++) {
-                leases.put(coverIndexes.get(index), acquired.get(index));
-            }
-        }
+        openedAtNanos = services.resources().nanoClock().getAsLong();
+        plan = request.decodePlan();
+        cache = new PartCache(services.parts());
+        reader = new PartReader(request, plan, services, cache);
+        fetcher = new PartFetcher(request, services, reader, cache, failover);
+        sender = new PartSender(reader, services.resources().memory());
     }
 
-    long getVersion() {
-        return request.version();
+    /** Returns an input's parts under the window's first site assignment. */
+    List<Part> getParts(RunQuery.Input input) {
+        return input.fragmentIndexes().stream()
+                .flatMap(index -> new Part(
+                                "", index, plan.fragments().get(index).slice().sites(), null)
+                        .splitAmong(request.siteAssignment()).stream())
+                .toList();
     }
 
-    /** Returns the cells of a fragment at the sites that {@code hub} reads. Callers must not cancel the future. */
-    CompletableFuture<FragmentInput> getFragmentPart(int fragmentIndex, String hub) {
-        return getFragmentPart(fragmentIndex, hub, null);
+    /** Runs a task on a virtual thread. Closing the window fails it. */
+    <T> void startTask(Task<T> task, Supplier<T> body) {
+        tasks.add(task);
+        var _ = task.result.whenComplete((_, _) -> tasks.remove(task));
+        if (isClosed) {
+            task.result.completeExceptionally(Replies.createReleasedError());
+        }
+        var _ = task.result.completeAsync(
+                () -> WorkerPool.callWithPriority(!request.isBurst(), body), Thread::startVirtualThread);
     }
 
-    /** The same for one partition of the cells, or for all if that is null. */
-    CompletableFuture<FragmentInput> getFragmentPart(
-            int fragmentIndex, String hub, FetchFragment.@Nullable Partition partition) {
-        Part part = new Part(fragmentIndex, new CompletableFuture<>(), services.memory.createReservation());
-        synchronized (this) {
-            if (isClosed || releasedFragments.get(fragmentIndex)) {
-                part.releaseCells();
-                return part.cells;
-            }
-            Part existing = parts.computeIfAbsent(fragmentIndex, _ -> new HashMap<>())
-                    .putIfAbsent(new PartKey(hub, partition), part);
-            if (existing != null) {
-                return existing.cells;
-            }
-        }
-        try {
-            if (hub.equals(services.hubName) && partition != null) {
-                part.completeFrom(partitionFragment(fragmentIndex, partition).copy(), all -> {
-                    part.memory.addChunks(all.get(partition.index()).chunks());
-                    return all.get(partition.index());
-                });
-            } else if (hub.equals(services.hubName)) {
-                readFragment(part);
-            } else {
-                FetchFragment fetch =
-                        new FetchFragment(request.term(), request.windowId(), fragmentIndex, 0, partition);
-                part.completeFrom(services.exchange.pullFragment(hub, fetch, part.memory), Function.identity());
-            }
-        } catch (RuntimeException e) {
-            part.completeWithError(e);
-        }
-        return part.cells;
+    void addExecution(String resultId, QueryExecution execution) {
+        executions.put(resultId, execution);
     }
 
-    /** Ties a query to this window: closing the window fails it. */
-    void addQuery(String resultId, CompletableFuture<?> query) {
-        synchronized (this) {
-            if (isClosed) {
-                query.completeExceptionally(createClosedError());
-                return;
-            }
-            queries.put(resultId, query);
-        }
-        var _ = query.whenComplete((_, _) -> removeQuery(resultId));
+    QueryExecution getExecution(String resultId) {
+        return Optional.ofNullable(executions.get(resultId)).orElseThrow(Replies::createReleasedError);
+    }
+
+    Stream<ListRuns.Run> streamRuns() {
+        return executions.values().stream().flatMap(execution -> execution.describeRun().stream());
     }
 
     /** Returns the bytes that crossed site links for each released cover. */
     Map<Integer, Long> release(Collection<Integer> coverIndexes, Collection<Integer> fragmentIndexes) {
-        List<Part> releasedParts = new ArrayList<>();
-        Map<Integer, CoverLease> releasedLeases = new HashMap<>();
-        synchronized (this) {
-            for (int index : fragmentIndexes) {
-                releasedFragments.set(index);
-                partitions.remove(index);
-                Optional.ofNullable(parts.remove(index)).ifPresent(byHub -> releasedParts.addAll(byHub.values()));
-            }
-            for (int index : coverIndexes) {
-                Optional.ofNullable(leases.remove(index)).ifPresent(lease -> releasedLeases.put(index, lease));
-            }
-        }
-        releasedParts.forEach(Part::releaseCells);
-        Map<Integer, Long> transferredBytes = new HashMap<>();
-        releasedLeases.forEach((index, lease) -> {
-            transferredBytes.put(index, lease.getTransferredBytes());
-            lease.close();
-        });
-        return transferredBytes;
+        cache.releaseFragments(fragmentIndexes);
+        return reader.releaseCovers(coverIndexes);
     }
 
-    /** Fails the queries at once, and keeps the covers' transfers running for coverDelay. */
-    void close(Duration coverDelay) {
-        List<Integer> fragmentIndexes;
-        List<CompletableFuture<?>> runningQueries;
-        synchronized (this) {
-            isClosed = true;
-            fragmentIndexes = List.copyOf(parts.keySet());
-            runningQueries = List.copyOf(queries.values());
-        }
-        if (coverDelay.isZero()) {
-            release(request.covers().keySet(), fragmentIndexes);
-        } else {
-            release(List.of(), fragmentIndexes);
-            CompletableFuture.delayedExecutor(coverDelay.toNanos(), TimeUnit.NANOSECONDS, Thread::startVirtualThread)
-                    .execute(() -> release(request.covers().keySet(), List.of()));
-        }
-        runningQueries.forEach(query -> query.completeExceptionally(createClosedError()));
-    }
-
-    private CarpoolException createClosedError() {
-        return new CarpoolException(ErrorCode.CANNOT_CONNECT_NOW, "Window was closed: window_id=" + request.windowId());
-    }
-
-    private synchronized void removeQuery(String resultId) {
-        queries.remove(resultId);
-    }
-
-    private synchronized @Nullable CoverLease findLease(int coverIndex) {
-        return leases.get(coverIndex);
-    }
-
-    /** Divides this hub's cells once for all partitions with the same keys and count. */
-    private CompletableFuture<List<FragmentInput>> partitionFragment(
-            int fragmentIndex, FetchFragment.Partition partition) {
-        CompletableFuture<FragmentInput> whole = getFragmentPart(fragmentIndex, services.hubName);
-        synchronized (this) {
-            return partitions
-                    .computeIfAbsent(fragmentIndex, _ -> new HashMap<>())
-                    .computeIfAbsent(
-                            new FetchFragment.Partition(partition.keyIndexes(), 0, partition.count()),
-                            _ -> whole.thenCompose(cells -> CompletableFuture.supplyAsync(
-                                    () -> cells.partitionCells(partition.keyIndexes(), partition.count()),
-                                    services.pool.getExecutorForCells(
-                                            cells.profile().cellCount()))));
-        }
-    }
-
-    private void readFragment(Part part) {
-        WindowPlan.FragmentPlan fragment = Objects.requireNonNull(
-                request.fragments().get(part.fragmentIndex), "This hub does not read the fragment");
-        CoverLease lease = findLease(fragment.coverIndex());
-        if (lease == null) {
-            part.releaseCells();
-            return;
-        }
-        part.completeFrom(lease.read(fragment), cells -> {
-            part.memory.addChunks(cells.chunks());
-            return new FragmentInput(
-                    cells.chunks(),
-                    cells.freshness(),
-                    new RunQuery.InputProfile(cells.cellCount(), 0, lease.getTransferredBytes()));
-        });
+    void close() {
+        isClosed = true;
+        tasks.forEach(task -> task.result.completeExceptionally(Replies.createReleasedError()));
+        release(
+                IntStream.range(0, plan.covers().size()).boxed().toList(),
+                IntStream.range(0, plan.fragments().size()).boxed().toList());
+        sender.close();
     }
 }

@@ -3,19 +3,12 @@ package dev.carpool.hub.execute;
 import dev.carpool.core.query.PartitionedResidual;
 import dev.carpool.hub.link.ReferenceStore;
 import dev.carpool.hub.link.ReferenceStore.ReferenceSnapshot;
-import dev.carpool.protocol.Failure;
-import dev.carpool.protocol.FetchFragment;
 import dev.carpool.protocol.HubCaller;
-import dev.carpool.protocol.HubMethods;
+import dev.carpool.protocol.Part;
 import dev.carpool.protocol.RunPartition;
 import dev.carpool.protocol.RunQuery;
-import dev.carpool.transport.codec.ChunkCodec;
 import java.util.List;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 
 /**
  * Both ends of running a step of a {@link PartitionedResidual}. Each hub that holds cells of the step pulls one
@@ -25,128 +18,104 @@ final class PartitionedMerge {
     private final String hubName;
     private final HubCaller peers;
     private final ReferenceStore references;
-    private final CostOrderedPool pool;
+    private final InputLoader loader;
     private final ResidualRunner runner;
 
     PartitionedMerge(
-            String hubName, HubCaller peers, ReferenceStore references, CostOrderedPool pool, ResidualRunner runner) {
+            String hubName, HubCaller peers, ReferenceStore references, InputLoader loader, ResidualRunner runner) {
         this.hubName = hubName;
         this.peers = peers;
         this.references = references;
-        this.pool = pool;
+        this.loader = loader;
         this.runner = runner;
-    }
-
-    /** Waits until the cells of an input are ready at their hubs, and returns their totals, with each part's digest as its only chunk. */
-    CompletableFuture<Optional<FragmentInput>> describeInput(
-            HubWindow window, RunQuery request, RunQuery.Input input, CompletableFuture<?> query) {
-        return Replies.collectAll(input.parts().stream()
-                        .map(part -> describePart(window, request, part, query))
-                        .toList())
-                .thenApply(parts -> parts.isEmpty() ? Optional.empty() : Optional.of(FragmentInput.concatenate(parts)));
-    }
-
-    private CompletableFuture<FragmentInput> describePart(
-            HubWindow window, RunQuery request, RunQuery.Part part, CompletableFuture<?> query) {
-        if (part.hub().equals(hubName)) {
-            return window.getFragmentPart(part.fragmentIndex(), hubName).thenApplyAsync(FragmentInput::toDigest);
-        }
-        long sentAtNanos = System.nanoTime();
-        FetchFragment fetch = new FetchFragment(
-                request.term(), request.windowId(), part.fragmentIndex(), FetchFragment.DIGEST_ONLY, null);
-        return cancelWith(query, peers.call(part.hub(), HubMethods.FETCH_FRAGMENT, fetch, FragmentExchange.TIMEOUT))
-                .thenApply(reply -> {
-                    FetchFragment.Summary summary = reply.cells();
-                    if (summary == null) {
-                        throw new Replies.FailureException(Objects.requireNonNull(reply.failure()));
-                    }
-                    return new FragmentInput(
-                            reply.chunks(),
-                            Replies.toFreshness(summary.confirmation(), sentAtNanos),
-                            new RunQuery.InputProfile(summary.cellCount(), 0, summary.siteLinkBytes()));
-                });
     }
 
     /** Returns the step's rows from all partitions. They stop when {@code query} completes. */
     CompletableFuture<List<byte[]>> runStep(
-            HubWindow window, RunQuery request, PartitionedResidual.Step step, CompletableFuture<?> query) {
+            HubWindow window,
+            RunQuery request,
+            PartitionedResidual.Step step,
+            List<List<PartCells>> announced,
+            CompletableFuture<?> query) {
         List<RunQuery.Input> inputs = step.inputs().stream()
                 .map(input -> request.inputs().get(input.fragmentIndex()))
                 .toList();
-        List<String> sourceHubs = inputs.stream()
-                .flatMap(input -> input.parts().stream())
-                .map(RunQuery.Part::hub)
+        List<String> sourceHubs = step.inputs().stream()
+                .flatMap(input -> announced.get(input.fragmentIndex()).stream())
+                .map(cells -> cells.part().hub())
                 .distinct()
                 .sorted()
                 .toList();
         // An aggregate without keys returns a row even if it has no input.
         List<String> hubs = sourceHubs.isEmpty() ? List.of(hubName) : sourceHubs;
-        String stepId = request.resultId() + "/" + UUID.randomUUID();
-        RunPartition run = new RunPartition(
-                request.term(), request.windowId(), stepId, step, inputs, request.referenceTables(), hubs);
-        return Replies.collectAll(hubs.stream()
-                        .map(hub -> cancelWith(
-                                        query,
-                                        hub.equals(hubName)
-                                                ? runPartition(window, run)
-                                                : peers.call(hub, RunPartition.METHOD, run, FragmentExchange.TIMEOUT))
-                                .thenApply(PartitionedMerge::getChunks))
-                        .toList())
-                .thenApply(results -> results.stream().flatMap(List::stream).toList());
+        return Replies.concatenateAll(hubs.stream()
+                .map(hub -> {
+                    List<List<Part>> parts = step.inputs().stream()
+                            .map(input ->
+                                    selectParts(announced.get(input.fragmentIndex()), input.keyIndexes(), hub, hubs))
+                            .toList();
+                    return callPartition(
+                            window,
+                            hub,
+                            new RunPartition(
+                                    request.term(), request.windowId(), step, inputs, request.referenceTables(), parts),
+                            query);
+                })
+                .toList());
     }
 
-    /** Runs this hub's partition. Cancelling the returned future interrupts it. */
+    /** Runs one partition. Cancelling the returned future interrupts it. */
     CompletableFuture<RunPartition.Reply> runPartition(HubWindow window, RunPartition request) {
-        CompletableFuture<RunPartition.Reply> reply = new CompletableFuture<>();
-        window.addQuery(request.resultId(), reply);
-        CompletableFuture<Optional<ReferenceSnapshot>> snapshot =
-                request.referenceTables().isEmpty()
-                        ? CompletableFuture.completedFuture(Optional.empty())
-                        : references.open(window.getVersion()).thenApply(Optional::of);
-        var _ = Replies.collectAll(IntStream.range(0, request.inputs().size())
-                        .mapToObj(index -> gatherPartition(window, request, index))
-                        .toList())
-                .thenCompose(chunks -> snapshot.thenApplyAsync(
-                        tables -> reply.isDone()
-                                ? List.<byte[]>of()
-                                : runner.runStep(request, window.getVersion(), chunks, tables.orElse(null), reply),
-                        pool.getExecutorForCells(chunks.stream()
-                                .mapToLong(ChunkCodec::getRowCount)
-                                .sum())))
-                .whenComplete((chunks, error) -> {
-                    if (!reply.isDone()) {
-                        reply.complete(
-                                error == null
-                                        ? new RunPartition.Reply(chunks, null)
-                                        : new RunPartition.Reply(List.of(), Replies.toFailure(error)));
-                    }
-                });
-        return reply;
+        Task<RunPartition.Reply> task = new Task<>();
+        window.startTask(task, () -> {
+            try {
+                long version = window.request.version();
+                List<List<PartCells>> inputs = task.await(window.fetcher.awaitParts(request.parts()));
+                ReferenceSnapshot snapshot =
+                        request.referenceTables().isEmpty() ? null : task.await(references.open(version));
+                return new RunPartition.Reply(
+                        loader.runOnChunks(
+                                window,
+                                task,
+                                inputs,
+                                chunks -> runner.runStep(request, version, chunks, snapshot, task.result)),
+                        null);
+            } catch (RuntimeException e) {
+                return new RunPartition.Reply(List.of(), task.toFailure(e));
+            }
+        });
+        return task.result;
     }
 
     /** Cells that may be in any partition stay at their hub. */
-    private CompletableFuture<List<byte[]>> gatherPartition(HubWindow window, RunPartition request, int inputIndex) {
-        List<Integer> keyIndexes = request.step().inputs().get(inputIndex).keyIndexes();
-        FetchFragment.Partition partition = keyIndexes.isEmpty()
-                ? null
-                : new FetchFragment.Partition(
-                        keyIndexes,
-                        request.hubs().indexOf(hubName),
-                        request.hubs().size());
-        return Replies.collectAll(request.inputs().get(inputIndex).parts().stream()
-                        .filter(part -> partition != null || part.hub().equals(hubName))
-                        .map(part -> window.getFragmentPart(part.fragmentIndex(), part.hub(), partition))
-                        .toList())
-                .thenApply(parts ->
-                        parts.stream().flatMap(part -> part.chunks().stream()).toList());
+    private static List<Part> selectParts(
+            List<PartCells> input, List<Integer> keyIndexes, String hub, List<String> hubs) {
+        Part.Partition partition =
+                keyIndexes.isEmpty() ? null : new Part.Partition(keyIndexes, hubs.indexOf(hub), hubs.size());
+        return input.stream()
+                .map(cells -> cells.part().withPartition(partition))
+                .filter(part -> partition != null || part.hub().equals(hub))
+                .toList();
     }
 
-    private static List<byte[]> getChunks(RunPartition.Reply reply) {
-        Failure failure = reply.failure();
-        if (failure != null) {
-            throw new Replies.FailureException(failure);
-        }
-        return reply.chunks();
+    /** The request names its parts, so this hub can run it in the place of a failed one. */
+    private CompletableFuture<List<byte[]>> callPartition(
+            HubWindow window, String hub, RunPartition request, CompletableFuture<?> query) {
+        return window.failover
+                .callHub(
+                        hub,
+                        () -> cancelWith(
+                                query,
+                                hub.equals(hubName)
+                                        ? runPartition(window, request)
+                                        : peers.call(hub, RunPartition.METHOD, request, PartStream.TIMEOUT)),
+                        _ -> cancelWith(query, runPartition(window, request)))
+                .thenApply(reply -> {
+                    if (reply.failure() != null) {
+                        throw new Replies.FailureException(reply.failure());
+                    }
+                    return reply.chunks();
+                });
     }
 
     private static <T> CompletableFuture<T> cancelWith(CompletableFuture<?> query, CompletableFuture<T> call) {

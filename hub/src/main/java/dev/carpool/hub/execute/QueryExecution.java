@@ -4,230 +4,210 @@ import dev.carpool.core.query.PartitionedResidual;
 import dev.carpool.hub.link.Freshness;
 import dev.carpool.hub.link.ReferenceStore;
 import dev.carpool.hub.link.ReferenceStore.ReferenceSnapshot;
+import dev.carpool.hub.memory.MemoryPool;
 import dev.carpool.hub.result.EncodedResult;
 import dev.carpool.hub.result.ResultReplicator;
-import dev.carpool.protocol.Confirmation;
+import dev.carpool.protocol.ListRuns;
+import dev.carpool.protocol.Part;
 import dev.carpool.protocol.RunQuery;
 import dev.carpool.transport.codec.ChunkCodec;
 import io.micrometer.core.instrument.Metrics;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** One attempt of a query at its merge hub: gather the inputs, run the residual, store the result. */
+/** One run of a query at its merge hub: wait for the parts, run the residual, store the result. */
 final class QueryExecution {
-
     private final Services services;
     private final HubWindow window;
     private final RunQuery request;
-    private final long receivedAtNanos = System.nanoTime();
-    private final CompletableFuture<RunQuery.Reply> reply = new CompletableFuture<>();
+    private final long receivedAtNanos;
+    private final Task<RunQuery.Reply> task = new Task<>();
 
     /** What the executions of one hub share. */
     record Services(
             ReferenceStore references,
-            CostOrderedPool pool,
+            InputLoader loader,
             ResidualRunner runner,
             ResidualCache cache,
             ResultReplicator results,
-            PartitionedMerge partitions) {}
-
-    /** {@code fragments} is parallel to the inputs of {@code residual}, and empty for one that reads nothing. */
-    private record Inputs(
-            RunQuery residual, List<Optional<FragmentInput>> fragments, Optional<ReferenceSnapshot> references) {
-        Optional<Freshness> mergeFreshness() {
-            return Stream.concat(
-                            fragments.stream().flatMap(Optional::stream).map(FragmentInput::freshness),
-                            references.map(ReferenceSnapshot::getFreshness).stream())
-                    .reduce(Freshness::merge);
-        }
-
-        Inputs withoutChunks() {
-            return new Inputs(
-                    residual,
-                    fragments.stream()
-                            .map(input -> input.map(FragmentInput::withoutChunks))
-                            .toList(),
-                    references);
-        }
-
-        List<List<byte[]>> getChunks() {
-            return fragments.stream()
-                    .map(input -> input.map(FragmentInput::chunks).orElse(List.of()))
-                    .toList();
-        }
-
-        List<RunQuery.InputProfile> getProfiles() {
-            return fragments.stream()
-                    .map(input -> input.map(FragmentInput::profile).orElseGet(() -> new RunQuery.InputProfile(0, 0, 0)))
-                    .toList();
-        }
-    }
+            PartitionedMerge partitions,
+            LongSupplier nanoClock) {}
 
     QueryExecution(Services services, HubWindow window, RunQuery request) {
         this.services = services;
         this.window = window;
         this.request = request;
+        receivedAtNanos = services.nanoClock.getAsLong();
     }
 
-    /** Cancelling the returned future interrupts the residual. The inputs remain for the window's other queries. */
     CompletableFuture<RunQuery.Reply> start() {
-        window.addQuery(request.resultId(), reply);
-        CompletableFuture<Optional<ReferenceSnapshot>> references =
-                request.referenceTables().isEmpty()
-                        ? CompletableFuture.completedFuture(Optional.empty())
-                        : services.references.open(window.getVersion()).thenApply(Optional::of);
-        failOnError(references);
-        RunQuery.Partitioning partitioning = request.partitioning();
-        failOnError((partitioning == null ? runWhole(references) : runPartitionedIfLarge(partitioning, references))
-                .thenAccept(reply::complete));
-        return reply;
+        window.addExecution(request.resultId(), this);
+        window.startTask(task, () -> {
+            try {
+                return runQuery();
+            } catch (RuntimeException e) {
+                return new RunQuery.Failed(task.toFailure(e));
+            }
+        });
+        return task.result;
     }
 
-    private CompletableFuture<RunQuery.Reply> runWhole(CompletableFuture<Optional<ReferenceSnapshot>> references) {
-        CompletableFuture<List<Optional<FragmentInput>>> fragments = Replies.collectAll(
-                request.inputs().stream().map(this::gatherFragment).toList());
-        failOnError(fragments);
-        return fragments
-                .thenCombine(references, (cells, snapshot) -> new Inputs(request, cells, snapshot))
-                .thenCompose(inputs -> findOutdated(inputs).orElseGet(() -> execute(inputs, this::runCached)));
+    /** Interrupts the residual. The parts remain for the window's other queries. */
+    void cancel() {
+        task.result.completeExceptionally(Replies.createReleasedError());
     }
 
-    private CompletableFuture<RunQuery.Reply> runPartitionedIfLarge(
-            RunQuery.Partitioning partitioning, CompletableFuture<Optional<ReferenceSnapshot>> references) {
-        CompletableFuture<List<Optional<FragmentInput>>> summaries = Replies.collectAll(request.inputs().stream()
-                .map(input -> services.partitions.describeInput(window, request, input, reply))
-                .toList());
-        failOnError(summaries);
-        return summaries
-                .thenCombine(references, (cells, snapshot) -> new Inputs(request, cells, snapshot))
-                .thenCompose(described -> findOutdated(described).orElseGet(() -> {
-                    long cellCount = partitioning.residual().steps().stream()
-                            .flatMap(step -> step.inputs().stream())
-                            .filter(input -> !input.keyIndexes().isEmpty())
-                            .mapToLong(input -> described
-                                    .getProfiles()
-                                    .get(input.fragmentIndex())
-                                    .cellCount())
-                            .sum();
-                    return cellCount < partitioning.minCellCount()
-                            ? runWhole(references)
-                            : runPartitioned(partitioning.residual(), described);
-                }));
+    Optional<ListRuns.Run> describeRun() {
+        return Optional.ofNullable(request.handover())
+                .filter(_ -> task.result
+                        .handle((reply, _) -> reply instanceof RunQuery.Completed)
+                        .getNow(true))
+                .map(handover -> new ListRuns.Run(
+                        request.term(), request.windowId(), request.resultId(), window.request.version(), handover));
     }
 
     /**
-     * Unchanged digests give the earlier result without any exchange. The fragments that only the steps read keep their
-     * summaries, for their freshness and their profiles.
+     * Returns the reply for a later leader, whose request has just arrived. The first leader measured the handover's age
+     * after this hub had opened the window, so counting back from the opening can only overstate it.
      */
-    private CompletableFuture<RunQuery.Reply> runPartitioned(PartitionedResidual residual, Inputs described) {
-        ResidualCache.Entry entry =
-                services.cache.getEntry(request, described.getChunks(), described.references.orElse(null));
-        Optional<EncodedResult> cached = entry.findResult();
-        if (cached.isPresent()) {
-            return execute(described.withoutChunks(), _ -> cached.get());
-        }
-        Metrics.counter("carpool.hub.partitioned_residuals").increment();
-        List<RunQuery.Input> inputs = new ArrayList<>(request.inputs());
-        List<CompletableFuture<Optional<FragmentInput>>> fragments = new ArrayList<>();
-        for (int index = 0; index < inputs.size(); index++) {
-            fragments.add(
-                    residual.finalFragmentIndexes().contains(index)
-                            ? gatherFragment(inputs.get(index))
-                            : CompletableFuture.completedFuture(
-                                    described.withoutChunks().fragments.get(index)));
-        }
-        Optional<Freshness> freshness = described.mergeFreshness();
-        for (PartitionedResidual.Step step : residual.steps()) {
-            inputs.add(new RunQuery.Input(step.columns(), List.of()));
-            fragments.add(services.partitions
-                    .runStep(window, request, step, reply)
-                    .thenApply(chunks -> Optional.of(new FragmentInput(
-                            chunks,
-                            freshness.orElseThrow(),
-                            new RunQuery.InputProfile(
-                                    ChunkCodec.getRowCount(chunks), ChunkCodec.getByteCount(chunks), 0)))));
-        }
-        RunQuery finalRequest = request.withResidual(inputs, residual.finalSql());
-        return Replies.collectAll(fragments)
-                .thenCompose(cells -> execute(
-                        new Inputs(finalRequest, cells, described.references),
-                        ready -> entry.putResult(runResidual(ready))));
-    }
-
-    private void failOnError(CompletableFuture<?> step) {
-        var _ = step.whenComplete((_, error) -> {
-            if (error != null && !reply.isDone()) {
-                reply.complete(new RunQuery.Failed(Replies.toFailure(error)));
+    CompletableFuture<RunQuery.Reply> handOver() {
+        long nowNanos = services.nanoClock.getAsLong();
+        RunQuery.Handover handover = Objects.requireNonNull(request.handover());
+        Freshness known = new Freshness(window.openedAtNanos - handover.ageNanos(), 0, handover.laggingSites());
+        return task.result.thenApply(reply -> {
+            if (!(reply instanceof RunQuery.Completed completed)) {
+                return reply;
             }
+            Freshness freshness = completed.confirmation() == null
+                    ? known
+                    : known.merge(Replies.toFreshness(completed.confirmation(), receivedAtNanos));
+            return new RunQuery.Completed(
+                    completed.hubs(),
+                    completed.rowCount(),
+                    completed.pageCount(),
+                    completed.digest(),
+                    Replies.toConfirmation(freshness, nowNanos),
+                    completed.profile());
         });
     }
 
-    private CompletableFuture<Optional<FragmentInput>> gatherFragment(RunQuery.Input input) {
-        return Replies.collectAll(input.parts().stream()
-                        .map(part -> window.getFragmentPart(part.fragmentIndex(), part.hub()))
-                        .toList())
-                .thenApply(parts -> parts.isEmpty() ? Optional.empty() : Optional.of(FragmentInput.concatenate(parts)));
-    }
-
-    private Optional<CompletableFuture<RunQuery.Reply>> findOutdated(Inputs inputs) {
-        return inputs.mergeFreshness()
-                .filter(this::isOutdated)
-                .map(freshness ->
-                        CompletableFuture.completedFuture(new RunQuery.Outdated(freshness.latestCommitVersion())));
-    }
-
-    private CompletableFuture<RunQuery.Reply> execute(Inputs inputs, Function<Inputs, EncodedResult> runner) {
-        long inputWaitNanos = System.nanoTime() - receivedAtNanos;
-        long cellCount = inputs.fragments.stream()
-                .flatMap(Optional::stream)
-                .mapToLong(input -> ChunkCodec.getRowCount(input.chunks()))
-                .sum();
-        return CompletableFuture.completedFuture(inputs)
-                .thenComposeAsync(
-                        ready -> runAndStore(ready, runner, inputWaitNanos),
-                        services.pool.getExecutorForCells(cellCount));
+    private RunQuery.Reply runQuery() {
+        List<List<Part>> parts = request.inputs().stream().map(window::getParts).toList();
+        long partCount = parts.stream().mapToLong(List::size).sum();
+        try (MemoryPool.Reservation memory = task.reserve(
+                services.loader.memory(), MemoryPool.Purpose.MERGE, partCount * PartCells.MAX_INLINE_BYTES)) {
+            CompletableFuture<List<List<PartCells>>> announced = window.fetcher.awaitParts(parts);
+            ReferenceSnapshot references = request.referenceTables().isEmpty()
+                    ? null
+                    : task.await(services.references.open(window.request.version()));
+            List<List<PartCells>> inputs = task.await(announced);
+            memory.resize(inputs.stream()
+                    .flatMap(List::stream)
+                    .mapToLong(cells -> ChunkCodec.getByteCount(cells.chunks()))
+                    .sum());
+            Optional<Freshness> freshness = Stream.concat(
+                            inputs.stream().flatMap(List::stream).map(PartCells::freshness),
+                            Stream.ofNullable(references).map(ReferenceSnapshot::getFreshness))
+                    .reduce(Freshness::merge);
+            long readyAtNanos = services.nanoClock.getAsLong();
+            if (freshness.isPresent() && isOutdated(freshness.get(), readyAtNanos)) {
+                return new RunQuery.Outdated(freshness.get().latestCommitVersion());
+            }
+            List<RunQuery.InputProfile> profiles = new ArrayList<>();
+            inputs.forEach(input -> profiles.add(input.stream()
+                    .map(PartCells::profile)
+                    .reduce(RunQuery.InputProfile.ZERO, RunQuery.InputProfile::add)));
+            List<List<String>> digests = inputs.stream()
+                    .map(input -> input.stream().map(PartCells::digest).toList())
+                    .toList();
+            EncodedResult result = services.cache.getResult(
+                    request, digests, references, () -> computeResult(inputs, references, profiles));
+            RunQuery.Profile profile = new RunQuery.Profile(
+                    profiles, readyAtNanos - receivedAtNanos, services.nanoClock.getAsLong() - readyAtNanos);
+            List<String> hubs =
+                    task.await(services.results.storeResult(request.resultId(), result, request.replicaHubs()));
+            return new RunQuery.Completed(
+                    hubs,
+                    result.rowCount(),
+                    result.payloads().size(),
+                    result.digest(),
+                    freshness
+                            .map(known -> Replies.toConfirmation(known, receivedAtNanos))
+                            .orElse(null),
+                    profile);
+        }
     }
 
     /** A newer version cannot help while a site is unreachable. */
-    private boolean isOutdated(Freshness freshness) {
+    private boolean isOutdated(Freshness freshness, long nowNanos) {
         RunQuery.AgeLimit limit = request.ageLimit();
         if (limit == null || !freshness.unreachableSites().isEmpty()) {
             return false;
         }
-        long waitNanos = limit.includesWait() ? System.nanoTime() - receivedAtNanos : 0;
+        long waitNanos = limit.includesWait() ? nowNanos - receivedAtNanos : 0;
         return Math.max(limit.ageNanos(), receivedAtNanos - freshness.completeAtNanos()) + waitNanos
                 > limit.maxAgeNanos();
     }
 
-    private EncodedResult runCached(Inputs inputs) {
-        return services.cache.getResult(
-                inputs.residual, inputs.getChunks(), inputs.references.orElse(null), () -> runResidual(inputs));
-    }
-
-    private EncodedResult runResidual(Inputs inputs) {
-        return services.runner.runResidual(
-                inputs.residual, window.getVersion(), inputs.getChunks(), inputs.references.orElse(null), reply);
-    }
-
-    private CompletableFuture<RunQuery.Reply> runAndStore(
-            Inputs inputs, Function<Inputs, EncodedResult> runner, long inputWaitNanos) {
-        if (reply.isDone()) {
-            return reply;
+    /** Adds the profile of each partitioned step to those of the inputs. */
+    private EncodedResult computeResult(
+            List<List<PartCells>> inputs,
+            @Nullable ReferenceSnapshot references,
+            List<RunQuery.InputProfile> profiles) {
+        RunQuery.Partitioning partitioning = request.partitioning();
+        if (partitioning == null
+                || countPartitionedCells(partitioning.residual(), profiles) < partitioning.minCellCount()) {
+            return runResidual(request, inputs, List.of(), references);
         }
-        long startNanos = System.nanoTime();
-        EncodedResult result = runner.apply(inputs);
-        RunQuery.Profile profile =
-                new RunQuery.Profile(inputs.getProfiles(), inputWaitNanos, System.nanoTime() - startNanos);
-        Confirmation confirmation = inputs.mergeFreshness()
-                .map(freshness -> Replies.toConfirmation(freshness, receivedAtNanos))
-                .orElse(null);
-        return services.results
-                .storeResult(request.resultId(), result, request.replicaHubs())
-                .thenApply(hubs -> new RunQuery.Completed(
-                        hubs, result.rowCount(), result.payloads().size(), result.digest(), confirmation, profile));
+        Metrics.counter("carpool.hub.partitioned_residuals").increment();
+        PartitionedResidual residual = partitioning.residual();
+        List<List<byte[]>> stepRows = task.await(Replies.collectAll(residual.steps().stream()
+                .map(step -> services.partitions.runStep(window, request, step, inputs, task.result))
+                .toList()));
+        stepRows.forEach(chunks -> profiles.add(
+                new RunQuery.InputProfile(ChunkCodec.getRowCount(chunks), ChunkCodec.getByteCount(chunks), 0, 0)));
+        RunQuery finalRequest = request.withResidual(
+                Stream.concat(
+                                request.inputs().stream(),
+                                residual.steps().stream().map(step -> new RunQuery.Input(step.columns(), List.of())))
+                        .toList(),
+                residual.finalSql());
+        List<List<PartCells>> finalInputs = IntStream.range(0, inputs.size())
+                .mapToObj(index ->
+                        residual.finalFragmentIndexes().contains(index) ? inputs.get(index) : List.<PartCells>of())
+                .toList();
+        return runResidual(finalRequest, finalInputs, stepRows, references);
+    }
+
+    private EncodedResult runResidual(
+            RunQuery residual,
+            List<List<PartCells>> inputs,
+            List<List<byte[]>> stepRows,
+            @Nullable ReferenceSnapshot references) {
+        return services.loader.runOnChunks(
+                window,
+                task,
+                inputs,
+                chunks -> services.runner.runResidual(
+                        residual,
+                        window.request.version(),
+                        Stream.concat(chunks.stream(), stepRows.stream()).toList(),
+                        references,
+                        task.result));
+    }
+
+    private static long countPartitionedCells(PartitionedResidual residual, List<RunQuery.InputProfile> profiles) {
+        return residual.steps().stream()
+                .flatMap(step -> step.inputs().stream())
+                .filter(input -> !input.keyIndexes().isEmpty())
+                .mapToLong(input -> profiles.get(input.fragmentIndex()).cellCount())
+                .sum();
     }
 }

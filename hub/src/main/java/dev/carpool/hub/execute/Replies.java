@@ -29,6 +29,10 @@ final class Replies {
         }
     }
 
+    static CarpoolException createReleasedError() {
+        return new CarpoolException(ErrorCode.CANNOT_CONNECT_NOW, "The hub released the query's window");
+    }
+
     static Failure toFailure(Throwable error) {
         CarpoolException exception = CarpoolException.from(error);
         if (exception instanceof FailureException carrier) {
@@ -38,7 +42,7 @@ final class Replies {
             return Failure.ofUnavailableSites(unavailable.getSites(), unavailable.getReadableVersion());
         }
         if (exception.getCause() instanceof CancellationException) {
-            return Failure.of(ErrorCode.CANNOT_CONNECT_NOW, "The hub released the query's window");
+            return Failure.from(createReleasedError());
         }
         if (exception.getCode() == ErrorCode.INTERNAL_ERROR) {
             LOG.error("Query failed with an internal error", exception);
@@ -58,6 +62,11 @@ final class Replies {
                 sentAtNanos + confirmation.completeAtOffsetNanos(),
                 confirmation.latestCommitVersion(),
                 confirmation.unreachableSites());
+    }
+
+    static <T> CompletableFuture<List<T>> concatenateAll(List<CompletableFuture<List<T>>> futures) {
+        return collectAll(futures)
+                .thenApply(lists -> lists.stream().flatMap(List::stream).toList());
     }
 
     /** Returns the values in order, or the first error without waiting for the other futures. */

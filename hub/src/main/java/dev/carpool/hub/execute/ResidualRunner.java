@@ -35,12 +35,14 @@ final class ResidualRunner {
     private static final long MAX_SERIAL_CELLS = 300_000;
 
     private final Catalog catalog;
-    private final HubExecutor.Databases databases;
+    private final Database serial;
+    private final Database parallel;
     private final long maxResultSize;
 
-    ResidualRunner(Catalog catalog, HubExecutor.Databases databases, long maxResultSize) {
+    ResidualRunner(Catalog catalog, Database serial, Database parallel, long maxResultSize) {
         this.catalog = catalog;
-        this.databases = databases;
+        this.serial = serial;
+        this.parallel = parallel;
         this.maxResultSize = maxResultSize;
     }
 
@@ -126,7 +128,7 @@ final class ResidualRunner {
             }
             String sql = toWithClause(relations)
                     + request.sql().replace(CompiledQuery.SNAPSHOT_VERSION_TOKEN, Long.toString(version));
-            Database database = isSmall ? databases.serial() : databases.parallel();
+            Database database = isSmall ? serial : parallel;
             database.run(connection -> {
                 try (ConnectionInterrupter interrupter = new ConnectionInterrupter(connection)) {
                     var _ = query.whenComplete((_, _) -> interrupter.interruptUntilClosed());
@@ -145,8 +147,7 @@ final class ResidualRunner {
                 .toList();
         List<SqlType> types = columns.stream().map(Column::type).toList();
         return ChunkScan.open(
-                columns,
-                databases.serial().call(connection -> ChunkIo.export(connection, "FROM " + relationSql, types)));
+                columns, serial.call(connection -> ChunkIo.export(connection, "FROM " + relationSql, types)));
     }
 
     private static String toWithClause(Map<String, String> relations) {

@@ -1,25 +1,48 @@
 package dev.carpool.hub.execute;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.protocol.Heartbeat;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
-/** The open windows of the current leader. A newer term, or a silent leader, closes them all. Thread-safe. */
+/**
+ * The open windows. Only the newest leader may control one. The windows of an earlier leader run on while the new one
+ * lists them in its heartbeats, and all close when the leader falls silent. It is thread-safe.
+ */
 final class WindowRegistry {
     private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(20);
-    /** The transfers of an older term run on for this long, so that the new leader's plan can attach to them. */
+
+    /** The time that a new leader has to take over the runs of earlier terms, or to attach its plans to their transfers. */
     private static final Duration TAKEOVER_DELAY = Duration.ofSeconds(5);
 
-    private final Map<Long, HubWindow> windows = new HashMap<>();
+    private final LongSupplier nanoClock;
+
+    @GuardedBy("this")
+    private final Map<Key, HubWindow> windows = new HashMap<>();
+
+    @GuardedBy("this")
     private long term;
-    private long heardAtNanos = System.nanoTime();
+
+    @GuardedBy("this")
+    private long termStartNanos;
+
+    @GuardedBy("this")
+    private long heardAtNanos;
+
+    private record Key(long term, long windowId) {}
+
+    WindowRegistry(LongSupplier nanoClock) {
+        this.nanoClock = nanoClock;
+        heardAtNanos = nanoClock.getAsLong();
+    }
 
     /** Throws CANNOT_CONNECT_NOW if a newer leader exists. */
     synchronized void checkTerm(long requestTerm) {
@@ -28,64 +51,78 @@ final class WindowRegistry {
                     ErrorCode.CANNOT_CONNECT_NOW,
                     "A newer leader exists: request_term=%d, term=%d".formatted(requestTerm, term));
         }
-        heardAtNanos = System.nanoTime();
+        heardAtNanos = nanoClock.getAsLong();
         if (requestTerm > term) {
             term = requestTerm;
-            closeInBackground(List.copyOf(windows.values()), TAKEOVER_DELAY);
-            windows.clear();
+            termStartNanos = heardAtNanos;
         }
+    }
+
+    synchronized boolean isCurrentTerm(long requestTerm) {
+        return requestTerm == term;
     }
 
     synchronized void applyHeartbeat(Heartbeat heartbeat) {
         checkTerm(heartbeat.term());
         Set<Long> openIds = Set.copyOf(heartbeat.openWindowIds());
-        closeWindows(windowId -> windowId < heartbeat.nextWindowId() && !openIds.contains(windowId));
+        boolean hasTakeoverEnded = heardAtNanos - termStartNanos > TAKEOVER_DELAY.toNanos();
+        removeWindows(key -> !openIds.contains(key.windowId())
+                && (key.term() == heartbeat.term() ? key.windowId() < heartbeat.nextWindowId() : hasTakeoverEnded));
     }
 
     /** Takes ownership of the window, and closes it if it is refused. */
-    synchronized void addWindow(long requestTerm, long windowId, HubWindow window) {
-        if (requestTerm != term || windows.putIfAbsent(windowId, window) != null) {
-            closeInBackground(List.of(window), Duration.ZERO);
+    synchronized void addWindow(HubWindow window) {
+        Key key = new Key(window.request.term(), window.request.windowId());
+        if (key.term() != term || windows.putIfAbsent(key, window) != null) {
+            Thread.startVirtualThread(window::close);
             throw new CarpoolException(
                     ErrorCode.CANNOT_CONNECT_NOW,
                     "Window is from another term or already open: window_id=%d, request_term=%d, term=%d"
-                            .formatted(windowId, requestTerm, term));
+                            .formatted(key.windowId(), key.term(), term));
         }
     }
 
-    synchronized HubWindow getWindow(long requestTerm, long windowId) {
-        HubWindow window = requestTerm == term ? windows.get(windowId) : null;
+    synchronized HubWindow getWindow(long windowTerm, long windowId) {
+        HubWindow window = windows.get(new Key(windowTerm, windowId));
         if (window == null) {
             throw new CarpoolException(
                     ErrorCode.CANNOT_CONNECT_NOW,
-                    "Window is not open: window_id=%d, request_term=%d, term=%d"
-                            .formatted(windowId, requestTerm, term));
+                    "Window is not open: window_id=%d, request_term=%d, term=%d".formatted(windowId, windowTerm, term));
         }
         return window;
     }
 
-    synchronized int getWindowCount() {
-        return windows.size();
+    /** Like {@link #getWindow}, for a request of the window's leader, which must still be the newest. */
+    synchronized HubWindow getWindowOfLeader(long requestTerm, long windowId) {
+        checkTerm(requestTerm);
+        return getWindow(requestTerm, windowId);
     }
 
-    synchronized void closeWindows(LongPredicate isClosed) {
-        List<HubWindow> closed = new ArrayList<>();
-        windows.entrySet().removeIf(entry -> isClosed.test(entry.getKey()) && closed.add(entry.getValue()));
-        if (!closed.isEmpty()) {
-            closeInBackground(closed, Duration.ZERO);
-        }
+    synchronized List<HubWindow> getWindows() {
+        return List.copyOf(windows.values());
+    }
+
+    void closeWindow(long windowTerm, long windowId) {
+        removeWindows(new Key(windowTerm, windowId)::equals);
+    }
+
+    void closeAllWindows() {
+        removeWindows(_ -> true);
     }
 
     /** Forgetting the term too lets the hub follow coordinators whose log was created anew. */
     synchronized void expireLeader() {
-        if (System.nanoTime() - heardAtNanos > LEADER_TIMEOUT.toNanos()) {
+        if (nanoClock.getAsLong() - heardAtNanos > LEADER_TIMEOUT.toNanos()) {
             term = 0;
-            closeWindows(_ -> true);
+            closeAllWindows();
         }
     }
 
-    /** Closing calls into the store and completes futures, which must not delay a heartbeat. */
-    private static void closeInBackground(List<HubWindow> closed, Duration coverDelay) {
-        Thread.startVirtualThread(() -> closed.forEach(window -> window.close(coverDelay)));
+    /** Closing calls into the store and completes futures, so it runs outside the lock. */
+    private synchronized void removeWindows(Predicate<Key> isClosed) {
+        for (Key key : windows.keySet().stream().filter(isClosed).toList()) {
+            HubWindow window = Objects.requireNonNull(windows.remove(key));
+            Thread.startVirtualThread(window::close);
+        }
     }
 }

@@ -35,9 +35,9 @@ public final class MemoryPool {
 
     /** The use of a reservation. No purpose is granted more than half of the pool, so that none starves the others. */
     public enum Purpose {
-        /** The inputs of a residual at its merge hub. */
+        /** The small parts of a query at its merge hub. */
         MERGE,
-        /** The cells of a fragment, until they have been sent. */
+        /** The large parts that a residual reads. */
         FRAGMENT,
         /** A transfer from a site or from another hub. */
         DOWNLOAD,
@@ -129,6 +129,13 @@ public final class MemoryPool {
         });
         grantRequests();
         return request.result();
+    }
+
+    /** Counts memory that is already in use. It belongs to no purpose, so it never keeps one from its first reservation. */
+    public Reservation account(long byteCount) {
+        Reservation reservation = new Reservation(new Usage(), 0);
+        reservation.resize(byteCount);
+        return reservation;
     }
 
     /** Returns a reservation if {@link #reserve} would not wait. */

@@ -29,12 +29,15 @@ import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.core.query.FragmentFilter;
 import dev.carpool.core.query.FragmentFilter.Domain;
 import dev.carpool.core.query.WindowPlan;
+import dev.carpool.protocol.AwaitRun;
 import dev.carpool.protocol.Failure;
 import dev.carpool.protocol.Heartbeat;
 import dev.carpool.protocol.HubCaller;
 import dev.carpool.protocol.HubConnections;
 import dev.carpool.protocol.HubMethods;
+import dev.carpool.protocol.ListRuns;
 import dev.carpool.protocol.OpenWindow;
+import dev.carpool.protocol.ReassignSites;
 import dev.carpool.protocol.ReleaseWindow;
 import dev.carpool.protocol.ResolveFilters;
 import dev.carpool.protocol.ResultPage;
@@ -53,6 +56,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -185,12 +189,84 @@ class HubExecutorTest {
 
     @Test
     void rejectsAnOlderTermAndDropsItsWindows() {
-        call("hub-2", HubMethods.HEARTBEAT, new Heartbeat(TERM + 1, List.of(1L), 2));
+        Heartbeat heartbeat = new Heartbeat(TERM + 1, List.of(), 0, 0, IntRanges.EMPTY);
+        call("hub-2", HubMethods.HEARTBEAT, heartbeat);
+        hubs.get("hub-2").clockOffsetNanos = TimeUnit.SECONDS.toNanos(6);
+        call("hub-2", HubMethods.HEARTBEAT, heartbeat);
 
         assertThat(runForFailure(1, SUM_SQL).code()).isEqualTo(ErrorCode.CANNOT_CONNECT_NOW);
-        assertThatThrownBy(() -> call("hub-2", HubMethods.HEARTBEAT, new Heartbeat(TERM, List.of(), 0)))
+        assertThatThrownBy(() ->
+                        call("hub-2", HubMethods.HEARTBEAT, new Heartbeat(TERM, List.of(), 0, 0, IntRanges.EMPTY)))
                 .extracting(error -> CarpoolException.from(error).getCode())
                 .isEqualTo(ErrorCode.CANNOT_CONNECT_NOW);
+    }
+
+    @Test
+    void handsARunningQueryOverToTheNextLeader() throws InterruptedException {
+        CompletableFuture<?> gate = new CompletableFuture<>();
+        hubs.get("hub-2").readGate = gate;
+        CompletableFuture<RunQuery.Reply> abandoned = startQuery(1, SUM_SQL, null);
+        waitUntil(() -> hubs.get("hub-2").readCount.get() == 1);
+
+        ListRuns.Run run = call("hub-1", HubMethods.LIST_RUNS, new ListRuns(TERM + 1))
+                .runs()
+                .getFirst();
+        abandoned.cancel(false);
+        gate.complete(null);
+        RunQuery.Reply reply =
+                call("hub-1", HubMethods.AWAIT_RUN, new AwaitRun(TERM + 1, run.term(), run.windowId(), run.resultId()));
+
+        assertThat(run.handover().queryIds()).containsExactly(42L);
+        assertThat(readRows(reply)).containsExactly(List.of("6"));
+        assertThat(-((RunQuery.Completed) reply).confirmation().completeAtOffsetNanos())
+                .isGreaterThan(TimeUnit.MINUTES.toNanos(10));
+    }
+
+    @Test
+    void computesOnlyThePartOfAReplacedHubAgain() throws InterruptedException {
+        hubs.get("hub-2").readGate = new CompletableFuture<>();
+        CompletableFuture<RunQuery.Reply> reply = startQuery(1, SUM_SQL, null);
+        waitUntil(() -> hubs.get("hub-2").readCount.get() == 1);
+
+        call(
+                "hub-1",
+                HubMethods.REASSIGN_SITES,
+                new ReassignSites(TERM, 1, Map.of("hub-2", Map.of("hub-1", IntRanges.of(3)))));
+
+        assertThat(readRows(reply.join())).containsExactly(List.of("6"));
+        assertThat(hubs.get("hub-1").readCount).hasValue(2);
+    }
+
+    @Test
+    void runsQueriesThatExceedTheMemoryInTurn() throws InterruptedException {
+        openWindow(2, IntRanges.of(TestingHub.LARGE_SITE_ID));
+        List<CompletableFuture<RunQuery.Reply>> replies = IntStream.range(0, 6)
+                .mapToObj(index ->
+                        startQuery(2, "SELECT (count(*) + %d)::VARCHAR FROM \"$fragment0\"".formatted(index), null))
+                .toList();
+
+        assertThat(replies).allSatisfy(reply -> assertThat(reply.join()).isInstanceOf(RunQuery.Completed.class));
+        assertThat(readRows(replies.getLast().join())).containsExactly(List.of("1000007"));
+        waitUntil(() -> hubs.values().stream().allMatch(hub -> hub.memory.getReservedBytes() == 0));
+    }
+
+    @Test
+    void reportsAnAnnouncedVersionOnceItsSitesHaveAdvanced() throws InterruptedException {
+        TestingHub hub = hubs.get("hub-1");
+        hub.readGate = new CompletableFuture<>();
+        Heartbeat heartbeat = new Heartbeat(TERM, List.of(1L), 2, 8, IntRanges.of(1, 2));
+        assertThat(call("hub-1", HubMethods.HEARTBEAT, heartbeat).reachedVersion())
+                .isZero();
+
+        hub.readGate.complete(null);
+        waitUntil(() -> call("hub-1", HubMethods.HEARTBEAT, heartbeat).reachedVersion() == 8);
+        assertThat(hub.advances).containsExactly(Map.entry(IntRanges.of(1, 2), 8L));
+    }
+
+    private static void waitUntil(BooleanSupplier condition) throws InterruptedException {
+        while (!condition.getAsBoolean()) {
+            Thread.sleep(5);
+        }
     }
 
     @Test
@@ -234,17 +310,21 @@ class HubExecutorTest {
     }
 
     private void openWindow(long windowId, IntRanges secondHubSites) {
-        Map.of("hub-1", IntRanges.of(1, 2), "hub-2", secondHubSites).forEach((hub, sites) -> {
-            Slice slice = new Slice(COUNT, sites, IntRanges.ALL);
-            Map<Integer, WindowPlan.Cover> covers = Map.of(0, new WindowPlan.Cover(slice, List.of(1L), 0));
-            Map<Integer, WindowPlan.FragmentPlan> fragments = Map.of(0, new WindowPlan.FragmentPlan(slice, 0));
-            call(hub, HubMethods.OPEN_WINDOW, new OpenWindow(TERM, windowId, VERSION, covers, fragments));
-        });
+        Slice slice = new Slice(COUNT, IntRanges.of(1, 2).union(secondHubSites), IntRanges.ALL);
+        OpenWindow.Plan plan = new OpenWindow.Plan(
+                List.of(new WindowPlan.Cover(slice, List.of(1L), 0)), List.of(new WindowPlan.FragmentPlan(slice, 0)));
+        OpenWindow request = new OpenWindow(
+                TERM,
+                windowId,
+                VERSION,
+                false,
+                Map.of("hub-1", IntRanges.of(1, 2), "hub-2", secondHubSites),
+                plan.encode());
+        hubs.keySet().forEach(hub -> call(hub, HubMethods.OPEN_WINDOW, request));
     }
 
     private CompletableFuture<RunQuery.Reply> startQuery(long windowId, String sql, RunQuery.AgeLimit limit) {
-        List<RunQuery.Input> inputs = List.of(new RunQuery.Input(
-                Cells.getColumns(COUNT), List.of(new RunQuery.Part(0, "hub-1"), new RunQuery.Part(0, "hub-2"))));
+        List<RunQuery.Input> inputs = List.of(new RunQuery.Input(Cells.getColumns(COUNT), List.of(0)));
         RunQuery request = new RunQuery(
                 TERM,
                 windowId,
@@ -255,7 +335,8 @@ class HubExecutorTest {
                 List.of("stores"),
                 List.of("hub-3", "hub-2"),
                 limit,
-                null);
+                null,
+                new RunQuery.Handover(1, List.of(42L), TimeUnit.MINUTES.toNanos(10), IntRanges.EMPTY));
         return coordinator.call("hub-1", HubMethods.RUN_QUERY, request, Duration.ofMinutes(1));
     }
 
@@ -265,7 +346,10 @@ class HubExecutorTest {
 
     /** Returns the rows from the replica. The preferred replica, hub-3, does not exist. */
     private List<List<String>> runForRows(String sql) {
-        RunQuery.Reply reply = startQuery(1, sql, null).join();
+        return readRows(startQuery(1, sql, null).join());
+    }
+
+    private List<List<String>> readRows(RunQuery.Reply reply) {
         assertThat(reply).isInstanceOf(RunQuery.Completed.class);
         RunQuery.Completed completed = (RunQuery.Completed) reply;
         assertThat(completed.hubs()).containsExactly("hub-1", "hub-2");
@@ -300,7 +384,7 @@ class HubExecutorTest {
         Path nodeDirectory = directory.resolve(name);
         TlsFiles tls = CertificateAuthority.loadOrCreate(directory.resolve("authority"))
                 .issue(name, List.of("127.0.0.1"), nodeDirectory.resolve("tls"));
-        Settings settings = new Settings(Map.of("hub.residual_threads", "1", "result.max_mib", "1"));
+        Settings settings = new Settings(Map.of("result.max_mib", "1"));
         return new NodeConfig(
                 name,
                 Role.HUB,

@@ -9,6 +9,7 @@ import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.hub.link.Freshness;
 import dev.carpool.hub.link.ReferenceStore.ReferenceSnapshot;
+import dev.carpool.hub.memory.MemoryPool;
 import dev.carpool.hub.result.EncodedResult;
 import dev.carpool.protocol.ResultPage;
 import dev.carpool.protocol.RunQuery;
@@ -30,9 +31,8 @@ class ResidualCacheTest {
 
     private final Database serial = Database.openInMemory();
     private final Database parallel = Database.openInMemory();
-    private final ResidualRunner runner =
-            new ResidualRunner(CATALOG, new HubExecutor.Databases(serial, parallel), 1 << 20);
-    private final ResidualCache cache = new ResidualCache(CATALOG, 1 << 20);
+    private final ResidualRunner runner = new ResidualRunner(CATALOG, serial, parallel, 1 << 20);
+    private final ResidualCache cache = new ResidualCache(CATALOG, new MemoryPool(1 << 20));
     private int runCount;
 
     /** A snapshot whose only store is named after the version of the last change. */
@@ -94,12 +94,16 @@ class ResidualCacheTest {
         List<List<byte[]>> chunks = List.of(cells);
         RunQuery.Input input = new RunQuery.Input(List.of(new Column("k0", SqlType.BIGINT)), List.of());
         RunQuery request =
-                new RunQuery(1, 1, "result", List.of(input), sql, 1, List.of("stores"), List.of(), null, null);
+                new RunQuery(1, 1, "result", List.of(input), sql, 1, List.of("stores"), List.of(), null, null, null);
         Snapshot snapshot = new Snapshot(changeVersion);
-        EncodedResult result = cache.getResult(request, chunks, snapshot, () -> {
-            runCount++;
-            return runner.runResidual(request, 7, chunks, snapshot, new CompletableFuture<>());
-        });
+        EncodedResult result = cache.getResult(
+                request,
+                List.of(List.of(PartCells.create(null, cells, null, null).digest())),
+                snapshot,
+                () -> {
+                    runCount++;
+                    return runner.runResidual(request, 7, chunks, snapshot, new CompletableFuture<>());
+                });
         ResultPage.Key key = new ResultPage.Key("result", 0);
         return ResultPage.create(key, result.digest(), result.payloads().getFirst())
                 .decodeRows(key, result.digest())

@@ -9,6 +9,7 @@ import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.query.WindowPlan;
 import dev.carpool.core.statistics.TableStatistics;
+import dev.carpool.hub.compute.WorkerPool;
 import dev.carpool.hub.link.Freshness;
 import dev.carpool.hub.link.ReferenceStore;
 import dev.carpool.hub.link.ReferenceStore.ReferenceSnapshot;
@@ -16,6 +17,7 @@ import dev.carpool.hub.link.SiteGateway;
 import dev.carpool.hub.link.SiteGateway.SiteAdvance;
 import dev.carpool.hub.link.SiteGateway.Transfer;
 import dev.carpool.hub.link.SitesUnavailableException;
+import dev.carpool.hub.memory.MemoryPool;
 import dev.carpool.hub.store.AggregateStore;
 import dev.carpool.hub.store.AggregateStore.CoverDemand;
 import dev.carpool.hub.store.AggregateStore.CoverLease;
@@ -31,6 +33,7 @@ import dev.carpool.transport.rpc.RpcServer;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongPredicate;
@@ -42,9 +45,23 @@ import java.util.function.LongPredicate;
 final class TestingHub implements AggregateStore, ReferenceStore, SiteGateway, AutoCloseable {
     static final int OFFLINE_SITE_ID = 9;
 
+    /** This site has a million incompressible cells. */
+    static final int LARGE_SITE_ID = 8;
+
     final AtomicInteger readCount = new AtomicInteger();
     final AtomicInteger openLeaseCount = new AtomicInteger();
     final int port;
+
+    /** It is too small for a large part, and for the small parts of two queries. */
+    final MemoryPool memory = new MemoryPool(300_000);
+
+    final List<Map.Entry<IntRanges, Long>> advances = new CopyOnWriteArrayList<>();
+    volatile long clockOffsetNanos;
+
+    /** Reads complete once this does. */
+    volatile CompletableFuture<?> readGate = CompletableFuture.completedFuture(null);
+
+    private final WorkerPool workers = new WorkerPool(1);
 
     private final Database database = Database.openInMemory();
     private final HubExecutor executor;
@@ -54,7 +71,8 @@ final class TestingHub implements AggregateStore, ReferenceStore, SiteGateway, A
         executor = new HubExecutor(
                 config,
                 new LiveTopology(config),
-                new HubExecutor.Databases(database, database),
+                new HubExecutor.Resources(
+                        database, database, workers, memory, () -> System.nanoTime() + clockOffsetNanos),
                 new HubExecutor.Sources(new ObservedSiteGateway(this), this, this),
                 peers);
         RpcHandlers handlers = new RpcHandlers();
@@ -70,11 +88,6 @@ final class TestingHub implements AggregateStore, ReferenceStore, SiteGateway, A
     }
 
     @Override
-    public CompletableFuture<?> advanceSites(IntRanges sites, long version) {
-        return CompletableFuture.completedFuture(true);
-    }
-
-    @Override
     public List<HeldColumns> getHeldColumns() {
         return List.of();
     }
@@ -82,6 +95,12 @@ final class TestingHub implements AggregateStore, ReferenceStore, SiteGateway, A
     @Override
     public IntRanges getUnfilledSites() {
         return IntRanges.EMPTY;
+    }
+
+    @Override
+    public CompletableFuture<?> advanceSites(IntRanges sites, long version) {
+        advances.add(Map.entry(sites, version));
+        return readGate;
     }
 
     @Override
@@ -157,6 +176,7 @@ final class TestingHub implements AggregateStore, ReferenceStore, SiteGateway, A
     public void close() {
         server.close();
         executor.close();
+        workers.close();
         database.close();
     }
 
@@ -168,11 +188,13 @@ final class TestingHub implements AggregateStore, ReferenceStore, SiteGateway, A
             if (fragment.sites().contains(OFFLINE_SITE_ID)) {
                 return CompletableFuture.failedFuture(new SitesUnavailableException(IntRanges.of(OFFLINE_SITE_ID), 3));
             }
-            String sql = "SELECT unnest(" + fragment.sites().stream().boxed().toList() + ")";
+            String sql = fragment.sites().contains(LARGE_SITE_ID)
+                    ? "SELECT (hash(n) >> 1)::BIGINT FROM range(1000000) AS t(n)"
+                    : "SELECT unnest(" + fragment.sites().stream().boxed().toList() + ")";
             List<byte[]> chunks = database.call(connection -> ChunkIo.export(connection, sql, List.of(SqlType.BIGINT)));
             long completeAtNanos = System.nanoTime()
                     - TimeUnit.MINUTES.toNanos(fragment.sites().getStart(0));
-            return CompletableFuture.completedFuture(new FragmentCells(
+            return readGate.thenApply(_ -> new FragmentCells(
                     chunks, fragment.sites().getSize(), new Freshness(completeAtNanos, 77, IntRanges.EMPTY)));
         }
 

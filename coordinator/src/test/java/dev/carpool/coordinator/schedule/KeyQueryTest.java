@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class KeyRoundsTest {
+class KeyQueryTest {
     @ParameterizedTest
     @ValueSource(strings = {"full", "window", "none"})
     void appliesKeysOnlyAtTheirOwnVersion(String sharing) {

@@ -1,0 +1,136 @@
+package dev.carpool.coordinator.schedule;
+
+import dev.carpool.coordinator.schedule.QueryScheduler.ExplainMode;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.query.CompiledQuery;
+import dev.carpool.core.query.KeySet;
+import dev.carpool.planner.ReductionAdvisor;
+import dev.carpool.protocol.Failure;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+
+/**
+ * The stages that a query has yet to run, the current one first. Each runs as an ordinary attempt, so it is shared and
+ * retained like any other. Keys hold only at the version at which they were found, so the first key query fixes the
+ * version of all later stages, until {@link #discardKeys} starts the query again.
+ */
+final class QueryStages {
+    private static final String DATA_EXCEPTION_CLASS = "22";
+
+    private final Deque<Stage> stages = new ArrayDeque<>();
+    private final List<Attempt> keyAttempts = new ArrayList<>();
+    private final List<String> notes = new ArrayList<>();
+    private Stage initial;
+    private long keyVersion;
+
+    QueryStages(CompiledQuery query, ExplainMode mode) {
+        initial = new Stage(mode == ExplainMode.NONE ? new Stage.Answer() : new Stage.Explain(mode), query, false);
+        stages.add(initial);
+    }
+
+    Stage getCurrent() {
+        return stages.getFirst();
+    }
+
+    /** Returns the version of the key queries, or 0. */
+    long getKeyVersion() {
+        return keyVersion;
+    }
+
+    /** Returns the attempts whose keys restrict the query. They can read sites that it does not. */
+    List<Attempt> getKeyAttempts() {
+        return keyAttempts;
+    }
+
+    /** Returns a line for each key query, for EXPLAIN. */
+    List<String> getNotes() {
+        return notes;
+    }
+
+    void finishCurrent() {
+        stages.removeFirst();
+    }
+
+    /** EXPLAIN without ANALYZE only notes the choice. */
+    void addKeyQuery(ReductionAdvisor.Choice choice, long version) {
+        keyVersion = version;
+        if (getCurrent().getExplainMode() == ExplainMode.PLAN) {
+            notes.add(ExplainText.formatKeyQuery(choice));
+            replaceQuery(removeReductions(getCurrent().query()));
+        } else {
+            stages.addFirst(
+                    new Stage(new Stage.FindKeys(choice), choice.reduction().keyQuery(), false));
+        }
+    }
+
+    void addSlotWait() {
+        Stage current = stages.removeFirst();
+        stages.addFirst(new Stage(current.purpose(), current.query(), true));
+        stages.addFirst(new Stage(new Stage.AcquireSlot(), current.query(), true));
+    }
+
+    void addRowCount(CompiledQuery countQuery) {
+        stages.addFirst(new Stage(new Stage.CountRows(), countQuery, true));
+    }
+
+    /** Ends the current key query, and returns whether its keys made the next stage's fragments smaller. */
+    boolean applyKeys(ReductionAdvisor.Choice choice, Attempt attempt, KeySet keys) {
+        finishCurrent();
+        CompiledQuery original = getCurrent().query();
+        CompiledQuery reduced = choice.reduction().restrictQuery(original, keys, choice.maxListSize());
+        boolean isRestricted = !reduced.fragments().equals(original.fragments());
+        replaceQuery(reduced);
+        keyAttempts.add(attempt);
+        notes.add(ExplainText.formatKeyQuery(choice)
+                + (isRestricted ? "; found key_count=" + keys.getValueCount() : "; restricted nothing"));
+        return isRestricted;
+    }
+
+    /** Ends the stage of an EXPLAIN. {@code textQuery} returns the plan's text. */
+    void finishExplain(CompiledQuery textQuery) {
+        restartFrom(new Stage(new Stage.Answer(), textQuery, true));
+    }
+
+    /**
+     * Returns whether the query might not have this failure without its reductions. A key query evaluates rows that the
+     * query itself may not, and a restriction to dates can leave incomplete groups that match nothing.
+     */
+    boolean canKeysCause(Failure failure) {
+        boolean isDataError = failure.code() == ErrorCode.CARDINALITY_VIOLATION
+                || failure.code().getSqlState().startsWith(DATA_EXCEPTION_CLASS);
+        return stages.stream().anyMatch(stage -> stage.purpose() instanceof Stage.FindKeys)
+                || (keyVersion != 0 && isDataError);
+    }
+
+    /** Starts again if there was a key query, so that the next attempt may read another version. */
+    void discardKeys() {
+        if (keyVersion != 0) {
+            restartFrom(initial);
+        }
+    }
+
+    /** Starts again, and runs no key query any more. */
+    void disableReductions() {
+        restartFrom(new Stage(initial.purpose(), removeReductions(initial.query()), false));
+    }
+
+    private void restartFrom(Stage stage) {
+        initial = stage;
+        stages.clear();
+        stages.add(stage);
+        keyAttempts.clear();
+        notes.clear();
+        keyVersion = 0;
+    }
+
+    private void replaceQuery(CompiledQuery query) {
+        Stage current = stages.removeFirst();
+        stages.addFirst(new Stage(current.purpose(), query, current.isSizeChecked()));
+    }
+
+    private static CompiledQuery removeReductions(CompiledQuery query) {
+        return query.withFragments(query.fragments(), List.of());
+    }
+}

@@ -1,0 +1,73 @@
+package dev.carpool.coordinator.schedule;
+
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.SharingMode;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Takes the sites out of a warm query's wait. While there is demand, it announces each next version in the heartbeats,
+ * and lets queries use it once every live hub has reached it and the recent filters are resolved at it. If that takes too
+ * long, {@link VersionSequence} moves on regardless, so a slow site delays only the queries that read it.
+ */
+final class VersionAnnouncer {
+    /** After this long without a query, nothing is announced and the site links fall silent. */
+    private static final Duration DEMAND_TIMEOUT = Duration.ofMinutes(2);
+
+    /** An announcement takes two heartbeats, so a shorter interval leaves no time for it. */
+    private static final Duration MIN_INTERVAL = Duration.ofSeconds(1);
+
+    private final EventLoop loop;
+    private final VersionSequence versions;
+    private final HubMonitor monitor;
+    private final SliceResolver resolver;
+    private final boolean isEnabled;
+    private Map<String, IntRanges> siteAssignment = Map.of();
+    private long demandEndNanos;
+    private long resolvedVersion;
+
+    VersionAnnouncer(
+            EventLoop loop,
+            SchedulerOptions options,
+            VersionSequence versions,
+            HubMonitor monitor,
+            SliceResolver resolver) {
+        this.loop = loop;
+        this.versions = versions;
+        this.monitor = monitor;
+        this.resolver = resolver;
+        isEnabled = options.sharing() == SharingMode.FULL
+                && options.versionInterval().compareTo(MIN_INTERVAL) >= 0;
+        demandEndNanos = loop.getNanos();
+    }
+
+    void recordDemand() {
+        demandEndNanos = loop.getNanos() + DEMAND_TIMEOUT.toNanos();
+    }
+
+    /** The owner calls it periodically, and before it chooses a window's version. */
+    void runStep() {
+        if (hasDemand() && !monitor.getLiveHubs().isEmpty() && versions.announceIfDue()) {
+            long version = versions.getAnnouncedVersion();
+            siteAssignment = monitor.assignSites(Set.of());
+            resolver.resolveAhead(version, () -> resolvedVersion = version);
+        }
+        if (resolvedVersion == versions.getAnnouncedVersion() && monitor.haveAllReached(resolvedVersion)) {
+            versions.useAnnouncedVersion();
+        }
+    }
+
+    /** Returns the version for the heartbeats, or 0. */
+    long getAnnouncedVersion() {
+        return hasDemand() ? versions.getAnnouncedVersion() : 0;
+    }
+
+    IntRanges getSites(String hub) {
+        return siteAssignment.getOrDefault(hub, IntRanges.EMPTY);
+    }
+
+    private boolean hasDemand() {
+        return isEnabled && loop.getNanos() - demandEndNanos < 0;
+    }
+}

@@ -1,0 +1,35 @@
+package dev.carpool.hub.execute;
+
+import dev.carpool.hub.compute.WorkerPool;
+import dev.carpool.hub.memory.MemoryPool;
+import dev.carpool.transport.codec.ChunkCodec;
+import java.util.List;
+import java.util.function.Function;
+
+/** Runs SQL on announced parts, once the memory for the large ones is reserved. */
+record InputLoader(MemoryPool memory, WorkerPool workers) {
+    /** The output is assumed to be as large as the input. */
+    private static final int MEMORY_PER_INPUT_BYTE = 2;
+
+    /** Blocks until {@code statement} has run, on a worker, on the chunks of each input. */
+    <T> T runOnChunks(
+            HubWindow window, Task<?> task, List<List<PartCells>> inputs, Function<List<List<byte[]>>, T> statement) {
+        long largeBytes = inputs.stream()
+                .flatMap(List::stream)
+                .filter(PartCells::isLarge)
+                .mapToLong(PartCells::byteCount)
+                .sum();
+        try (MemoryPool.Reservation _ = largeBytes == 0
+                ? null
+                : task.reserve(memory, MemoryPool.Purpose.FRAGMENT, MEMORY_PER_INPUT_BYTE * largeBytes)) {
+            List<List<byte[]>> chunks = task.await(window.fetcher.loadChunks(inputs));
+            return workers.callUnbounded(
+                    chunks.stream().mapToLong(ChunkCodec::getRowCount).sum(), () -> {
+                        if (task.result.isDone()) {
+                            throw Replies.createReleasedError();
+                        }
+                        return statement.apply(chunks);
+                    });
+        }
+    }
+}
