@@ -42,7 +42,8 @@ class EdgeValuesTest {
         "statistics_query, 30",
         "volatile_query, 15",
         "recursive_query, 10",
-        "join_query, 20"
+        "join_query, 20",
+        "typed_query, 40"
     })
     void answersRandomQueries(String ruleName, int queryCount) throws IOException {
         TestingGrammar grammar = new TestingGrammar(TestingEdgeValues.GRAMMAR_NAME, new Random(SEED));

@@ -17,14 +17,16 @@ public final class TestingEdgeValues {
     private static final String TABLE_TEMPLATE = """
             CREATE TABLE %s (
                 id integer PRIMARY KEY, site_id integer NOT NULL, k integer, v integer,
-                f double precision, d interval, n numeric, c char(3), t timestamp);
+                f double precision, d interval, n numeric, c char(3), t timestamp,
+                e size, j jsonb, a numeric[], b bytea, s json);
             """;
 
     private TestingEdgeValues() {}
 
     public static TestingDatabases start(Random random) throws IOException, SQLException {
         TestingDatabases databases = new TestingDatabases(
-                TABLE_TEMPLATE.formatted("facts") + TABLE_TEMPLATE.formatted("notes"),
+                "CREATE TYPE size AS ENUM ('small', 'medium', 'it''s large');" + TABLE_TEMPLATE.formatted("facts")
+                        + TABLE_TEMPLATE.formatted("notes"),
                 Set.of("notes"),
                 Map.of(),
                 SITE_COUNT);

@@ -1,6 +1,10 @@
 package dev.carpool.core.catalog;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,11 +12,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param precision the total digits of a NUMERIC, or the maximum length of a VARCHAR; otherwise 0
  * @param scale the fractional digits of a NUMERIC, or {@link #VARIABLE_SCALE} when each value has its own
- * @param elementKind set for a one-dimensional array, which is held as TEXT in PostgreSQL's array syntax
+ * @param elementKind set for a one-dimensional array, which is held as TEXT in PostgreSQL's array syntax.
+ *     The other components then describe its elements.
+ * @param encodedType set for a type that is held as TEXT, but is not a string
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record SqlType(
-        Kind kind, int precision, int scale, @Nullable Kind elementKind) {
+        Kind kind,
+        int precision,
+        int scale,
+        @Nullable Kind elementKind,
+        @Nullable EncodedType encodedType) {
     public static final int VARIABLE_SCALE = -1;
     public static final int MAX_PRECISION = 38;
 
@@ -24,6 +34,18 @@ public record SqlType(
     public static final SqlType TEXT = of(Kind.TEXT);
     public static final SqlType DATE = of(Kind.DATE);
     public static final SqlType TIMESTAMP = of(Kind.TIMESTAMP);
+
+    public static final SqlType BYTEA = ofEncoded("bytea", null);
+    public static final SqlType JSON = ofEncoded("json", null);
+    public static final SqlType JSONB = ofEncoded("jsonb", null);
+
+    /**
+     * A type whose values are held in PostgreSQL's output format.
+     *
+     * @param labels the labels of an enum, in their order; null for a built-in type
+     */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    public record EncodedType(String name, @Nullable List<String> labels) {}
 
     /** The type families. */
     public enum Kind {
@@ -54,7 +76,11 @@ public record SqlType(
     }
 
     public SqlType(Kind kind, int precision, int scale) {
-        this(kind, precision, scale, null);
+        this(kind, precision, scale, null, null);
+    }
+
+    public static SqlType ofEncoded(String name, @Nullable List<String> labels) {
+        return new SqlType(Kind.TEXT, 0, 0, null, new EncodedType(name, labels));
     }
 
     public static SqlType of(Kind kind) {
@@ -70,6 +96,36 @@ public record SqlType(
         return new SqlType(Kind.VARCHAR, length, 1);
     }
 
+    @JsonIgnore
+    public boolean isArray() {
+        return elementKind != null;
+    }
+
+    /** Returns whether this is text, varchar or character, unlike the other types that are held as text. */
+    @JsonIgnore
+    public boolean isString() {
+        return (kind == Kind.TEXT || kind == Kind.VARCHAR) && elementKind == null && encodedType == null;
+    }
+
+    /** Returns the labels of an enum, in their order. */
+    public Optional<List<String>> findEnumLabels() {
+        return Optional.ofNullable(encodedType == null || isArray() ? null : encodedType.labels());
+    }
+
+    public SqlType toArrayType() {
+        return new SqlType(Kind.TEXT, precision, Math.max(scale, 0), kind, encodedType);
+    }
+
+    public SqlType toElementType() {
+        Kind element = Objects.requireNonNull(elementKind, "elementKind is null");
+        return new SqlType(
+                element,
+                precision,
+                element == Kind.NUMERIC && precision == 0 ? VARIABLE_SCALE : scale,
+                null,
+                encodedType);
+    }
+
     public boolean isBlankPadded() {
         return kind == Kind.VARCHAR && scale == 1;
     }
@@ -79,7 +135,10 @@ public record SqlType(
         if (isBlankPadded()) {
             return "character";
         }
-        return elementKind == null ? kind.postgresName : elementKind.postgresName + "[]";
+        if (isArray()) {
+            return toElementType().getPostgresName() + "[]";
+        }
+        return encodedType == null ? kind.postgresName : encodedType.name();
     }
 
     /** Returns the DuckDB type that holds the values. A NUMERIC of variable scale is held as its text. */

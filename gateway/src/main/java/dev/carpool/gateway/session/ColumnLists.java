@@ -35,7 +35,7 @@ final class ColumnLists {
     /** The compiler derives a precision for every numeric expression, where PostgreSQL declares none. */
     static List<ResultColumn> removeModifiers(List<ResultColumn> columns) {
         return columns.stream()
-                .map(column -> Types.isString(column.type())
+                .map(column -> column.type().isString()
                         ? column
                         : new ResultColumn(column.name(), Types.removeModifiers(column.type())))
                 .toList();

@@ -7,7 +7,6 @@ import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.query.InlineTable;
 import dev.carpool.gateway.session.SessionStatement.ColumnDefinition;
 import dev.carpool.gateway.session.SessionStatement.CommitAction;
-import dev.carpool.sql.value.Types;
 import dev.carpool.sql.value.Values;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -129,6 +128,6 @@ record TemporaryTable(
     }
 
     private static boolean hasMaxLength(SqlType type) {
-        return Types.isString(type) && type.precision() > 0;
+        return type.isString() && type.precision() > 0;
     }
 }

@@ -5,6 +5,7 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.sql.value.DateTimes;
 import dev.carpool.sql.value.Interval;
 import dev.carpool.sql.value.Values;
+import dev.carpool.storage.value.ByteaText;
 import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.nio.BufferUnderflowException;
@@ -27,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 /** Converts values between PostgreSQL's text format, which Carpool uses inside, and its binary format. */
 public final class BinaryFormat {
     private static final LocalDateTime EPOCH = LocalDateTime.of(2000, 1, 1, 0, 0);
+
+    private static final String JSONB_VERSION = "\1";
 
     private BinaryFormat() {}
 
@@ -91,7 +94,9 @@ public final class BinaryFormat {
                         .array();
             }
             case UUID -> HexFormat.of().parseHex(((String) value).replace("-", ""));
-            case TEXT, VARCHAR, NAME, JSON, BPCHAR -> ((String) value).getBytes(StandardCharsets.UTF_8);
+            case BYTEA -> ByteaText.parseBytes((String) value);
+            case JSONB -> (JSONB_VERSION + value).getBytes(StandardCharsets.UTF_8);
+            case TEXT, VARCHAR, NAME, JSON, BPCHAR -> value.toString().getBytes(StandardCharsets.UTF_8);
         };
     }
 
@@ -114,6 +119,17 @@ public final class BinaryFormat {
                 yield new Interval(buffer.getInt(), days, micros);
             }
             case UUID -> new UUID(buffer.getLong(), buffer.getLong()).toString();
+            case BYTEA -> {
+                byte[] bytes = new byte[buffer.remaining()];
+                buffer.get(bytes);
+                yield ByteaText.formatBytes(bytes);
+            }
+            case JSONB -> {
+                if (buffer.get() != JSONB_VERSION.charAt(0)) {
+                    throw new IllegalArgumentException("Unknown jsonb version");
+                }
+                yield decodeText(buffer);
+            }
             case TEXT, VARCHAR, NAME, JSON, BPCHAR -> decodeText(buffer);
         };
         checkConsumed(buffer);

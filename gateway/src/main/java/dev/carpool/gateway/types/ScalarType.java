@@ -1,7 +1,6 @@
 package dev.carpool.gateway.types;
 
 import dev.carpool.core.catalog.SqlType.Kind;
-import java.util.Arrays;
 import java.util.Locale;
 
 /** The rows of {@code pg_type} that clients can meet, with PostgreSQL's object ids. */
@@ -21,10 +20,12 @@ public enum ScalarType {
     INTERVAL(1186, 1187, 16, "interval", 'T', Kind.INTERVAL),
     NUMERIC(1700, 1231, -1, "numeric", 'N', Kind.NUMERIC),
     UUID(2950, 2951, 16, "uuid", 'U', Kind.UUID),
-    // The remaining types occur only as parameters and in the catalog. They come last, so that of(Kind) skips them.
+
     NAME(19, 1003, 64, "name", 'S', Kind.TEXT),
     OID(26, 1028, 4, "oid", 'N', Kind.BIGINT),
     JSON(114, 199, -1, "json", 'U', Kind.TEXT),
+    JSONB(3802, 3807, -1, "jsonb", 'U', Kind.TEXT),
+    BYTEA(17, 1001, -1, "bytea", 'U', Kind.TEXT),
     BPCHAR(1042, 1014, -1, "character", 'S', Kind.TEXT);
 
     private final int oid;
@@ -41,13 +42,6 @@ public enum ScalarType {
         this.sqlName = sqlName;
         this.category = category;
         this.kind = kind;
-    }
-
-    public static ScalarType of(Kind kind) {
-        return Arrays.stream(values())
-                .filter(type -> type.kind == kind)
-                .findFirst()
-                .orElseThrow();
     }
 
     public int getOid() {

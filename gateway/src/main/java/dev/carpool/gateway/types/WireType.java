@@ -4,25 +4,39 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.sql.value.Types;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
-/** The type of a column or parameter in the PostgreSQL protocol: a scalar, or an array of one dimension. */
-public record WireType(ScalarType scalar, boolean isArray) {
+/**
+ * The type of a column or parameter in the PostgreSQL protocol: a scalar, or an array of one dimension.
+ *
+ * @param scalar decides the formats of a value or element. It is TEXT for an enum, which has its own oid.
+ */
+public record WireType(ScalarType scalar, boolean isArray, int oid) {
     public static final WireType TEXT = new WireType(ScalarType.TEXT, false);
     public static final WireType TEXT_ARRAY = new WireType(ScalarType.TEXT, true);
     private static final int UNKNOWN_OID = 705;
 
-    public static WireType of(SqlType type) {
-        if (type.isBlankPadded()) {
-            return new WireType(ScalarType.BPCHAR, false);
-        }
-        SqlType.Kind elementKind = type.elementKind();
-        return new WireType(ScalarType.of(elementKind == null ? type.kind() : elementKind), elementKind != null);
+    private static final int FIRST_ENUM_OID = 1 << 30;
+
+    public WireType(ScalarType scalar, boolean isArray) {
+        this(scalar, isArray, isArray ? scalar.getArrayOid() : scalar.getOid());
     }
 
-    /** Returns the type that a client declared for a parameter, or null if it left the type open. */
+    public static WireType of(SqlType type) {
+        SqlType element = type.isArray() ? type.toElementType() : type;
+        if (Types.isEnum(element)) {
+            // The oid depends only on the name, so that all coordinators agree on it, also after a label is added.
+            int enumOid =
+                    FIRST_ENUM_OID + 2 * Math.floorMod(element.getPostgresName().hashCode(), FIRST_ENUM_OID / 2);
+            return new WireType(ScalarType.TEXT, type.isArray(), enumOid + (type.isArray() ? 1 : 0));
+        }
+        return new WireType(ScalarType.valueOf(Types.getName(element).toUpperCase(Locale.ROOT)), type.isArray());
+    }
+
+    /** Returns the type that a client declared for a parameter, or null if it left the type open or named an enum. */
     public static @Nullable WireType fromOid(int oid) {
-        if (oid == 0 || oid == UNKNOWN_OID) {
+        if (oid == 0 || oid == UNKNOWN_OID || oid >= FIRST_ENUM_OID) {
             return null;
         }
         for (ScalarType scalar : ScalarType.values()) {
@@ -35,7 +49,7 @@ public record WireType(ScalarType scalar, boolean isArray) {
     }
 
     public int getOid() {
-        return isArray ? scalar.getArrayOid() : scalar.getOid();
+        return oid;
     }
 
     public int getLength() {
@@ -43,9 +57,7 @@ public record WireType(ScalarType scalar, boolean isArray) {
     }
 
     public SqlType toSqlType() {
-        if (isArray) {
-            return Types.toArrayType(SqlType.of(scalar.getKind()));
-        }
-        return scalar == ScalarType.NUMERIC ? Types.NUMERIC : SqlType.of(scalar.getKind());
+        SqlType element = Types.findByName(scalar.getInternalName()).orElse(SqlType.of(scalar.getKind()));
+        return isArray ? element.toArrayType() : element;
     }
 }

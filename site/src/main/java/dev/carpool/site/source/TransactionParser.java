@@ -5,8 +5,10 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Json;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.ColumnSchema;
+import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.config.SiteLink;
+import dev.carpool.storage.value.ArrayText;
 import dev.carpool.storage.value.RowParser;
 import dev.carpool.storage.value.ValueParser;
 import dev.carpool.storage.version.Change;
@@ -133,13 +135,9 @@ final class TransactionParser {
                             ? column.defaultValue().text()
                             : null;
             Object value = row.getOrDefault(column.declaredName(), omittedText);
-            if (value instanceof Map || value instanceof List) {
-                throw new CarpoolException(
-                        ErrorCode.DATATYPE_MISMATCH,
-                        "column \"%s\": expected a JSON scalar".formatted(column.declaredName()));
-            }
+
             knownCount += row.containsKey(column.declaredName()) ? 1 : 0;
-            texts.add(value == null ? null : value.toString());
+            texts.add(value == null ? null : toText(value, column.type(), column));
         }
         if (knownCount < row.size()) {
             String name = row.keySet().stream()
@@ -151,6 +149,21 @@ final class TransactionParser {
                     "column \"%s\" of relation \"%s\" does not exist".formatted(name, table.declaredName()));
         }
         return texts;
+    }
+
+    /** Returns PostgreSQL's input format. A JSON string already has that format, also for a json or array column. */
+    private static String toText(Object value, SqlType type, ColumnSchema column) {
+        if (!(value instanceof Map || value instanceof List)) {
+            return value.toString();
+        }
+        if (type.equals(SqlType.JSON) || type.equals(SqlType.JSONB)) {
+            return Json.toText(value);
+        }
+        if (type.isArray() && value instanceof List<?> elements) {
+            return ArrayText.format(elements, element -> toText(element, type.toElementType(), column));
+        }
+        throw new CarpoolException(
+                ErrorCode.DATATYPE_MISMATCH, "column \"%s\": expected a JSON scalar".formatted(column.declaredName()));
     }
 
     private static <T> T require(@Nullable T value, String name) {

@@ -9,6 +9,7 @@ import static dev.carpool.sql.function.ExpressionFactory.literal;
 import static dev.carpool.sql.value.SqlErrors.fail;
 import static dev.carpool.sql.value.SqlErrors.unsupported;
 
+import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.SqlType.Kind;
 import dev.carpool.core.expression.Expression;
@@ -20,6 +21,7 @@ import dev.carpool.sql.value.IntervalParser;
 import dev.carpool.sql.value.TimeUnit;
 import dev.carpool.sql.value.Types;
 import java.util.List;
+import java.util.Optional;
 
 /** Binds a cast: resolves its type name and applies the modifiers. */
 final class CastBinder {
@@ -29,7 +31,8 @@ final class CastBinder {
 
     static Expression bind(Node.Cast cast, ExpressionBinder binder) {
         String name = cast.typeName();
-        SqlType type = Types.findByName(name.equals("bpchar") ? "varchar" : name)
+        SqlType type = Types.findByName(name)
+                .or(() -> findEnum(name, binder.queries().getContext().getCatalog()))
                 .orElseThrow(() -> fail(UNDEFINED_OBJECT, "type \"%s\" does not exist or is not supported", name));
         if (cast.isArray()) {
             return bindArray(cast, Types.toArrayType(type), binder);
@@ -38,14 +41,14 @@ final class CastBinder {
         TimeUnit unit = cast.intervalUnit();
         if (unit != null) {
             Expression interval =
-                    value instanceof Literal(String text, SqlType source) && text != null && Types.isString(source)
+                    value instanceof Literal(String text, SqlType source) && text != null && source.isString()
                             ? Literals.of(IntervalParser.parse(text, unit), type)
                             : Casts.convert(value, type);
             return unit == TimeUnit.SECOND ? interval : call("date_trunc", literal(unit.getName()), interval);
         }
         List<Integer> modifiers = cast.modifiers();
         if (modifiers.isEmpty()) {
-            return Casts.convertExplicitly(value, name.equals("bpchar") ? Types.CHARACTER : type);
+            return Casts.convertExplicitly(value, type);
         }
         int first = modifiers.getFirst();
         return switch (modifiers.size() > (type.kind() == Kind.NUMERIC ? 2 : 1) ? "" : name) {
@@ -61,6 +64,19 @@ final class CastBinder {
                 Casts.roundSeconds(Casts.convert(value, type), first);
             default -> throw fail(SYNTAX_ERROR, "invalid type modifiers %s for type \"%s\"", modifiers, name);
         };
+    }
+
+    private static Optional<SqlType> findEnum(String name, Catalog catalog) {
+        List<SqlType> types = catalog.tables().stream()
+                .flatMap(table -> table.columns().stream())
+                .map(column -> column.type().isArray() ? column.type().toElementType() : column.type())
+                .filter(type -> Types.isEnum(type) && type.getPostgresName().equals(name))
+                .distinct()
+                .toList();
+        if (types.size() > 1) {
+            throw unsupported("a cast to %s, which is the name of several enums,".formatted(name));
+        }
+        return types.stream().findFirst();
     }
 
     private static Expression bindNumeric(Expression value, int precision, int scale) {

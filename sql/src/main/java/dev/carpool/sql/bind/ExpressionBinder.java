@@ -30,6 +30,7 @@ import dev.carpool.sql.function.TableFunctions;
 import dev.carpool.sql.parser.Node;
 import dev.carpool.sql.parser.WindowSpecification;
 import dev.carpool.sql.plan.Relation.SortKey;
+import dev.carpool.sql.plan.Relation.TableFunction;
 import dev.carpool.sql.value.Types;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -200,7 +201,10 @@ record ExpressionBinder(
             }
             case SUBSCRIPT, SLICE -> {
                 List<Expression> arguments = new ArrayList<>(bindAll(operands));
-                if (!Types.isArray(arguments.getFirst().type())) {
+                if (form == Node.Form.SUBSCRIPT && arguments.getFirst().type().equals(SqlType.JSONB)) {
+                    yield call("jsonb_extract_path", arguments.getFirst(), cast(arguments.getLast(), SqlType.TEXT));
+                }
+                if (!arguments.getFirst().type().isArray()) {
                     throw fail(
                             DATATYPE_MISMATCH,
                             "cannot subscript type %s because it does not support subscripting",
@@ -211,7 +215,7 @@ record ExpressionBinder(
             }
             case COLLATE -> {
                 Expression value = bind(operands.getFirst());
-                if (!Types.isString(value.type())) {
+                if (!value.type().isString()) {
                     throw fail(
                             DATATYPE_MISMATCH,
                             "collations are not supported by type %s",
@@ -223,7 +227,7 @@ record ExpressionBinder(
     }
 
     static Expression createArray(List<Expression> elements) {
-        if (Types.isArray(elements.getFirst().type())) {
+        if (elements.getFirst().type().isArray()) {
             throw unsupported("a multidimensional array");
         }
         return call("$array", elements.toArray(Expression[]::new));
@@ -258,7 +262,7 @@ record ExpressionBinder(
         }
         List<Expression> arguments = bindAll(call.arguments());
         Expression result = TableFunctions.isTableFunction(name)
-                ? stage.addTableFunction(TableFunctions.create(name, arguments, queries.getContext()::createColumn))
+                ? bindTableFunction(name, arguments)
                 : SpecialFunctions.createFunction(name, arguments, call.argumentNames());
         if (call.isStar()
                 || call.isDistinct()
@@ -270,5 +274,14 @@ record ExpressionBinder(
                     name);
         }
         return result;
+    }
+
+    private Expression bindTableFunction(String name, List<Expression> arguments) {
+        TableFunction function = TableFunctions.create(name, arguments, queries.getContext()::createColumn);
+        if (function.lists().size() > 1) {
+            throw unsupported(name + " with several result columns outside FROM");
+        }
+        stage.addTableFunction(function);
+        return function.output().getFirst();
     }
 }

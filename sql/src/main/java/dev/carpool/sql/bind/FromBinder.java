@@ -19,7 +19,9 @@ import dev.carpool.sql.parser.Node;
 import dev.carpool.sql.plan.Relation;
 import dev.carpool.sql.plan.Relation.JoinKind;
 import dev.carpool.sql.plan.Relation.SortKey;
+import dev.carpool.sql.plan.Relation.TableFunction;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -105,19 +107,27 @@ final class FromBinder {
     private Input bindFunction(FromItem.FunctionTable function, @Nullable Scope lateral) {
         String name = function.call().name();
         FromItem.Alias alias = Objects.requireNonNullElse(function.alias(), new FromItem.Alias(name, List.of()));
+        boolean returnsSet = TableFunctions.isTableFunction(name);
         Stage stage = new Stage(true);
         ExpressionBinder binder =
                 new ExpressionBinder(queries, new Scope(lateral, List.of()), stage, "functions in FROM");
-        Expression value = binder.bind(function.call());
-        Relation relation = stage.attachTo(Plan.SINGLE_ROW);
-        Expression ordinality = TableFunctions.isTableFunction(name)
-                ? relation.getOutput().getLast()
-                : cast(literal(1), SqlType.BIGINT);
-        int width = function.hasOrdinality() ? 2 : 1;
-        Plan plan = new Plan(
-                relation,
-                List.of(alias.name(), "ordinality").subList(0, width),
-                List.of(value, ordinality).subList(0, width));
+        List<Expression> values;
+        if (returnsSet) {
+            TableFunction rows = TableFunctions.create(
+                    name, function.call().arguments().stream().map(binder::bind).toList(), context::createColumn);
+            stage.addTableFunction(rows);
+            values = List.copyOf(rows.output());
+        } else {
+            values = List.of(binder.bind(function.call()), cast(literal(1), SqlType.BIGINT));
+        }
+        List<String> names = new ArrayList<>(returnsSet ? TableFunctions.getColumnNames(name) : List.of());
+        if (names.isEmpty()) {
+            names.addAll(Collections.nCopies(values.size() - 1, values.size() == 2 ? alias.name() : name));
+        }
+        if (function.hasOrdinality()) {
+            names.add("ordinality");
+        }
+        Plan plan = new Plan(stage.attachTo(Plan.SINGLE_ROW), names, values.subList(0, names.size()));
         return expose(plan.project(context), alias, List.of());
     }
 

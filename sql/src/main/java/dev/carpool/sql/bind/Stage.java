@@ -12,14 +12,19 @@ import dev.carpool.sql.function.ExpressionFactory;
 import dev.carpool.sql.plan.Relation;
 import dev.carpool.sql.plan.Relation.ApplyKind;
 import dev.carpool.sql.plan.Relation.JoinKind;
+import dev.carpool.sql.plan.Relation.TableFunction;
 import dev.carpool.sql.plan.Relation.WindowCall;
+import dev.carpool.sql.rewrite.Predicates;
+import dev.carpool.sql.rewrite.Relations;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The subqueries, set-returning and volatile functions whose columns a relation needs for its expressions. */
@@ -27,7 +32,9 @@ final class Stage {
     private final List<UnaryOperator<Relation>> steps = new ArrayList<>();
     private final Set<Column> outputs = new HashSet<>();
     private final boolean allowsTableFunction;
-    private boolean hasTableFunction;
+    private final Set<Column> comparedColumns = new HashSet<>();
+    private @Nullable TableFunction function;
+    private int functionStepIndex;
 
     Stage(boolean allowsTableFunction) {
         this.allowsTableFunction = allowsTableFunction;
@@ -38,6 +45,8 @@ final class Stage {
     }
 
     Column addSubquery(ApplyKind kind, Relation subquery, @Nullable Expression comparison, Column output) {
+        comparedColumns.addAll(
+                Relations.getColumns(Stream.ofNullable(comparison).toList()));
         steps.add(input -> VolatileSubqueries.attachSubquery(
                 input, subquery, (rows, query) -> new Relation.Apply(rows, kind, query, comparison, output)));
         outputs.add(output);
@@ -51,16 +60,32 @@ final class Stage {
         return output;
     }
 
-    /** Returns the function's value column. */
-    Column addTableFunction(Relation function) {
-        if (!allowsTableFunction || hasTableFunction) {
-            throw unsupported("a set-returning function outside FROM, other than one in the select list,");
+    /** All set-returning functions of a stage advance together, so they become one step. */
+    void addTableFunction(TableFunction added) {
+        if (!allowsTableFunction) {
+            throw unsupported("a set-returning function outside FROM and the select list");
         }
-        hasTableFunction = true;
+        TableFunction merged = function == null ? added : mergeFunctions(function, added);
+        if (function != null) {
+            steps.remove(functionStepIndex);
+        }
+        function = merged;
+        functionStepIndex = steps.size();
         steps.add(input -> input.equals(Plan.SINGLE_ROW)
-                ? function
-                : new Relation.Join(JoinKind.INNER, input, function, ExpressionFactory.TRUE, true));
-        return function.getOutput().getFirst();
+                ? merged
+                : new Relation.Join(JoinKind.INNER, input, merged, ExpressionFactory.TRUE, true));
+    }
+
+    private TableFunction mergeFunctions(TableFunction first, TableFunction second) {
+        if (!Collections.disjoint(
+                first.output(), Predicates.concat(comparedColumns, Relations.getColumns(second.lists())))) {
+            throw unsupported(
+                    "a set-returning function that is nested in another one, or compared with a subquery before another one,");
+        }
+        return new TableFunction(
+                Predicates.concat(first.lists(), second.lists()),
+                null,
+                Predicates.concat(first.output().subList(0, first.lists().size()), second.output()));
     }
 
     Relation attachTo(Relation input) {

@@ -100,7 +100,7 @@ final class SubqueryBinder {
         Expression array = Types.isUnknown(right.type())
                 ? Casts.convert(right, Types.toArrayType(left.getFirst().type()))
                 : right;
-        if (!Types.isArray(array.type()) || left.size() != 1) {
+        if (!array.type().isArray() || left.size() != 1) {
             throw fail(
                     WRONG_OBJECT_TYPE,
                     "op ANY/ALL (array) requires a scalar on the left side and an array on the right side");

@@ -6,7 +6,6 @@ import dev.carpool.core.expression.Expression;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.core.query.KeySet;
 import dev.carpool.core.query.ResultColumn;
-import dev.carpool.sql.value.Types;
 import dev.carpool.sql.write.RelationWriter;
 import java.util.List;
 import java.util.stream.Stream;
@@ -24,7 +23,7 @@ final class KeyQueries {
         return type.isInteger()
                 || type.equals(SqlType.DATE)
                 || type.kind() == SqlType.Kind.UUID
-                || (Types.isString(type) && !type.isBlankPadded() && type.elementKind() == null);
+                || (type.isString() && !type.isBlankPadded());
     }
 
     /** Returns whether equal values of two expressions have the same text and the same representation in a chunk. */

@@ -61,7 +61,11 @@ public final class AggregateExpander {
             "bit_or",
             "bit_xor",
             "string_agg",
-            "array_agg");
+            "array_agg",
+            "json_agg",
+            "jsonb_agg",
+            "json_object_agg",
+            "jsonb_object_agg");
 
     /** Adds primitive aggregates to a query. */
     public interface Sink {
@@ -152,7 +156,7 @@ public final class AggregateExpander {
             case "sum" -> isSummable ? sum(value) : null;
             case "avg" -> isSummable ? computeAverage(value) : null;
             case "min", "max" ->
-                type.kind() == Kind.BOOLEAN || type.kind() == Kind.UUID
+                type.kind() == Kind.BOOLEAN || (Types.getCategory(type) == Types.Category.OTHER && !Types.isEnum(type))
                         ? null
                         : restrict(ExpressionFactory.TRUE).expandExtreme(name, value);
             case "bool_and", "every", "bool_or" ->
@@ -161,6 +165,7 @@ public final class AggregateExpander {
                         : null;
             case "bit_and", "bit_or", "bit_xor" -> Types.isInteger(type) ? add(name, List.of(value), type) : null;
             case "array_agg" -> expandArray(value);
+            case "json_agg", "jsonb_agg" -> cast(expandJsonArray(value), getJsonType(name));
             default -> null;
         };
     }
@@ -246,6 +251,9 @@ public final class AggregateExpander {
 
     /** Applies an aggregate that returns one of its inputs by order. A value that needs a key travels behind its key. */
     private static Expression pickValue(Expression value, UnaryOperator<Expression> aggregate) {
+        if (Types.isEnum(value.type())) {
+            return EnumFunctions.fromPosition(aggregate.apply(EnumFunctions.toPosition(value)), value.type());
+        }
         return Comparisons.needsKey(value.type()) ? pickKeyedValue(value, aggregate) : aggregate.apply(value);
     }
 
@@ -279,6 +287,12 @@ public final class AggregateExpander {
     }
 
     private @Nullable Expression expandBinary(String name, List<Expression> arguments) {
+        if (name.endsWith("_object_agg") && !isDistinct) {
+            Expression member = call(
+                    "$json_member",
+                    arguments.stream().map(TextFormat::padCharacter).toArray(Expression[]::new));
+            return cast(encloseJson("{ ", concatenate(member, member, literal(", ")), " }"), getJsonType(name));
+        }
         SqlType parameter = name.equals("string_agg") ? SqlType.TEXT : SqlType.DOUBLE;
         if (!arguments.stream().allMatch(argument -> Types.convertsImplicitly(argument.type(), parameter))) {
             return null;
@@ -328,6 +342,29 @@ public final class AggregateExpander {
         return isDistinct ? call("$remove_repeats", array) : array;
     }
 
+    private static SqlType getJsonType(String functionName) {
+        return functionName.startsWith("jsonb") ? SqlType.JSONB : SqlType.JSON;
+    }
+
+    private Expression expandJsonArray(Expression value) {
+        if (isDistinct) {
+            return call("$json_array", expandArray(value));
+        }
+        Expression elements = concatenate(
+                value,
+                call("$json_element", TextFormat.padCharacter(value)),
+                literal(value.type().isArray() ? ", \n " : ", "));
+        // PostgreSQL starts a new line before each array, but not before a NULL.
+        return encloseJson(
+                "[",
+                value.type().isArray() ? call("replace", elements, literal("\n null"), literal("null")) : elements,
+                "]");
+    }
+
+    private static Expression encloseJson(String prefix, Expression content, String suffix) {
+        return Casts.relabel(call("||", call("||", literal(prefix), content), literal(suffix)), SqlType.JSON);
+    }
+
     private @Nullable Expression expandOrderedSet(String name, List<Expression> arguments) {
         if (orderBy.size() != 1 || arguments.size() != (name.equals("mode") ? 0 : 1)) {
             return null;
@@ -347,13 +384,14 @@ public final class AggregateExpander {
                                                     sink, false, and(List.of(filter, isNotNull(value))), List.of())
                                             .expandArray(keyed),
                                     literal(key.isDescending())))
-                    : add(name, List.of(value), value.type(), toOrder.apply(value));
+                    : pickValue(
+                            value, sortable -> add(name, List.of(sortable), sortable.type(), toOrder.apply(sortable)));
         }
         Expression fraction = arguments.getFirst();
         if (!(fraction instanceof Literal)) {
             throw unsupported(name + " with a fraction that is not constant");
         }
-        if (Types.isArray(fraction.type())
+        if (fraction.type().isArray()
                 && Literals.findValue(cast(fraction, Types.toArrayType(SqlType.DOUBLE))) instanceof List<?> fractions) {
             return call(
                     "$array",

@@ -48,7 +48,7 @@ record Arguments(List<@Nullable Object> values, List<SqlType> types, SqlType res
     }
 
     String getText(int index) {
-        return (String) get(index);
+        return get(index).toString();
     }
 
     /** Returns an optional trailing text argument. */

@@ -1,9 +1,9 @@
 package dev.carpool.sql.function;
 
 import dev.carpool.core.catalog.SqlType;
-import dev.carpool.sql.value.ArrayText;
 import dev.carpool.sql.value.Types;
 import dev.carpool.sql.value.Values;
+import dev.carpool.storage.value.ArrayText;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
@@ -141,7 +141,7 @@ final class ArrayFunctions {
     private static List<@Nullable Object> concatenate(Arguments call) {
         List<@Nullable Object> elements = new ArrayList<>();
         for (int index = 0; index < call.size(); index++) {
-            if (!Types.isArray(call.types().get(index))) {
+            if (!call.types().get(index).isArray()) {
                 elements.add(call.values().get(index));
             } else if (!call.isNull(index)) {
                 elements.addAll(call.getArray(index));

@@ -18,6 +18,7 @@ import dev.carpool.core.expression.Expression.Literal;
 import dev.carpool.sql.value.DateTimes;
 import dev.carpool.sql.value.Interval;
 import dev.carpool.sql.value.Numerics;
+import dev.carpool.sql.value.TypedText;
 import dev.carpool.sql.value.Types;
 import dev.carpool.sql.value.Values;
 import java.math.BigDecimal;
@@ -97,7 +98,7 @@ public final class Casts {
             return relabel(
                     source.isBlankPadded() ? TextFormat.padCharacter(value) : convert(value, SqlType.TEXT), target);
         }
-        if (Types.isSameType(source, target) || (Types.isString(source) && Types.isString(target))) {
+        if (Types.isSameType(source, target) || (source.isString() && target.isString())) {
             return applyModifiers(value, target);
         }
         if (!isCastable(source, target)) {
@@ -108,7 +109,7 @@ public final class Casts {
 
     /** Converts as a user's CAST does: a string gets exactly the target type. */
     public static Expression convertExplicitly(Expression value, SqlType target) {
-        return Types.isString(target) ? cast(value, target) : convert(value, target);
+        return target.isString() ? cast(value, target) : convert(value, target);
     }
 
     /** Applies the precision modifier of a time, timestamp or interval type. */
@@ -159,13 +160,18 @@ public final class Casts {
     }
 
     private static boolean isCastable(SqlType source, SqlType target) {
-        if (Types.isString(source) || Types.isString(target) || Types.convertsImplicitly(source, target)) {
+        if (source.isString() || target.isString() || Types.convertsImplicitly(source, target)) {
             return true;
         }
-        if (Types.isArray(source) || Types.isArray(target)) {
-            return Types.isArray(source)
-                    && Types.isArray(target)
+        if (source.isArray() || target.isArray()) {
+            return source.isArray()
+                    && target.isArray()
                     && isCastable(Types.getElementType(source), Types.getElementType(target));
+        }
+        if (source.encodedType() != null) {
+            return (Types.isJson(source) && Types.isJson(target))
+                    || (source.equals(SqlType.JSONB)
+                            && (target.equals(SqlType.BOOLEAN) || Types.getCategory(target) == Types.Category.NUMBER));
         }
         return switch (source.kind()) {
             case BOOLEAN -> target.kind() == Kind.INTEGER;
@@ -178,12 +184,12 @@ public final class Casts {
     }
 
     private static Expression convertKind(Expression input, SqlType target) {
-        Expression value = Types.isString(target) ? input : MixedScale.getValue(input);
+        Expression value = target.isString() ? input : MixedScale.getValue(input);
         SqlType source = value.type();
         if (value instanceof Literal) {
             return createJavaCast(value, target, true);
         }
-        if (Types.isString(target)) {
+        if (target.isString()) {
             Expression text = source.kind() == Kind.BOOLEAN
                     ? createNativeCast(value, SqlType.TEXT, false)
                     : TextFormat.toText(value);
@@ -315,11 +321,23 @@ public final class Casts {
     }
 
     private static Object convertValue(Object value, SqlType source, SqlType target, ZoneId zone) {
-        if (Types.isString(target)) {
-            return value instanceof Boolean ? value.toString() : Values.formatOutput(value, source, zone);
+        if (target.isString()) {
+            return switch (value) {
+                case Boolean flag -> flag.toString();
+                case TypedText typed -> typed.removePadding();
+                default -> Values.formatOutput(value, source, zone);
+            };
         }
         return switch (value) {
             case String text -> Values.parseInput(text, target, zone);
+            case TypedText typed
+            when !source.equals(SqlType.JSONB) || Types.isJson(target) -> Values.parseInput(typed.text(), target, zone);
+            case TypedText jsonb -> {
+                String text = JsonFunctions.getScalarText(jsonb.text(), target);
+                yield target.equals(SqlType.BOOLEAN)
+                        ? (Object) text.equals("true")
+                        : convertNumber(new BigDecimal(text), target);
+            }
             case Boolean flag -> flag ? 1L : 0L;
             case Long number -> convertNumber(BigDecimal.valueOf(number), target);
             case BigDecimal number -> convertNumber(number, target);

@@ -1,5 +1,6 @@
 package dev.carpool.sql.function;
 
+import static dev.carpool.core.ErrorCode.UNDEFINED_FUNCTION;
 import static dev.carpool.sql.function.ExpressionFactory.and;
 import static dev.carpool.sql.function.ExpressionFactory.call;
 import static dev.carpool.sql.function.ExpressionFactory.cast;
@@ -8,6 +9,7 @@ import static dev.carpool.sql.function.ExpressionFactory.isNull;
 import static dev.carpool.sql.function.ExpressionFactory.literal;
 import static dev.carpool.sql.function.ExpressionFactory.nullOf;
 import static dev.carpool.sql.function.ExpressionFactory.or;
+import static dev.carpool.sql.value.SqlErrors.fail;
 import static java.util.Objects.requireNonNull;
 
 import dev.carpool.core.catalog.SqlType;
@@ -20,6 +22,7 @@ import dev.carpool.sql.plan.Relation.SortKey;
 import dev.carpool.sql.value.DateTimes;
 import dev.carpool.sql.value.Interval;
 import dev.carpool.sql.value.Numerics;
+import dev.carpool.sql.value.TypedText;
 import dev.carpool.sql.value.Types;
 import dev.carpool.sql.value.Values;
 import java.math.BigDecimal;
@@ -34,6 +37,7 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -51,24 +55,30 @@ public final class Comparisons {
         return NEGATED.containsKey(operator);
     }
 
-    /** Returns whether DuckDB's order or equality on the type's representation differs from PostgreSQL's. */
+    /** Returns whether DuckDB's equality on the type's representation differs from PostgreSQL's. */
     public static boolean needsKey(SqlType type) {
         return Types.isVariableScale(type)
-                || Types.isArray(type)
+                || type.isArray()
                 || type.kind() == Kind.INTERVAL
-                || type.equals(Types.CHARACTER);
+                || type.equals(Types.CHARACTER)
+                || Types.isJson(type);
     }
 
-    /** Returns an expression that DuckDB sorts, groups and compares as PostgreSQL does the value. */
+    /** Returns an expression that DuckDB groups as PostgreSQL does the value. */
     public static Expression toKey(Expression value) {
         Expression exact = MixedScale.getValue(Casts.resolveUnknown(value));
         return needsKey(exact.type()) ? toTextKey(exact) : exact;
     }
 
-    /** Applies {@link #toKey} to the sort keys, and drops the constant ones. */
+    /** Returns an expression that DuckDB sorts as PostgreSQL does the value. */
+    static Expression toOrderKey(Expression value) {
+        return Types.isEnum(value.type()) ? EnumFunctions.toPosition(value) : toKey(value);
+    }
+
+    /** Applies {@link #toOrderKey} to the sort keys, and drops the constant ones. */
     public static List<SortKey> toKeys(List<SortKey> keys) {
         return keys.stream()
-                .map(key -> new SortKey(toKey(key.value()), key.isDescending(), key.isNullsFirst()))
+                .map(key -> new SortKey(toOrderKey(key.value()), key.isDescending(), key.isNullsFirst()))
                 .filter(key -> !(key.value() instanceof Literal))
                 .toList();
     }
@@ -79,7 +89,18 @@ public final class Comparisons {
     }
 
     static Expression toTextKey(Expression value) {
+        checkComparable(value.type());
+        // A call takes its argument as text, so a character value loses its padding.
         return call("$sort_key", value);
+    }
+
+    static void checkComparable(SqlType type) {
+        if (Objects.equals(type.encodedType(), SqlType.JSON.encodedType())) {
+            throw fail(
+                    UNDEFINED_FUNCTION,
+                    "could not identify an equality or ordering operator for type %s",
+                    type.getPostgresName());
+        }
     }
 
     /** Returns keys of one type for values of a common type. */
@@ -90,7 +111,7 @@ public final class Comparisons {
                 : common;
         return values.stream()
                 .map(MixedScale::getValue)
-                .map(value -> needsKey(type) ? toTextKey(value) : cast(value, type))
+                .map(value -> needsKey(type) ? toTextKey(value) : toOrderKey(cast(value, type)))
                 .toList();
     }
 
@@ -103,6 +124,7 @@ public final class Comparisons {
     static SqlType getOperandType(String operator, SqlType left, SqlType right) {
         SqlType common = Types.findCommonType(List.of(left, right))
                 .orElseThrow(() -> OverloadResolver.createUndefinedError(operator, List.of(left, right)));
+        checkComparable(common);
         boolean isMixed = !Types.isUnknown(left) && !Types.isUnknown(right) && left.kind() != right.kind();
         return common.kind() == Kind.REAL && isMixed ? SqlType.DOUBLE : common;
     }
@@ -137,7 +159,7 @@ public final class Comparisons {
         if (left.type().isExactNumber() && right.type().isExactNumber()) {
             return createExact(operator, Casts.removeWidening(left), Casts.removeWidening(right));
         }
-        if (Types.isString(type)) {
+        if (type.isString() || (Types.isEnum(type) && !MIRRORED.containsKey(operator))) {
             return createCall(operator, left, right);
         }
         List<Expression> keys = toCommonKeys(List.of(left, right));
@@ -190,7 +212,7 @@ public final class Comparisons {
     }
 
     private static Expression createCall(String operator, Expression left, Expression right) {
-        Expression typedRight = right instanceof Literal literal && Types.isString(right.type())
+        Expression typedRight = right instanceof Literal literal && right.type().isString()
                 ? new Literal(literal.text(), left.type())
                 : right;
         return new Call(operator, "({0} " + operator + " {1})", List.of(left, typedRight), SqlType.BOOLEAN, false);
@@ -226,7 +248,7 @@ public final class Comparisons {
         for (Expression candidate : candidates) {
             boolean isConverted = candidates.size() > 1
                     && candidate instanceof Literal
-                    && commonType.filter(type -> !Types.isString(type)).isPresent();
+                    && commonType.filter(type -> !type.isString()).isPresent();
             Expression equality =
                     create("=", value, isConverted ? Casts.convert(candidate, commonType.get()) : candidate);
             if (ExpressionFactory.isCall(equality, "=")
@@ -258,6 +280,7 @@ public final class Comparisons {
             case Long number -> Numerics.toSortKey(BigDecimal.valueOf(number));
             case Double number when Double.isFinite(number) -> Numerics.toSortKey(BigDecimal.valueOf(number));
             case Double number -> number < 0 ? "0" : "3" + number;
+            case TypedText typed -> typed.getSortKey();
             case Interval interval -> Numerics.toSortKey(new BigDecimal(interval.getSpanMicros()));
             case List<?> elements ->
                 elements.stream()

@@ -36,7 +36,7 @@ public final class Conditionals {
                 .distinct()
                 .toList();
         // Among string types the first one wins, and character values keep their own padding.
-        if (types.stream().allMatch(Types::isString)
+        if (types.stream().allMatch(SqlType::isString)
                 && types.stream()
                         .filter(type -> !Types.isUnknown(type))
                         .limit(1)
@@ -237,6 +237,7 @@ public final class Conditionals {
         return choose(
                 values,
                 typed -> Comparisons.needsKey(typed.getFirst().type())
+                                || Types.isEnum(typed.getFirst().type())
                         ? chooseExtreme.apply(typed)
                         : createVariadic(name, typed),
                 chooseExtreme);

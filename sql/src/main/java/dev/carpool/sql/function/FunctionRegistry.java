@@ -29,6 +29,9 @@ final class FunctionRegistry {
         DateTimeOperators.register(this);
         DateTimeFunctions.register(this);
         ArrayFunctions.register(this);
+        ByteaFunctions.register(this);
+        JsonFunctions.register(this);
+        JsonConstructors.register(this);
         TableFunctions.register(this);
         AggregateFunctions.register(this);
     }

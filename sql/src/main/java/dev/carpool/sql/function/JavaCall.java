@@ -1,9 +1,13 @@
 package dev.carpool.sql.function;
 
+import dev.carpool.core.Json;
 import dev.carpool.core.SqlText;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.sql.value.Types;
 import dev.carpool.sql.value.Values;
+import java.net.URLDecoder;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -20,7 +24,8 @@ record JavaCall(ScalarFunction function, List<SqlType> argumentTypes, SqlType re
         List<String> parts = List.of(id.split(" ", -1));
         List<SqlType> types = parts.stream()
                 .skip(2)
-                .map(name -> Types.findByName(name).orElseThrow())
+                .map(name -> Types.findByName(name)
+                        .orElseGet(() -> Json.fromText(URLDecoder.decode(name, StandardCharsets.UTF_8), SqlType.class)))
                 .toList();
         return new JavaCall(
                 FunctionRegistry.BUILT_IN.getByKey(parts.get(0)),
@@ -31,7 +36,7 @@ record JavaCall(ScalarFunction function, List<SqlType> argumentTypes, SqlType re
 
     String toTemplate() {
         List<String> typeNames = Stream.concat(Stream.of(resultType), argumentTypes.stream())
-                .map(Types::getName)
+                .map(JavaCall::toTypeId)
                 .toList();
         // Calls that cannot depend on the zone are identical in all sessions, and so share transfers.
         ZoneId relevantZone =
@@ -46,6 +51,13 @@ record JavaCall(ScalarFunction function, List<SqlType> argumentTypes, SqlType re
         }
         sql.append(')');
         return isHeldAsText(resultType) ? sql.toString() : "CAST(" + sql + " AS " + resultType.getDuckDbType() + ")";
+    }
+
+    /** The id of an enum includes its labels, since the node that evaluates a call may have another catalog version. */
+    private static String toTypeId(SqlType type) {
+        return Types.isEnum(type.isArray() ? type.toElementType() : type)
+                ? URLEncoder.encode(Json.toText(type), StandardCharsets.UTF_8)
+                : Types.getName(type);
     }
 
     private static boolean isHeldAsText(SqlType type) {

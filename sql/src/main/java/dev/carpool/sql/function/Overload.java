@@ -17,13 +17,19 @@ record Overload(ScalarFunction function, List<SqlType> parameterTypes, SqlType r
         for (int index = 0; index < argumentTypes.size(); index++) {
             SqlType type = argumentTypes.get(index);
             String parameter = function.getParameter(index);
-            if (parameter.equals(ScalarFunction.ANY_ARRAY) && Types.isArray(type)) {
+            if (parameter.equals(ScalarFunction.ANY_ARRAY) && type.isArray()) {
                 elementTypes.add(Types.getElementType(type));
-            } else if (parameter.equals(ScalarFunction.ANY_ELEMENT) && !Types.isArray(type)) {
+            } else if (parameter.equals(ScalarFunction.ANY_ELEMENT) && !type.isArray()) {
                 elementTypes.add(type);
             }
         }
-        Optional<SqlType> elementType = Types.findCommonType(elementTypes);
+        Optional<SqlType> elementType = Types.findCommonType(elementTypes)
+                .map(common -> elementTypes.stream()
+                                .filter(type -> !Types.isUnknown(type))
+                                .limit(1)
+                                .anyMatch(SqlType::isBlankPadded)
+                        ? Types.CHARACTER
+                        : common);
         if (elementType.isEmpty()) {
             return Optional.empty();
         }

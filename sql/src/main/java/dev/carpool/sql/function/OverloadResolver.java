@@ -79,7 +79,7 @@ final class OverloadResolver {
 
     /** An unknown argument takes the string category if a candidate has it, or else the candidates' only category. */
     private void narrowUnknown(int index) {
-        keepBest(overload -> Types.isString(overload.parameterTypes().get(index)) ? 1 : 0);
+        keepBest(overload -> overload.parameterTypes().get(index).isString() ? 1 : 0);
         if (candidates.stream()
                         .map(overload ->
                                 Types.getCategory(overload.parameterTypes().get(index)))

@@ -78,7 +78,16 @@ public final class SpecialFunctions {
         return switch (count == 0 ? "" : name) {
             case "coalesce" -> coalesce(arguments);
             case "greatest", "least" -> Conditionals.createExtreme(name, arguments);
-            case "concat", "concat_ws", "format", "octet_length" ->
+            case "concat",
+                    "concat_ws",
+                    "format",
+                    "octet_length",
+                    "to_json",
+                    "to_jsonb",
+                    "json_build_object",
+                    "jsonb_build_object",
+                    "json_build_array",
+                    "jsonb_build_array" ->
                 FunctionRegistry.BUILT_IN.createCall(
                         name, arguments.stream().map(TextFormat::padCharacter).toList());
             case "position" -> FunctionRegistry.BUILT_IN.createCall("strpos", arguments);
@@ -130,6 +139,7 @@ public final class SpecialFunctions {
         }
         return switch (name) {
             case "pg_typeof" -> literal(Types.describe(argument.type()));
+            case "enum_range" -> Types.isEnum(argument.type()) ? EnumFunctions.getRange(argument.type()) : null;
             case "age" -> call("age", createFunction("current_date", List.of(), List.of()), argument);
             default -> null;
         };
@@ -194,7 +204,7 @@ public final class SpecialFunctions {
         }
         List<Expression> padded = new ArrayList<>(operands);
         padded.set(0, TextFormat.padCharacter(operands.getFirst()));
-        boolean isText = operands.stream().allMatch(operand -> Types.isString(operand.type()));
+        boolean isText = operands.stream().allMatch(operand -> operand.type().isString());
         return switch (symbol) {
             case "||" -> createConcatenation(operands.getFirst(), operands.getLast());
             case "~~" ->
@@ -217,14 +227,19 @@ public final class SpecialFunctions {
     }
 
     private static Expression createConcatenation(Expression left, Expression right) {
-        boolean isLeftArray = Types.isArray(left.type());
-        boolean isRightArray = Types.isArray(right.type());
+        boolean isLeftArray = left.type().isArray();
+        boolean isRightArray = right.type().isArray();
         if (isLeftArray || isRightArray) {
             boolean joinsArrays =
                     isLeftArray == isRightArray || Types.isUnknown(left.type()) || Types.isUnknown(right.type());
             return call(joinsArrays ? "array_cat" : isLeftArray ? "array_append" : "array_prepend", left, right);
         }
-        if (!Types.isString(left.type()) && !Types.isString(right.type())) {
+        if (Types.findCommonType(List.of(left.type(), right.type()))
+                .filter(List.of(SqlType.BYTEA, SqlType.JSONB)::contains)
+                .isPresent()) {
+            return call("||", left, right);
+        }
+        if (!left.type().isString() && !right.type().isString()) {
             throw createUndefinedError("||", List.of(left, right));
         }
         return call("||", Casts.convert(left, SqlType.TEXT), Casts.convert(right, SqlType.TEXT));

@@ -14,8 +14,6 @@ import dev.carpool.sql.parser.Keywords;
 import dev.carpool.sql.value.NumberPattern;
 import dev.carpool.sql.value.Types;
 import java.nio.charset.StandardCharsets;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -101,7 +99,12 @@ final class StringFunctions {
         registry.define("quote_nullable(any) text", call -> call.isNull(0) ? "NULL" : quoteLiteral(call.getOutput(0)))
                 .acceptsNulls()
                 .neverFails();
-        registry.define("md5(text) text", call -> computeMd5(call.getText(0))).withSql("md5({0})");
+        registry.define(
+                        "md5(text) text",
+                        call -> HexFormat.of()
+                                .formatHex(ByteaFunctions.computeDigest(
+                                        "MD5", call.getText(0).getBytes(StandardCharsets.UTF_8))))
+                .withSql("md5({0})");
         for (String type : List.of("int4", "int8", "numeric", "float4", "float8")) {
             registry.define(
                             "to_char(" + type + ", text) text",
@@ -221,7 +224,7 @@ final class StringFunctions {
                 text.offsetByCodePoints(0, from), text.offsetByCodePoints(0, Math.clamp(end, from, length)));
     }
 
-    private static String getSubstring(String text, long position, long count) {
+    static String getSubstring(String text, long position, long count) {
         if (count < 0) {
             throw fail(SUBSTRING_ERROR, "negative substring length not allowed");
         }
@@ -334,14 +337,5 @@ final class StringFunctions {
 
     private static String quoteLiteral(String text) {
         return (text.contains("\\") ? "E" : "") + SqlText.quoteLiteral(text.replace("\\", "\\\\"));
-    }
-
-    private static String computeMd5(String text) {
-        try {
-            return HexFormat.of()
-                    .formatHex(MessageDigest.getInstance("MD5").digest(text.getBytes(StandardCharsets.UTF_8)));
-        } catch (NoSuchAlgorithmException exception) {
-            throw new IllegalStateException("The JDK has no MD5 implementation", exception);
-        }
     }
 }

@@ -9,12 +9,14 @@ import static dev.carpool.sql.value.SqlErrors.fail;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.SqlType.Kind;
 import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Call;
 import dev.carpool.core.expression.Expression.Column;
-import dev.carpool.sql.plan.Relation;
+import dev.carpool.sql.plan.Relation.TableFunction;
 import dev.carpool.sql.value.DateTimes;
 import dev.carpool.sql.value.Interval;
 import dev.carpool.sql.value.Types;
 import dev.carpool.sql.value.Values;
+import dev.carpool.storage.value.JsonText;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.time.LocalDateTime;
@@ -24,14 +26,18 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The set-returning functions. */
 public final class TableFunctions {
+    private static final Pattern JSON_FUNCTION =
+            Pattern.compile("(jsonb?)_(array_elements|each|object_keys(?!_))(_text)?");
     private static final Set<String> NAMES =
-            Set.of("generate_series", "unnest", "regexp_split_to_table", "string_to_table");
+            Set.of("generate_series", "generate_subscripts", "unnest", "regexp_split_to_table", "string_to_table");
 
     /** Bounds the series that Java computes: those of numerics, and of timestamptz outside UTC. */
     private static final int MAX_LISTED_SERIES_LENGTH = 100_000;
@@ -90,37 +96,83 @@ public final class TableFunctions {
     }
 
     public static boolean isTableFunction(String name) {
-        return NAMES.contains(name);
+        return NAMES.contains(name) || JSON_FUNCTION.matcher(name).matches();
     }
 
-    /** Returns a relation of two columns: the value and its ordinality. */
-    public static Relation create(String name, List<Expression> arguments, Function<SqlType, Column> columnFactory) {
+    /** Returns the names of the function's value columns. A column without one is named like the function's table. */
+    public static List<String> getColumnNames(String name) {
+        return name.contains("_each")
+                ? List.of("key", "value")
+                : name.contains("_array_elements") ? List.of("value") : List.of();
+    }
+
+    public static TableFunction create(
+            String name, List<Expression> arguments, Function<SqlType, Column> columnFactory) {
+        Matcher json = JSON_FUNCTION.matcher(name);
+        if (json.matches() && arguments.size() == 1) {
+            SqlType type = Types.findByName(json.group(1)).orElseThrow();
+            if (Types.convertsImplicitly(arguments.getFirst().type(), type)) {
+                return createUnnest(
+                        listJsonMembers(
+                                Casts.convert(arguments.getFirst(), type), json.group(2), json.group(3) != null),
+                        columnFactory);
+            }
+        }
+        if (name.equals("generate_subscripts") && arguments.size() == 2) {
+            return createSeries(
+                    Stream.of("array_lower", "array_upper")
+                            .map(bound -> SpecialFunctions.createFunction(bound, arguments, List.of()))
+                            .toList(),
+                    columnFactory);
+        }
         if (name.equals("generate_series") && (arguments.size() == 2 || arguments.size() == 3)) {
             return createSeries(arguments, columnFactory);
         }
         if (name.equals("unnest")
-                && arguments.size() == 1
-                && Types.isArray(arguments.getFirst().type())) {
-            return createUnnest(arguments.getFirst(), columnFactory);
+                && !arguments.isEmpty()
+                && arguments.stream().allMatch(argument -> argument.type().isArray())) {
+            return createUnnest(arguments, columnFactory);
         }
         if (isTableFunction(name) && name.endsWith("_to_table")) {
             return createUnnest(
-                    FunctionRegistry.BUILT_IN.createCall(name.replace("_to_table", "_to_array"), arguments),
+                    List.of(FunctionRegistry.BUILT_IN.createCall(name.replace("_to_table", "_to_array"), arguments)),
                     columnFactory);
         }
         throw SpecialFunctions.createUndefinedError(name, arguments);
     }
 
-    private static Relation createUnnest(Expression array, Function<SqlType, Column> columnFactory) {
-        SqlType type = Types.getElementType(array.type());
-        return new Relation.TableFunction(
-                "list_transform(string_split({0}, ','), lambda element: CASE WHEN element <> '' THEN decode(unhex(element[2:])) END)",
-                null,
-                List.of(call("$encode_elements", array)),
-                List.of(columnFactory.apply(type), columnFactory.apply(SqlType.BIGINT)));
+    private static List<Expression> listJsonMembers(Expression json, String operation, boolean returnsText) {
+        Expression expectedType =
+                literal((operation.equals("array_elements") ? JsonText.Type.ARRAY : JsonText.Type.OBJECT).name());
+        Expression keys = call("$json_keys", json, expectedType);
+        Expression values = call(returnsText ? "$json_texts" : "$json_values", json, expectedType);
+        return switch (operation) {
+            case "each" -> List.of(keys, values);
+            case "object_keys" -> List.of(keys);
+            default -> List.of(values);
+        };
     }
 
-    private static Relation createSeries(List<Expression> arguments, Function<SqlType, Column> columnFactory) {
+    private static TableFunction createUnnest(List<Expression> arrays, Function<SqlType, Column> columnFactory) {
+        String template =
+                "list_transform(string_split({0}, ','), lambda element: CASE WHEN element <> '' THEN decode(unhex(element[2:])) END)";
+        return new TableFunction(
+                arrays.stream()
+                        .map(array -> createList(template, List.of(call("$encode_elements", array))))
+                        .toList(),
+                null,
+                Stream.concat(
+                                arrays.stream().map(array -> Types.getElementType(array.type())),
+                                Stream.of(SqlType.BIGINT))
+                        .map(columnFactory)
+                        .toList());
+    }
+
+    private static Expression createList(String template, List<Expression> operands) {
+        return new Call("$list", template, operands, SqlType.TEXT, true);
+    }
+
+    private static TableFunction createSeries(List<Expression> arguments, Function<SqlType, Column> columnFactory) {
         List<SqlType> types = arguments.stream().map(Expression::type).toList();
         boolean isTemporal = types.stream()
                 .anyMatch(type -> Types.getCategory(type) == Types.Category.DATETIME || type.kind() == Kind.INTERVAL);
@@ -149,7 +201,7 @@ public final class TableFunctions {
                 .mapToObj(index -> Casts.convert(operands.get(index), parameters.get(index)))
                 .toList();
         if (type.kind() == Kind.NUMERIC || (type.kind() == Kind.TIMESTAMPTZ && !BindingSession.isUtc())) {
-            return createUnnest(FunctionRegistry.BUILT_IN.createCall("$series", converted), columnFactory);
+            return createUnnest(List.of(FunctionRegistry.BUILT_IN.createCall("$series", converted)), columnFactory);
         }
         Object step = Literals.findValue(converted.getLast());
         if (step != null) {
@@ -159,8 +211,9 @@ public final class TableFunctions {
                 ? null
                 : "SELECT CAST(element AS " + type.getDuckDbType()
                         + "), (element - {0}) // {2} + 1 FROM generate_series({0}, {1}, {2}) AS series(element)";
-        return new Relation.TableFunction(
-                "generate_series({0}, {1}, {2})",
-                streamTemplate, converted, List.of(columnFactory.apply(type), columnFactory.apply(SqlType.BIGINT)));
+        return new TableFunction(
+                List.of(createList("generate_series({0}, {1}, {2})", converted)),
+                streamTemplate,
+                List.of(columnFactory.apply(type), columnFactory.apply(SqlType.BIGINT)));
     }
 }

@@ -10,10 +10,15 @@ import dev.carpool.core.expression.Expression.Call;
 import dev.carpool.core.expression.Expression.Literal;
 import dev.carpool.sql.value.Types;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 
 /** Renders values in PostgreSQL's text output format. */
 public final class TextFormat {
+    /** The element kinds whose arrays are always held in their output format. */
+    private static final Set<Kind> ARRAY_OUTPUT_KINDS = Set.of(
+            Kind.TEXT, Kind.VARCHAR, Kind.SMALLINT, Kind.INTEGER, Kind.BIGINT, Kind.NUMERIC, Kind.DATE, Kind.UUID);
+
     private TextFormat() {}
 
     /** Returns a text expression. A timestamptz is shown in timeZone. */
@@ -28,7 +33,12 @@ public final class TextFormat {
             return padCharacter(value);
         }
         String template = switch (type.kind()) {
-            case TEXT, VARCHAR -> type.elementKind() == Kind.TIMESTAMPTZ ? null : "{0}";
+            case TEXT, VARCHAR ->
+                type.isArray()
+                                && !ARRAY_OUTPUT_KINDS.contains(
+                                        type.toElementType().kind())
+                        ? null
+                        : "{0}";
             case BOOLEAN -> "left(CAST({0} AS VARCHAR), 1)";
             case NUMERIC -> getNumberTemplate(type);
             case SMALLINT, INTEGER, BIGINT, TIME, UUID -> "CAST({0} AS VARCHAR)";

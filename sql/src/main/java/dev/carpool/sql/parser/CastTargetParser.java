@@ -41,6 +41,11 @@ final class CastTargetParser {
 
     /** Parses a type name, and returns the cast of value to it. */
     Node.Cast parseCastTarget(Node value) {
+        if (tokens.peek(1).is(".")) {
+            // Carpool has one schema, which stands for each schema of the stores.
+            tokens.expectLabel();
+            tokens.expect(".");
+        }
         TypeName type = TypeName.parse(tokens);
         String name = type.name().equals("name") ? "text" : type.name();
         TimeUnit unit = name.equals("interval") ? parseIntervalQualifier() : null;

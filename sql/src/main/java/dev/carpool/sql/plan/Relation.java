@@ -142,13 +142,12 @@ public sealed interface Relation {
     record Values(List<List<Expression>> rows, List<Column> output) implements Relation {}
 
     /**
-     * A set-returning function. Its output is the value and its ordinality.
+     * Set-returning functions that advance together. The output is one value of each, and then the ordinality.
      *
-     * @param listTemplate a DuckDB list of the values, with placeholders for the operands
-     * @param streamTemplate a DuckDB SELECT of the output that builds no list, if there is one
+     * @param lists for each function, a call that DuckDB evaluates to a list
+     * @param streamTemplate a DuckDB SELECT of the output over the arguments of the only list, which builds no list
      */
-    record TableFunction(
-            String listTemplate, @Nullable String streamTemplate, List<Expression> operands, List<Column> output)
+    record TableFunction(List<Expression> lists, @Nullable String streamTemplate, List<Column> output)
             implements Relation {}
 
     /** WITH RECURSIVE: step scans the working table {@code name}, whose stored names are those of output. */

@@ -114,7 +114,11 @@ final class FilterPushdown {
             conjuncts.addAll(0, condition);
             condition.clear();
         }
-        Relation left = push(join.left(), extractPushable(conjuncts, leftColumns));
+        // As in PostgreSQL, a lateral subquery sees only the rows that pass, since it may fail on the others.
+        List<Expression> guards = join.isLateral()
+                ? extract(conjuncts, conjunct -> Predicates.usesOnly(conjunct, leftColumns))
+                : List.of();
+        Relation left = push(join.left(), concat(guards, extractPushable(conjuncts, leftColumns)));
         Relation right = push(join.right(), extractPushable(isInner ? conjuncts : condition, rightColumns));
         if (Relations.isEmpty(left) || (isInner && Relations.isEmpty(right))) {
             return Relations.createEmpty(join.getOutput());

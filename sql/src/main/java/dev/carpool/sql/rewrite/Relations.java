@@ -113,7 +113,7 @@ public final class Relations {
             case Window window -> window.calls().stream().flatMap(call -> call.operands().stream());
             case Sort sort -> sort.keys().stream().map(SortKey::value);
             case Values values -> values.rows().stream().flatMap(List::stream);
-            case TableFunction function -> function.operands().stream();
+            case TableFunction function -> function.lists().stream();
         };
     }
 

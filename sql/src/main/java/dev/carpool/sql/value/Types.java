@@ -41,6 +41,9 @@ public final class Types {
             Map.entry("timestamptz", Kind.TIMESTAMPTZ),
             Map.entry("interval", Kind.INTERVAL),
             Map.entry("uuid", Kind.UUID));
+    private static final Map<String, SqlType> OTHER_TYPES_BY_NAME =
+            Map.of("bpchar", CHARACTER, "bytea", SqlType.BYTEA, "json", SqlType.JSON, "jsonb", SqlType.JSONB);
+
     private static final Map<Kind, String> NAMES_BY_KIND =
             KINDS_BY_NAME.entrySet().stream().collect(Collectors.toMap(Map.Entry::getValue, Map.Entry::getKey));
 
@@ -77,12 +80,20 @@ public final class Types {
         if (name.endsWith("[]")) {
             return findByName(name.substring(0, name.length() - 2)).map(Types::toArrayType);
         }
-        return Optional.ofNullable(KINDS_BY_NAME.get(name)).map(Types::ofKind);
+        return Optional.ofNullable(KINDS_BY_NAME.get(name))
+                .map(Types::ofKind)
+                .or(() -> Optional.ofNullable(OTHER_TYPES_BY_NAME.get(name)));
     }
 
-    /** Returns the name that {@link #findByName} accepts. */
+    /** Returns the name that {@link #findByName} accepts, or the name of an enum. */
     public static String getName(SqlType type) {
-        return isArray(type) ? getName(getElementType(type)) + "[]" : requireNonNull(NAMES_BY_KIND.get(type.kind()));
+        if (type.isArray()) {
+            return getName(getElementType(type)) + "[]";
+        }
+        if (type.encodedType() != null) {
+            return type.getPostgresName();
+        }
+        return type.isBlankPadded() ? "bpchar" : requireNonNull(NAMES_BY_KIND.get(type.kind()));
     }
 
     /** Returns the name for error messages. */
@@ -95,22 +106,26 @@ public final class Types {
     }
 
     public static SqlType removeModifiers(SqlType type) {
-        return isArray(type) ? type : ofKind(type.kind());
+        if (type.isArray()) {
+            return toArrayType(type.toElementType());
+        }
+        return type.encodedType() == null ? ofKind(type.kind()) : type;
     }
 
-    public static boolean isArray(SqlType type) {
-        return type.elementKind() != null;
+    /** Like {@link #removeModifiers}, but a character type stays one. */
+    private static SqlType removeLength(SqlType type) {
+        return type.isBlankPadded() ? CHARACTER : removeModifiers(type);
     }
 
     public static SqlType toArrayType(SqlType element) {
-        if (isArray(element)) {
+        if (element.isArray()) {
             throw unsupported("a multidimensional array");
         }
-        return new SqlType(Kind.TEXT, 0, 0, element.kind());
+        return removeLength(element).toArrayType();
     }
 
     public static SqlType getElementType(SqlType array) {
-        return ofKind(requireNonNull(array.elementKind()));
+        return removeLength(array.toElementType());
     }
 
     public static boolean isInteger(SqlType type) {
@@ -121,8 +136,12 @@ public final class Types {
         return type.kind() == Kind.REAL || type.kind() == Kind.DOUBLE;
     }
 
-    public static boolean isString(SqlType type) {
-        return getCategory(type) == Category.STRING;
+    public static boolean isEnum(SqlType type) {
+        return type.findEnumLabels().isPresent();
+    }
+
+    public static boolean isJson(SqlType type) {
+        return type.equals(SqlType.JSON) || type.equals(SqlType.JSONB);
     }
 
     public static boolean isVariableScale(SqlType type) {
@@ -145,13 +164,13 @@ public final class Types {
     }
 
     public static Category getCategory(SqlType type) {
-        if (isArray(type)) {
+        if (type.isArray()) {
             return Category.ARRAY;
         }
         return switch (type.kind()) {
             case BOOLEAN -> Category.BOOLEAN;
             case SMALLINT, INTEGER, BIGINT, NUMERIC, REAL, DOUBLE -> Category.NUMBER;
-            case TEXT, VARCHAR -> Category.STRING;
+            case TEXT, VARCHAR -> type.isString() ? Category.STRING : Category.OTHER;
             case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> Category.DATETIME;
             case INTERVAL -> Category.TIMESPAN;
             case UUID -> Category.OTHER;
@@ -161,23 +180,23 @@ public final class Types {
     /** Returns {@code pg_type.typispreferred}. */
     public static boolean isPreferred(SqlType type) {
         return switch (type.kind()) {
-            case BOOLEAN, DOUBLE, TEXT, TIMESTAMPTZ, INTERVAL -> !isArray(type);
+            case BOOLEAN, DOUBLE, TEXT, TIMESTAMPTZ, INTERVAL -> !type.isArray() && type.encodedType() == null;
             default -> false;
         };
     }
 
     /** Returns whether the types are equal apart from their modifiers. */
     public static boolean isSameType(SqlType left, SqlType right) {
-        return left.kind() == right.kind() && left.elementKind() == right.elementKind();
+        return removeModifiers(left).equals(removeModifiers(right));
     }
 
     public static boolean convertsImplicitly(SqlType source, SqlType target) {
-        if (isUnknown(source) || isSameType(source, target) || (isString(source) && isString(target))) {
+        if (isUnknown(source) || isSameType(source, target) || (source.isString() && target.isString())) {
             return true;
         }
-        if (isArray(source) || isArray(target)) {
-            return isArray(source)
-                    && isArray(target)
+        if (source.isArray() || target.isArray()) {
+            return source.isArray()
+                    && target.isArray()
                     && convertsImplicitly(getElementType(source), getElementType(target));
         }
         for (List<Kind> chain : IMPLICIT_CHAINS) {

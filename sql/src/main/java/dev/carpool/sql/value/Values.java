@@ -9,6 +9,8 @@ import static dev.carpool.sql.value.SqlErrors.unsupported;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.SqlType.Kind;
+import dev.carpool.storage.value.ArrayText;
+import dev.carpool.storage.value.ValueParser;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
@@ -52,8 +54,16 @@ public final class Values {
 
     /** Parses and validates a user's text. Type modifiers are not applied. */
     public static Object parseInput(String text, SqlType type, ZoneId zone) {
-        if (Types.isArray(type)) {
-            return ArrayText.parse(text, element -> parseInput(element, Types.getElementType(type), zone));
+        if (type.isArray()) {
+            SqlType elementType = Types.getElementType(type);
+            return ArrayText.parse(
+                    text,
+                    element -> elementType.isBlankPadded()
+                            ? new TypedText(element, elementType)
+                            : parseInput(element, elementType, zone));
+        }
+        if (type.encodedType() != null) {
+            return parseStored(ValueParser.LOSSLESS.parse(text, type), type);
         }
         return switch (type.kind()) {
             case TEXT, VARCHAR -> text;
@@ -82,6 +92,9 @@ public final class Values {
     }
 
     public static Object parseStored(String text, SqlType type) {
+        if (type.encodedType() != null && !type.isArray()) {
+            return type.equals(SqlType.JSONB) || Types.isEnum(type) ? new TypedText(text, type) : text;
+        }
         return switch (type.kind()) {
             case SMALLINT, INTEGER, BIGINT -> Long.parseLong(text);
             case NUMERIC -> new BigDecimal(text);
@@ -150,6 +163,9 @@ public final class Values {
     /** Compares two values of one type in SQL order. Strings compare by code point, and NULL elements sort last. */
     public static int compare(Object left, Object right) {
         return switch (left) {
+            case TypedText typed ->
+                typed.getSortKey().compareTo(new TypedText(right.toString(), typed.type()).getSortKey());
+            case String _ when right instanceof TypedText -> -compare(right, left);
             case String text ->
                 Arrays.compare(
                         text.codePoints().toArray(),

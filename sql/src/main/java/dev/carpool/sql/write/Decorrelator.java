@@ -13,6 +13,7 @@ import dev.carpool.core.expression.Conditions;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Call;
 import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.core.expression.Expressions;
 import dev.carpool.sql.function.Comparisons;
 import dev.carpool.sql.function.ExpressionFactory;
 import dev.carpool.sql.plan.Relation;
@@ -34,6 +35,7 @@ import dev.carpool.sql.plan.Relation.With;
 import dev.carpool.sql.rewrite.Predicates;
 import dev.carpool.sql.rewrite.Relations;
 import dev.carpool.sql.rewrite.SelectBlock;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
@@ -150,19 +152,18 @@ final class Decorrelator {
 
     /** Repeats each row of input for each row of the function, whose operands outerValues expresses over input. */
     static Relation expandFunction(Relation input, TableFunction function, UnaryOperator<Expression> outerValues) {
-        List<Expression> list = List.of(new Call(
-                "$list",
-                function.listTemplate(),
-                function.operands().stream().map(outerValues).toList(),
-                SqlType.TEXT,
-                true));
-        Column value = function.output().getFirst();
-        return new Window(
-                input,
-                List.of(
-                        new WindowCall(
-                                value, "CAST(unnest({0}) AS " + value.type().getDuckDbType() + ")", list),
-                        new WindowCall(function.output().getLast(), "unnest(range(1, len({0}) + 1))", list)));
+        List<Expression> lists = function.lists().stream().map(outerValues).toList();
+        List<WindowCall> calls = new ArrayList<>();
+        for (Expression list : lists) {
+            Column value = function.output().get(calls.size());
+            calls.add(
+                    new WindowCall(value, "CAST(unnest({0}) AS " + value.type().getDuckDbType() + ")", List.of(list)));
+        }
+        calls.add(new WindowCall(
+                function.output().getLast(),
+                "unnest(range(1, greatest(len(" + Expressions.joinPlaceholders(0, lists.size(), "), len(") + ")) + 1))",
+                lists));
+        return new Window(input, calls);
     }
 
     /** A Project can pass an outer column through under its own name, so both inputs can have that column. */

@@ -129,7 +129,10 @@ public final class RelationWriter {
                 yield template == null
                         ? renderRelation(Decorrelator.expandFunction(
                                 new Values(List.of(List.of()), List.of()), function, UnaryOperator.identity()))
-                        : renameColumns(toUnscopedSql(toCall(template, function.operands())), function.output());
+                        : renameColumns(
+                                toUnscopedSql(toCall(
+                                        template, function.lists().getFirst().getChildren())),
+                                function.output());
             }
             case Recursive recursive -> toRecursiveSql(recursive);
             case With with ->

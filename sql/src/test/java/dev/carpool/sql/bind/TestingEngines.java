@@ -4,16 +4,12 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.SqlText;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.config.Settings;
-import dev.carpool.core.expression.Expression;
+import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.core.query.QueryContext;
 import dev.carpool.core.testing.TestingPostgres;
+import dev.carpool.sql.SqlCompiler;
 import dev.carpool.sql.function.PostgresFunctions;
-import dev.carpool.sql.function.TextFormat;
-import dev.carpool.sql.plan.BoundQuery;
-import dev.carpool.sql.plan.Relation;
-import dev.carpool.sql.plan.Relation.SortKey;
 import dev.carpool.sql.value.Types;
-import dev.carpool.sql.write.RelationWriter;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.schema.SchemaParser;
 import java.io.IOException;
@@ -36,7 +32,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** The same fixture in PostgreSQL and in DuckDB, where bound queries run without being decomposed. */
+/** The same fixture in PostgreSQL and in DuckDB, where all tables are reference tables. */
 final class TestingEngines implements AutoCloseable {
     private static final Pattern ALTERNATIVES = Pattern.compile("\\{\\{(.*?)}}(?!})");
 
@@ -125,19 +121,13 @@ final class TestingEngines implements AutoCloseable {
 
     Outcome runInDuckDb(String sql, QueryContext context) {
         try {
-            BoundQuery query = new Binder(catalog).bind(sql, context);
-            Relation.Project root = (Relation.Project) query.root();
-            List<Expression> texts = root.assignments().stream()
-                    .map(assignment -> TextFormat.toText(assignment.value(), context.timeZone()))
-                    .toList();
-            List<SortKey> keys = root.input() instanceof Relation.Sort sort ? sort.keys() : List.of();
+            CompiledQuery query = new SqlCompiler(catalog).compile(sql, context);
             List<String> header = query.columns().stream()
-                    .map(column -> column.name() + " "
-                            + (column.type().isBlankPadded() ? "bpchar" : Types.getName(column.type())))
+                    .map(column -> column.name() + " " + Types.getName(column.type()))
                     .toList();
             List<String> lines = new ArrayList<>(List.of(header.toString()));
             lines.addAll(database.query(
-                    new RelationWriter(catalog).toQuerySql(root.input(), texts, keys), TestingEngines::formatRow));
+                    query.residualSql().replace(CompiledQuery.SNAPSHOT_VERSION_TOKEN, "0"), TestingEngines::formatRow));
             return new Outcome(lines, "");
         } catch (CarpoolException exception) {
             return new Outcome(List.of(exception.getCode().getSqlState()), exception.getMessage());

@@ -64,7 +64,7 @@ final class ParquetReader {
                 continue;
             }
             Map.Entry<String, String> source = typesByName.get(indexes.get(fields.size()));
-            if (NON_SCALAR_TYPE.matcher(source.getValue()).matches()) {
+            if (!isConvertible(source.getValue(), column.type())) {
                 throw new CarpoolException(
                         ErrorCode.DATATYPE_MISMATCH,
                         "column \"%s\" has type %s, but the table has %s"
@@ -121,7 +121,7 @@ final class ParquetReader {
 
     private List<TextRow> readText(String conditionSql) throws SQLException {
         String columns = fields.stream()
-                .map(field -> "CAST(" + field.sql() + " AS VARCHAR)")
+                .map(field -> toTextSql(field.sql(), field.sourceType()))
                 .collect(Collectors.joining(", "));
         return Database.query(
                 connection,
@@ -137,8 +137,34 @@ final class ParquetReader {
         }
     }
 
+    private static boolean isConvertible(String sourceType, SqlType type) {
+        if (sourceType.endsWith("[]") && type.isArray()) {
+            return isConvertible(getElementType(sourceType), type.toElementType());
+        }
+        return !NON_SCALAR_TYPE.matcher(sourceType).matches()
+                || (sourceType.equals("BLOB") && type.equals(SqlType.BYTEA));
+    }
+
+    private static String getElementType(String listType) {
+        return listType.substring(0, listType.length() - "[]".length());
+    }
+
+    /** Returns the value in PostgreSQL's input format. */
+    private static String toTextSql(String valueSql, String sourceType) {
+        if (sourceType.endsWith("[]")) {
+            String quotedSql = "'\"' || regexp_replace(%s, '[\"\\\\]', '\\\\\\0', 'g') || '\"'"
+                    .formatted(toTextSql("element", getElementType(sourceType)));
+            return "('{' || array_to_string(list_transform(%s, lambda element: coalesce(%s, 'NULL')), ',') || '}')"
+                    .formatted(valueSql, quotedSql);
+        }
+        return sourceType.equals("BLOB") ? "('\\x' || hex(" + valueSql + "))" : "CAST(" + valueSql + " AS VARCHAR)";
+    }
+
     private static boolean isDirect(Field field) {
         SqlType type = field.column().type();
+        if (type.kind() == SqlType.Kind.TEXT && !type.isString()) {
+            return false;
+        }
         if (type.isExactNumber()) {
             return NUMBER_TYPE.matcher(field.sourceType()).matches();
         }

@@ -61,13 +61,18 @@ final class ColumnTypes {
                 findDeclared(domains, name).map(ColumnDefinition::copy).orElse(null);
         if (column == null) {
             column = new ColumnDefinition();
-            if (hasValidModifiers && findDeclared(enumLabels, name).isEmpty()) {
+            Optional<List<String>> labels = findDeclared(enumLabels, name);
+            if (labels.isPresent()) {
+                column.type = SqlType.ofEncoded(name.name(), labels.get());
+            } else if (hasValidModifiers) {
                 column.type = findType(name.name(), typeName.modifiers());
                 column.isNotNull = name.name().contains("serial");
             }
         }
         if (isArray) {
-            column.type = null;
+            column.type = column.type == null || column.type.isArray() ? null : column.type.toArrayType();
+            // The NOT NULL of a domain applies to the elements.
+            column.isNotNull = false;
         }
         if (column.type == null) {
             column.unsupportedItem = "type " + tokens.getSourceFrom(first);
@@ -101,6 +106,9 @@ final class ColumnTypes {
             case "timestamptz" -> findTimeType(Kind.TIMESTAMPTZ, first);
             case "interval" -> findTimeType(Kind.INTERVAL, first);
             case "uuid" -> SqlType.of(Kind.UUID);
+            case "bytea" -> SqlType.BYTEA;
+            case "json" -> SqlType.JSON;
+            case "jsonb" -> SqlType.JSONB;
             default -> null;
         };
     }

@@ -3,6 +3,7 @@ package dev.carpool.storage.segment;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.Checksums;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.Json;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression.Column;
 import java.io.ByteArrayInputStream;
@@ -40,13 +41,8 @@ record SegmentHeader(long id, List<Column> columns, int dateIndex, List<Block> b
             output.writeShort(dateIndex);
             output.writeShort(columns.size());
             for (Column column : columns) {
-                SqlType type = column.type();
                 output.writeUTF(column.name());
-                output.writeUTF(type.kind().name());
-                output.writeInt(type.precision());
-                output.writeByte(type.scale());
-                output.writeUTF(
-                        type.elementKind() == null ? "" : type.elementKind().name());
+                output.writeUTF(Json.toText(column.type()));
             }
             output.writeInt(blocks.size());
             for (Block block : blocks) {
@@ -97,15 +93,7 @@ record SegmentHeader(long id, List<Column> columns, int dateIndex, List<Block> b
         int dateIndex = input.readShort();
         List<Column> columns = new ArrayList<>();
         for (int remaining = input.readShort(); remaining > 0; remaining--) {
-            String name = input.readUTF();
-            SqlType.Kind kind = SqlType.Kind.valueOf(input.readUTF());
-            int precision = input.readInt();
-            int scale = input.readByte();
-            String elementKind = input.readUTF();
-            columns.add(new Column(
-                    name,
-                    new SqlType(
-                            kind, precision, scale, elementKind.isEmpty() ? null : SqlType.Kind.valueOf(elementKind))));
+            columns.add(new Column(input.readUTF(), Json.fromText(input.readUTF(), SqlType.class)));
         }
         List<Block> blocks = new ArrayList<>();
         long offset = 0;

@@ -32,6 +32,12 @@ public enum ValueParser {
                     ErrorCode.PROGRAM_LIMIT_EXCEEDED,
                     "value has %d characters, but the limit is %d".formatted(text.length(), MAX_TEXT_LENGTH));
         }
+        if (type.isArray()) {
+            return parseArray(text, type.toElementType());
+        }
+        if (type.encodedType() != null) {
+            return parseEncoded(parseText(text, type), type);
+        }
         return switch (type.kind()) {
             case TEXT, VARCHAR -> parseText(type.isBlankPadded() ? stripPadding(text) : text, type);
             case BOOLEAN -> parseBoolean(text.trim(), type);
@@ -54,6 +60,36 @@ public enum ValueParser {
     static CarpoolException createLossError(String text, String typeName) {
         return new CarpoolException(
                 ErrorCode.DATA_EXCEPTION, "type %s cannot hold the value %s exactly".formatted(typeName, quote(text)));
+    }
+
+    /** Unlike a column of type character(n), an element of that type is held with its padding. */
+    private String parseArray(String text, SqlType elementType) {
+        return ArrayText.format(
+                ArrayText.parse(text, element -> {
+                    String value = parse(element, elementType);
+                    return elementType.isBlankPadded()
+                            ? value + " ".repeat(elementType.precision() - value.codePointCount(0, value.length()))
+                            : value;
+                }),
+                Object::toString);
+    }
+
+    private static String parseEncoded(String text, SqlType type) {
+        if (type.equals(SqlType.BYTEA)) {
+            return ByteaText.formatBytes(ByteaText.parseBytes(text));
+        }
+        if (type.equals(SqlType.JSON)) {
+            return JsonText.checkSyntax(text);
+        }
+        if (type.equals(SqlType.JSONB)) {
+            return JsonText.toJsonb(text);
+        }
+        if (!type.findEnumLabels().orElseThrow().contains(text)) {
+            throw new CarpoolException(
+                    ErrorCode.INVALID_TEXT_REPRESENTATION,
+                    "invalid input value for enum %s: %s".formatted(type.getPostgresName(), quote(text)));
+        }
+        return text;
     }
 
     private static String stripPadding(String text) {

@@ -131,8 +131,8 @@ class SchemaParserTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            CREATE TABLE t (site_id int, a jsonb)              | FEATURE_NOT_SUPPORTED | column "t.a" has the unsupported type jsonb
-            CREATE TABLE t (site_id int, a int[])              | FEATURE_NOT_SUPPORTED | int[]
+            CREATE TABLE t (site_id int, a point)              | FEATURE_NOT_SUPPORTED | column "t.a" has the unsupported type point
+            CREATE TABLE t (site_id int, a xml[])              | FEATURE_NOT_SUPPORTED | xml[]
             CREATE TABLE t (site_id int, a numeric(50,2))      | FEATURE_NOT_SUPPORTED | numeric(50,2)
             CREATE TABLE t (site_id int, "$version" int)       | FEATURE_NOT_SUPPORTED | reserved
             CREATE TABLE t (site_id int a int)                 | SYNTAX_ERROR          | Schema line 1: expected a constraint

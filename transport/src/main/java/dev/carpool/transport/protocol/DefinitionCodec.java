@@ -1,5 +1,6 @@
 package dev.carpool.transport.protocol;
 
+import dev.carpool.core.Json;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Measure;
 import dev.carpool.core.aggregate.Source;
@@ -211,10 +212,13 @@ final class DefinitionCodec {
         output.writeElement(List.of(SqlType.Kind.values()), type.kind());
         output.writeSigned(type.precision());
         output.writeSigned(type.scale());
+        output.writeString(type.isArray() || type.encodedType() != null ? Json.toText(type) : "");
     }
 
     private static SqlType readType(WireReader input) {
-        return new SqlType(
+        SqlType scalar = new SqlType(
                 input.readElement(List.of(SqlType.Kind.values())), (int) input.readSigned(), (int) input.readSigned());
+        String json = input.readString();
+        return json.isEmpty() ? scalar : Json.fromText(json, SqlType.class);
     }
 }

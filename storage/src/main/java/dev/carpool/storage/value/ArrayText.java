@@ -1,9 +1,9 @@
-package dev.carpool.sql.value;
+package dev.carpool.storage.value;
 
 import static dev.carpool.core.ErrorCode.INVALID_TEXT_REPRESENTATION;
-import static dev.carpool.sql.value.SqlErrors.fail;
-import static dev.carpool.sql.value.SqlErrors.unsupported;
 
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -20,22 +20,28 @@ public final class ArrayText {
             Pattern.DOTALL);
     private static final Pattern ESCAPE = Pattern.compile("\\\\(.)", Pattern.DOTALL);
 
+    private static final Pattern TRAILING_SPACE = Pattern.compile("(?<![\\s\\\\])\\s++\\z");
+
     private ArrayText() {}
 
-    static List<@Nullable Object> parse(String text, Function<String, Object> elementParser) {
+    public static List<@Nullable Object> parse(String text, Function<String, Object> elementParser) {
         String input = text.strip();
         List<@Nullable Object> elements = new ArrayList<>();
         if (input.matches("\\{\\s*}")) {
             return elements;
         }
         if (input.startsWith("{{") || input.startsWith("[")) {
-            throw unsupported("an array with several dimensions or explicit bounds");
+            throw new CarpoolException(
+                    ErrorCode.FEATURE_NOT_SUPPORTED,
+                    "an array with several dimensions or explicit bounds is not supported");
         }
         String body = input.startsWith("{") ? input.substring(1) : "";
         Matcher element = ELEMENT.matcher(body);
         while (element.find()) {
             boolean isQuoted = element.group(1) != null;
-            String value = isQuoted ? element.group(1) : element.group(2).strip();
+            String value = isQuoted
+                    ? element.group(1)
+                    : TRAILING_SPACE.matcher(element.group(2)).replaceFirst("");
             boolean isNull = !isQuoted && value.equalsIgnoreCase("null");
             elements.add(
                     isNull ? null : elementParser.apply(ESCAPE.matcher(value).replaceAll("$1")));
@@ -43,10 +49,10 @@ public final class ArrayText {
                 return elements;
             }
         }
-        throw fail(INVALID_TEXT_REPRESENTATION, "malformed array literal: \"%s\"", text);
+        throw new CarpoolException(INVALID_TEXT_REPRESENTATION, "malformed array literal: " + ValueParser.quote(text));
     }
 
-    static String format(List<?> elements, Function<Object, String> elementFormatter) {
+    public static String format(List<?> elements, Function<Object, String> elementFormatter) {
         return elements.stream()
                 .map(element -> element == null ? "NULL" : quoteElement(elementFormatter.apply(element)))
                 .collect(Collectors.joining(",", "{", "}"));
