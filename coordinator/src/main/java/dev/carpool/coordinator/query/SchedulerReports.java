@@ -34,7 +34,7 @@ public final class SchedulerReports {
     /** The available reports. */
     public enum Topic {
         BLOCKED_QUERY_COUNT,
-        /** By query id, the sites for which queries wait. */
+        /** Takes a query id. The ids of the sites for which the query waits. */
         AWAITED_SITES,
         STATUS,
         /** Takes a query id, or 0 for all windows. */
@@ -86,7 +86,9 @@ public final class SchedulerReports {
                 .orElseThrow(() -> new CarpoolException(ErrorCode.CANNOT_CONNECT_NOW, nodeName + " is not leading"));
         Optional<?> value = switch (request.topic()) {
             case BLOCKED_QUERY_COUNT -> Optional.of(scheduler.getBlockedQueryCount());
-            case AWAITED_SITES -> Optional.of(scheduler.getAwaitedSites());
+            case AWAITED_SITES ->
+                Optional.of(
+                        scheduler.getAwaitedSites(request.id()).stream().boxed().toList());
             case STATUS ->
                 Optional.of(Json.MAPPER
                         .<ObjectNode>valueToTree(scheduler.getStatus())

@@ -32,7 +32,7 @@ record ClusterStatus(Topology topology, List<HubSnapshot> hubs) {
             String region,
             double bandwidthMbit,
             boolean connected,
-            @Nullable Long disconnectedMs,
+            @Nullable Long unavailableSinceMs,
             @Nullable String stallCause,
             List<String> absentTables,
             List<String> hubs,
@@ -48,12 +48,14 @@ record ClusterStatus(Topology topology, List<HubSnapshot> hubs) {
                 .toList();
     }
 
-    List<SiteStatus> describeSites(TrafficMonitor traffic, SiteOutages outages, long nanos) {
+    List<SiteStatus> describeSites(TrafficMonitor traffic, SiteOutages outages, long nanos, long epochMs) {
         return topology.sites().stream()
                 .map(site -> describeSite(
                         site,
                         traffic.getSiteTraffic(site.siteId(), nanos),
-                        outages.getLongestNanos(IntRanges.of(site.siteId()), nanos)))
+                        epochMs
+                                - TimeUnit.NANOSECONDS.toMillis(
+                                        outages.getLongestNanos(IntRanges.of(site.siteId()), nanos))))
                 .toList();
     }
 
@@ -69,8 +71,12 @@ record ClusterStatus(Topology topology, List<HubSnapshot> hubs) {
     }
 
     IntRanges getStalledSites() {
-        return IntRanges.from(topology.getSiteIds().stream()
-                .filter(siteId -> getSourceHealth(siteId).stallCause() != null));
+        return IntRanges.from(hubs.stream()
+                        .flatMap(hub -> hub.sourceHealth.keySet().stream())
+                        .mapToInt(Integer::intValue)
+                        .distinct()
+                        .filter(siteId -> getSourceHealth(siteId).stallCause() != null))
+                .intersect(topology.getSiteIds());
     }
 
     /** Names the stalled sources among siteIds with their causes; empty if there is none. */
@@ -93,7 +99,7 @@ record ClusterStatus(Topology topology, List<HubSnapshot> hubs) {
                 .orElse(SourceHealth.NORMAL);
     }
 
-    private SiteStatus describeSite(SiteLink site, TrafficMonitor.SiteTraffic traffic, long outageNanos) {
+    private SiteStatus describeSite(SiteLink site, TrafficMonitor.SiteTraffic traffic, long outageStartMs) {
         List<String> connectedHubs = hubs.stream()
                 .filter(hub -> hub.connectedSites.contains(site.siteId()))
                 .map(HubSnapshot::name)
@@ -109,7 +115,7 @@ record ClusterStatus(Topology topology, List<HubSnapshot> hubs) {
                 site.region(),
                 site.bandwidthMbit(),
                 !connectedHubs.isEmpty(),
-                connectedHubs.isEmpty() ? TimeUnit.NANOSECONDS.toMillis(outageNanos) : null,
+                connectedHubs.isEmpty() || health.stallCause() != null ? outageStartMs : null,
                 health.stallCause(),
                 health.absentTables(),
                 connectedHubs,

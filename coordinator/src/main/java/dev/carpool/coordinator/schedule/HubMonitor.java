@@ -234,7 +234,9 @@ final class HubMonitor {
                             hub.isLive ? reply.connectedSites().subtract(hub.probedSites) : IntRanges.EMPTY;
                     streamLiveHubs().forEach(other -> probeSites(other, other.connectedSites.intersect(lostSites)));
                     status = createStatus();
-                    outages.setDisconnectedSites(topology.getSiteIds().subtract(getConnectedSites()), loop.getNanos());
+                    outages.setUnavailableSites(
+                            topology.getSiteIds().subtract(getConnectedSites()).union(status.getStalledSites()),
+                            loop.getNanos());
                     listener.onHeartbeatReply(reply);
                 },
                 failure -> {

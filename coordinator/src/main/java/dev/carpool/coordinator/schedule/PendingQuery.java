@@ -12,7 +12,7 @@ final class PendingQuery {
     final RetryPolicy retries;
 
     /** The sites that the latest attempt was known to need. */
-    IntRanges requiredSites = IntRanges.EMPTY;
+    volatile IntRanges requiredSites = IntRanges.EMPTY;
 
     /** Its share of the bytes that its completed stages caused on site links. */
     long siteLinkBytes;

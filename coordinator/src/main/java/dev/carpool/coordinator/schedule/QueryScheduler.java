@@ -23,9 +23,9 @@ public interface QueryScheduler extends AutoCloseable {
     /** Returns the number of queries that wait for an unreachable site, or behind their user's large results. */
     int getBlockedQueryCount();
 
-    /** Returns, by query id, the sites for which queries wait. */
-    default Map<Long, List<Integer>> getAwaitedSites() {
-        return Map.of();
+    /** Returns the disconnected or stalled sites that an unfinished query needs. */
+    default IntRanges getAwaitedSites(long queryId) {
+        return IntRanges.EMPTY;
     }
 
     /** Returns whether a user may submit another query for raw rows, and counts it if so. */

@@ -128,8 +128,8 @@ final class RetryPolicy {
 
     private Decision decideUnavailable(long version, Failure failure, Context context) {
         long nowNanos = context.loop().getNanos();
-        IntRanges disconnectedSites = context.outages().getDisconnectedSites();
-        laggingSites = laggingSites.intersect(disconnectedSites).union(failure.unavailableSites());
+        IntRanges unavailableSites = context.outages().getUnavailableSites();
+        laggingSites = laggingSites.intersect(unavailableSites).union(failure.unavailableSites());
         long readableVersion = failure.readableVersion();
         boolean canFallBack = request.pinnedVersion() == 0
                 && readableVersion > 0
@@ -141,7 +141,7 @@ final class RetryPolicy {
                 // Half of the remaining time is left for the older version.
                 fallbackAtNanos =
                         OptionalLong.of(nowNanos + Math.min(BRIEF_OUTAGE.toNanos(), (deadlineNanos - nowNanos) / 2));
-                if (!disconnectedSites.intersects(failure.unavailableSites())) {
+                if (!unavailableSites.intersects(failure.unavailableSites())) {
                     // Another hub reaches the sites, so a fresh answer is possible.
                     return createRetry();
                 }

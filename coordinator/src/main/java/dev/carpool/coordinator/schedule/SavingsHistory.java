@@ -23,7 +23,8 @@ final class SavingsHistory {
      * @param linkBytes the measured bytes on all site links, in both directions
      * @param estimatedUnsharedBytes the planner's estimate of the transfers if each answered query had run alone
      */
-    record Sample(long timeMs, long answerCount, long linkBytes, long estimatedUnsharedBytes) {}
+    record Sample(
+            long timeMs, long answerCount, long linkBytes, long estimatedUnsharedBytes, long estimatedSharedBytes) {}
 
     synchronized void addIfDue(long nanos, Sample sample) {
         if (!samples.isEmpty() && nanos - sampledAtNanos < intervalNanos) {

@@ -4,19 +4,19 @@ import dev.carpool.core.IntRanges;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** Since when each site has been connected to no live hub, as far as this leader knows. Any thread may read it. */
+/** Since when each site has been stalled or connected to no live hub, as far as this leader knows. Any thread may read it. */
 final class SiteOutages {
     private final Map<Integer, Long> startNanosBySite = new ConcurrentHashMap<>();
-    private volatile IntRanges disconnectedSites = IntRanges.EMPTY;
+    private volatile IntRanges unavailableSites = IntRanges.EMPTY;
 
-    void setDisconnectedSites(IntRanges sites, long nowNanos) {
-        disconnectedSites.subtract(sites).stream().forEach(startNanosBySite::remove);
-        sites.subtract(disconnectedSites).stream().forEach(siteId -> startNanosBySite.put(siteId, nowNanos));
-        disconnectedSites = sites;
+    void setUnavailableSites(IntRanges sites, long nowNanos) {
+        unavailableSites.subtract(sites).stream().forEach(startNanosBySite::remove);
+        sites.subtract(unavailableSites).stream().forEach(siteId -> startNanosBySite.put(siteId, nowNanos));
+        unavailableSites = sites;
     }
 
-    IntRanges getDisconnectedSites() {
-        return disconnectedSites;
+    IntRanges getUnavailableSites() {
+        return unavailableSites;
     }
 
     /** Returns the duration of the longest current outage among some sites, or 0. */

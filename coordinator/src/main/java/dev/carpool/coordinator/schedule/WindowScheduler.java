@@ -20,11 +20,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -60,7 +59,8 @@ final class WindowScheduler implements QueryScheduler {
     private final SavingsHistory savings = new SavingsHistory();
     private final List<Gauge> gauges;
     private final Map<Long, DispatchedWindow> openWindows = new LinkedHashMap<>();
-    private final Set<PendingQuery> pendingQueries = ConcurrentHashMap.newKeySet();
+    private final Map<Long, PendingQuery> pendingQueries = new ConcurrentHashMap<>();
+    private final AtomicLong estimatedSharedBytes = new AtomicLong();
     private long nextWindowId;
 
     private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
@@ -115,8 +115,8 @@ final class WindowScheduler implements QueryScheduler {
     @Override
     public CompletableFuture<Completion> execute(ScheduledQuery request) {
         PendingQuery query = new PendingQuery(request, loads, loop.getNanos());
-        pendingQueries.add(query);
-        var _ = query.outcome.whenComplete((_, _) -> pendingQueries.remove(query));
+        pendingQueries.put(request.queryId(), query);
+        var _ = query.outcome.whenComplete((_, _) -> pendingQueries.remove(request.queryId(), query));
         if (closed.isDone()) {
             query.outcome.cancel(false);
         } else {
@@ -152,20 +152,19 @@ final class WindowScheduler implements QueryScheduler {
     }
 
     @Override
-    public Map<Long, List<Integer>> getAwaitedSites() {
-        Map<Long, List<Integer>> sitesByQueryId = new TreeMap<>();
-        for (PendingQuery query : pendingQueries) {
-            if (query.getState() instanceof QueryState.WaitingForSites(IntRanges sites)) {
-                sitesByQueryId.put(
-                        query.request.queryId(), sites.stream().boxed().toList());
-            }
+    public IntRanges getAwaitedSites(long queryId) {
+        PendingQuery query = pendingQueries.get(queryId);
+        if (query == null) {
+            return IntRanges.EMPTY;
         }
-        return sitesByQueryId;
+        return query.getState() instanceof QueryState.WaitingForSites(IntRanges sites)
+                ? sites
+                : query.requiredSites.intersect(monitor.getOutages().getUnavailableSites());
     }
 
     @Override
     public int getBlockedQueryCount() {
-        return (int) pendingQueries.stream()
+        return (int) pendingQueries.values().stream()
                 .filter(query -> query.getState().isBlocked())
                 .count();
     }
@@ -199,7 +198,10 @@ final class WindowScheduler implements QueryScheduler {
         status.put("snapshot_version", versions.getCurrentVersion());
 
         status.put("hubs", cluster.describeHubs());
-        status.put("sites", cluster.describeSites(monitor.getTraffic(), monitor.getOutages(), loop.getNanos()));
+        status.put(
+                "sites",
+                cluster.describeSites(
+                        monitor.getTraffic(), monitor.getOutages(), loop.getNanos(), loop.getEpochMicros() / 1000));
         return status;
     }
 
@@ -211,7 +213,7 @@ final class WindowScheduler implements QueryScheduler {
             calls.abandonAll();
             environment.onClose.run();
         });
-        pendingQueries.forEach(query -> query.outcome.cancel(false));
+        pendingQueries.values().forEach(query -> query.outcome.cancel(false));
     }
 
     /** Only the leader has these gauges. */
@@ -234,7 +236,8 @@ final class WindowScheduler implements QueryScheduler {
                 loop.getEpochMicros() / 1000,
                 tracker.getAnswerCount(),
                 monitor.getTraffic().getObservedByteCount(),
-                tracker.getUnsharedBytes());
+                tracker.getUnsharedBytes(),
+                estimatedSharedBytes.get());
     }
 
     private void runTick() {
@@ -365,6 +368,7 @@ final class WindowScheduler implements QueryScheduler {
             return;
         }
         history.add(placed);
+        plan.covers().forEach(cover -> estimatedSharedBytes.addAndGet(cover.estimatedBytes()));
         window.attempts().forEach(tracker::markPlanned);
         openWindows.put(placed.windowId, dispatched);
         dispatched.start(window.attempts());

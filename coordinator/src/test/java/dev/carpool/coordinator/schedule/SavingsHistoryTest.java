@@ -14,10 +14,10 @@ class SavingsHistoryTest {
         SavingsHistory history = new SavingsHistory();
         long endMs = TimeUnit.DAYS.toMillis(2);
         for (long timeMs = 0; timeMs < endMs; timeMs += 500) {
-            history.addIfDue(TimeUnit.MILLISECONDS.toNanos(timeMs), new Sample(timeMs, 0, 0, 0));
+            history.addIfDue(TimeUnit.MILLISECONDS.toNanos(timeMs), new Sample(timeMs, 0, 0, 0, 0));
         }
 
-        List<Long> times = history.getSamples(new Sample(endMs, 0, 0, 0)).stream()
+        List<Long> times = history.getSamples(new Sample(endMs, 0, 0, 0, 0)).stream()
                 .map(Sample::timeMs)
                 .toList();
         assertThat(times)

@@ -632,8 +632,8 @@ class WindowSchedulerTest {
         simulation.hubs.setSiteOffline(4, true);
         Submission query = simulation.submit("SELECT 1", Sites.ALL);
         simulation.runFor(Duration.ofSeconds(outageSeconds));
-        assertThat(simulation.scheduler.getAwaitedSites())
-                .isEqualTo(isStale ? Map.of() : Map.of(query.query.queryId(), List.of(4)));
+        assertThat(simulation.scheduler.getAwaitedSites(query.query.queryId()))
+                .isEqualTo(isStale ? IntRanges.EMPTY : IntRanges.of(4));
         simulation.hubs.setSiteOffline(4, false);
         simulation.runFor(SECOND);
 
