@@ -71,10 +71,17 @@ record TransferColumns(List<Column> columns, int givenCount, int dateIndex) {
         long length = 0;
         for (ColumnVector column : batch.columns()) {
             if (column instanceof ColumnVector.Texts texts) {
-                for (int row = 0; row < batch.rowCount(); row++) {
-                    length += Objects.requireNonNullElse(texts.get(row), "").length();
-                }
+                length += sumLengths(texts);
             }
+        }
+        return length;
+    }
+
+    private static long sumLengths(ColumnVector.Texts texts) {
+        long length = 0;
+        for (int row = 0; row < texts.size(); row++) {
+            String text = texts.get(row);
+            length += text == null ? 0 : text.length();
         }
         return length;
     }

@@ -34,6 +34,11 @@ final class AssignmentCoder {
         rows = new int[coder.isDecoder() ? rowHashes.length : 0];
     }
 
+    void clearHashes() {
+        Arrays.fill(rowHashes, 0);
+        hashedColumns.clear();
+    }
+
     /** The encoder's rows are in their runs already. The decoder's are moved there. */
     void codeAssignments(int[] partitionStarts, int[] runStarts, BitSet knownColumns) {
         knownColumns.stream()

@@ -103,6 +103,33 @@ final class ColumnProfile {
         return selectRows(isSelected, total);
     }
 
+    /** Returns whether another column divides this one in most rows where that is not trivial. */
+    boolean isMultipleOf(ColumnProfile other) {
+        long[] factors = other.values;
+        int balance = 0;
+        for (int row = 0; row < values.length && balance > -16; row += 1 + values.length / 512) {
+            if (factors[row] > 2 && values[row] != 0 && values[row] != factors[row]) {
+                balance += values[row] % factors[row] == 0 ? 1 : -1;
+            }
+        }
+        return balance > 8;
+    }
+
+    /** Returns whether the ratio to another column changes far less from row to row than this column does. */
+    boolean isProportionalTo(ColumnProfile other) {
+        double change = 0;
+        double ratioChange = 0;
+        int step = 1 + values.length / 512;
+        for (int row = step; row < values.length; row += step) {
+            double own = Logarithms.log2Magnitude(values[row]) - Logarithms.log2Magnitude(values[row - step]);
+            change += Math.abs(own);
+            ratioChange += Math.abs(own
+                    - Logarithms.log2Magnitude(other.values[row])
+                    + Logarithms.log2Magnitude(other.values[row - step]));
+        }
+        return 3 * ratioChange < change;
+    }
+
     int getCount(long value) {
         return counts[index.findIndex(value)];
     }

@@ -45,6 +45,12 @@ final class DeltaModel extends PartitionModel {
     }
 
     @Override
+    long prefetchState(int index) {
+        State state = states.getState(index);
+        return state.value + (state.isFractional ? 1 : 0);
+    }
+
+    @Override
     void codePartition(Runs runs, int rowCount) {
         State state = states.getState(stateIndex);
         int remaining = rowCount;

@@ -48,6 +48,12 @@ final class DistributionModel extends PartitionModel {
     }
 
     @Override
+    long prefetchState(int index) {
+        State state = states.getState(index);
+        return state.tallies + Float.floatToRawIntBits(state.meanLog);
+    }
+
+    @Override
     void codePartition(Runs runs, int rowCount) {
         State state = states.getState(stateIndex);
         int remaining = commonValues.length == 0

@@ -18,7 +18,8 @@ final class HistogramModel extends PartitionModel {
     private static final float FAST_DECAY = 0.7f;
     private static final int MEAN_BUCKET_COUNT = 64;
     private static final int PRESENCE_BUCKET_COUNT = 12;
-    private static final int NODE_COUNT = 16;
+    private static final int RARE_VALUE_BITS = 5;
+    private static final int DECISION_COUNT = 16;
     private static final int MAX_STEP_COUNT = 6;
 
     private final DeltaModel newValues;
@@ -45,7 +46,7 @@ final class HistogramModel extends PartitionModel {
         super(coder, plan);
         newValues = new DeltaModel(coder, plan);
         numbers = new NumberModel(coder);
-        counters = new BitCounters(coder, MEAN_BUCKET_COUNT * NODE_COUNT, PRESENCE_BUCKET_COUNT);
+        counters = new BitCounters(coder, MEAN_BUCKET_COUNT * DECISION_COUNT, PRESENCE_BUCKET_COUNT);
     }
 
     @Override
@@ -65,8 +66,10 @@ final class HistogramModel extends PartitionModel {
             int firstRun = runs.isDecoder ? runs.end : runs.start;
             double startBits = coder.getBitCount();
             newValues.codePartition(runs, remaining);
-            firstOccurrenceBits += coder.getBitCount() - startBits;
+            int earlierSize = size;
             insertValues(runs, firstRun);
+            firstOccurrenceBits +=
+                    Math.max(0, coder.getBitCount() - startBits - RARE_VALUE_BITS * (size - earlierSize));
         }
         int capacity = (int) Math.min(MAX_ENTRY_COUNT, MAX_ENTRIES_PER_ROW * slowRowCount / partitionCount);
         for (float minPresence = 0.25f; size > capacity; minPresence *= 1.25f) {
@@ -119,7 +122,7 @@ final class HistogramModel extends PartitionModel {
                 PRESENCE_BUCKET_COUNT - 1,
                 (Float.floatToRawIntBits(partitionCount) - Float.floatToRawIntBits(sums[offset + 2]) + (7 << 20))
                         >>> 23);
-        int node = getMeanBucket(mean) * NODE_COUNT;
+        int node = getMeanBucket(mean) * DECISION_COUNT;
         int count = counters.codeBit(actual > 0, node, presence) ? codePositiveCount(actual, mean, node, presence) : 0;
         covariances[slowBucket] += trend * (count - slowMean);
         variances[slowBucket] += trend * trend;

@@ -4,10 +4,15 @@ import java.util.Arrays;
 
 /** Numbers distinct values in the order of their first occurrence. */
 final class LongIndex {
+    private static final int MAX_DIRECT_VALUE = 1 << 18;
+
     private long[] values = new long[16];
 
     /** An open-addressing table of indexes plus 1. */
     private int[] slots = new int[32];
+
+    /** The index plus 1 of each small value, which needs no hashing and is read in order for sorted values. */
+    private int[] directSlots = {};
 
     private int size;
 
@@ -21,7 +26,7 @@ final class LongIndex {
 
     /** Returns -1 for an absent value. */
     int findIndex(long value) {
-        return slots[findSlot(value)] - 1;
+        return (value >= 0 && value < directSlots.length ? directSlots[(int) value] : slots[findSlot(value)]) - 1;
     }
 
     /** Returns the value's index, after adding it if it is absent. */
@@ -34,13 +39,23 @@ final class LongIndex {
         if (size == values.length) {
             values = Arrays.copyOf(values, 2 * size);
             slots = new int[4 * size];
+            directSlots = new int[Math.min(MAX_DIRECT_VALUE, 32 * size)];
             for (int index = 0; index < size; index++) {
-                slots[findSlot(values[index])] = index + 1;
+                storeIndex(index);
             }
         }
         values[size++] = value;
-        slots[findSlot(value)] = size;
+        storeIndex(size - 1);
         return size - 1;
+    }
+
+    private void storeIndex(int index) {
+        long value = values[index];
+        if (value >= 0 && value < directSlots.length) {
+            directSlots[(int) value] = index + 1;
+        } else {
+            slots[findSlot(value)] = index + 1;
+        }
     }
 
     private int findSlot(long value) {

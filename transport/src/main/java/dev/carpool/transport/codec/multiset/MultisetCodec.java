@@ -28,6 +28,7 @@ public final class MultisetCodec {
     private final TablePlan tablePlan;
     private final List<ColumnMapping> mappings;
     private List<PartitionModel> models = List.of();
+    private StageCoder stages;
     private int plannedRowCount;
 
     /**
@@ -60,6 +61,7 @@ public final class MultisetCodec {
     private MultisetCodec(RangeCoder coder, Schema schema, TablePlan tablePlan) {
         this.coder = coder;
         this.schema = schema;
+        this.stages = new StageCoder(coder, 0);
         this.tablePlan = tablePlan;
         this.mappings = schema.getTypes().stream().map(ColumnMapping::new).toList();
     }
@@ -117,7 +119,7 @@ public final class MultisetCodec {
     }
 
     private ChunkSize measureSize(ColumnBatch rows) {
-        StageCoder stages = new StageCoder(coder, toIntegers(rows), rows.rowCount());
+        startChunk(toIntegers(rows));
         List<ColumnSize> sizes = new ArrayList<>();
         for (PartitionModel model : models) {
             Stage stage = model.plan.stage();
@@ -135,6 +137,14 @@ public final class MultisetCodec {
         return new ChunkSize(
                 sizes,
                 stages.getRowOrderBits(sizes.stream().map(ColumnSize::column).toList()));
+    }
+
+    private void startChunk(long[][] columns) {
+        int rowCount = columns[0].length;
+        if (stages.getCapacity() < rowCount) {
+            stages = new StageCoder(coder, rowCount + rowCount / 4);
+        }
+        stages.startChunk(columns);
     }
 
     /** Columns that the batch lacks are zeros. */
@@ -174,7 +184,7 @@ public final class MultisetCodec {
 
     private void codeColumns(long[][] columns, List<StagePlan> newPlans) {
         codePlans(newPlans);
-        StageCoder stages = new StageCoder(coder, columns, columns[0].length);
+        startChunk(columns);
         BitSet knownColumns = new BitSet();
         knownColumns.set(0, schema.givenCount());
         for (PartitionModel model : models) {

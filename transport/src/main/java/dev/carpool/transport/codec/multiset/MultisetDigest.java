@@ -22,18 +22,30 @@ final class MultisetDigest {
                 case ColumnVector.Texts texts -> addTexts(texts);
             }
         }
+        return sumHashes();
+    }
+
+    private long sumHashes() {
         long digest = rowHashes.length;
         for (long hash : rowHashes) {
-            digest += hash;
+            digest += mix(hash, NULL_HASH);
         }
         return digest;
     }
 
     private void addNumbers(long[] values, BitSet nulls) {
-        for (int row = nulls.nextSetBit(0); row >= 0; row = nulls.nextSetBit(row + 1)) {
-            rowHashes[row] = mix(rowHashes[row], NULL_HASH);
+        long[] words = nulls.toLongArray();
+        for (int word = 0; word < words.length; word++) {
+            addNulls(word * Long.SIZE, words[word]);
         }
         addValues(rowHashes, values);
+    }
+
+    private void addNulls(int firstRow, long nullBits) {
+        for (long bits = nullBits; bits != 0; bits &= bits - 1) {
+            int row = firstRow + Long.numberOfTrailingZeros(bits);
+            rowHashes[row] = mix(rowHashes[row], NULL_HASH);
+        }
     }
 
     /** Appends one value to each row's hash. */
@@ -44,14 +56,22 @@ final class MultisetDigest {
     }
 
     private void addTexts(ColumnVector.Texts texts) {
+        String previous = null;
+        long hash = NULL_HASH;
         for (int row = 0; row < rowHashes.length; row++) {
             String text = texts.get(row);
-            long hash = text == null ? NULL_HASH : text.length();
-            for (int index = 0; text != null && index < text.length(); index++) {
-                hash = mix(hash, text.charAt(index));
-            }
+            hash = text == null ? NULL_HASH : text.equals(previous) ? hash : hashText(text);
+            previous = text;
             rowHashes[row] = mix(rowHashes[row], hash);
         }
+    }
+
+    private static long hashText(String text) {
+        long hash = text.length();
+        for (int index = 0; index < text.length(); index++) {
+            hash = mix(hash, (long) text.charAt(index) << Integer.SIZE);
+        }
+        return hash;
     }
 
     /** One step of SplitMix64. */

@@ -12,11 +12,11 @@ final class NumberModel {
     private static final int MODELLED_BITS = 2;
 
     /** For each length: the decisions to go beyond it upwards and downwards, and the tree of its leading bits. */
-    private static final int NODE_COUNT = 2 + (1 << MODELLED_BITS);
+    private static final int DECISION_COUNT = 2 + (1 << MODELLED_BITS);
 
-    private static final int RELATIVE_SIZE = (2 * MAX_STEP + 1) * NODE_COUNT;
+    private static final int RELATIVE_SIZE = (2 * MAX_STEP + 1) * DECISION_COUNT;
     private static final int LENGTH_COUNT = 16;
-    private static final int ABSOLUTE_SIZE = LENGTH_COUNT * NODE_COUNT;
+    private static final int ABSOLUTE_SIZE = LENGTH_COUNT * DECISION_COUNT;
     private static final int FRACTION_COUNT = 4;
 
     private final RangeCoder coder;
@@ -72,8 +72,9 @@ final class NumberModel {
     }
 
     private boolean codeBit(boolean bit, int exponent, int node) {
-        int relative = (Math.max(-MAX_STEP, Math.min(MAX_STEP, exponent - pivot)) + MAX_STEP) * NODE_COUNT + node;
-        int absolute = (FRACTION_COUNT + CONTEXT_COUNT) * RELATIVE_SIZE + exponent % LENGTH_COUNT * NODE_COUNT + node;
+        int relative = (Math.max(-MAX_STEP, Math.min(MAX_STEP, exponent - pivot)) + MAX_STEP) * DECISION_COUNT + node;
+        int absolute =
+                (FRACTION_COUNT + CONTEXT_COUNT) * RELATIVE_SIZE + exponent % LENGTH_COUNT * DECISION_COUNT + node;
         return decisions.codeBit(
                 bit,
                 0,

@@ -11,6 +11,11 @@ abstract class PartitionModel {
     /** Bounds the memory of a model. Further keys share one state. */
     private static final int MAX_KEY_COUNT = 1 << 18;
 
+    private static final int BATCH_SIZE = 128;
+
+    /** A key that is still new in a sample is rare, so its later values cost about this multiple of the mean. */
+    private static final int RARE_KEY_FACTOR = 3;
+
     final RangeCoder coder;
     final StagePlan plan;
     final long[] commonValues;
@@ -25,16 +30,24 @@ abstract class PartitionModel {
     long contextValue;
     long base = 1;
 
-    /** The bits spent on keys and values that the model had not seen. */
+    /** An estimate of the bits that new keys and values have cost beyond what they will cost when they recur. */
     double firstOccurrenceBits;
 
     private final LongIndex keys = new LongIndex();
+    private final int[] rows = new int[BATCH_SIZE];
+    private final int[] stateIndexes = new int[BATCH_SIZE];
+    private final long[] dates = new long[BATCH_SIZE];
+    private final long[] keyValues = new long[BATCH_SIZE];
+    private final long[] contexts = new long[BATCH_SIZE];
+    private final long[] bases = new long[BATCH_SIZE];
     private long date;
     private int seenKeyCount;
+    private double newKeyBits;
 
     PartitionModel(RangeCoder coder, StagePlan plan) {
         this.coder = coder;
         this.plan = plan;
+        Arrays.fill(bases, 1);
         commonValues = new long[plan.commonValues().size()];
         Arrays.setAll(commonValues, plan.commonValues()::get);
     }
@@ -50,35 +63,79 @@ abstract class PartitionModel {
 
     /** Codes all partitions of a chunk. The decoder's runs are ascending within each partition afterwards. */
     final void codePartitions(RowLayout layout, int[] starts, Runs runs) {
-        Stage stage = plan.stage();
-        Inputs inputs = new Inputs(
-                readInput(layout, stage.date(), starts),
-                indexKeys(readInput(layout, stage.key(), starts)),
-                readInput(layout, stage.context(), starts),
-                readInput(layout, stage.base(), starts));
+        int partitionCount = starts.length - 1;
+        int earlierKeyCount = seenKeyCount;
+        double startBits = coder.getBitCount() - firstOccurrenceBits;
         runs.end = 0;
-        for (int partition = 0; partition + 1 < starts.length; partition++) {
-            selectInputs(inputs, partition);
-            codeNextPartition(runs, starts[partition + 1] - starts[partition], layout.sorter);
+        newKeyBits = 0;
+        for (int first = 0; first < partitionCount; first += BATCH_SIZE) {
+            int count = Math.min(BATCH_SIZE, partitionCount - first);
+            readInputs(layout, starts, first, count);
+            codeBatch(starts, first, count, runs, layout.sorter);
+        }
+        int newKeyCount = seenKeyCount - earlierKeyCount;
+        double knownKeyBits = coder.getBitCount() - firstOccurrenceBits - startBits - newKeyBits;
+        firstOccurrenceBits += Math.max(
+                0, newKeyBits - RARE_KEY_FACTOR * knownKeyBits * newKeyCount / (partitionCount - newKeyCount + 1));
+    }
+
+    /** Reads both ends of a state, since Java has no prefetch instruction. The result has no meaning. */
+    long prefetchState(int index) {
+        return 0;
+    }
+
+    private void readInputs(RowLayout layout, int[] starts, int first, int count) {
+        Stage stage = plan.stage();
+        for (int index = 0; index < count; index++) {
+            rows[index] = layout.rows[starts[first + index]];
+        }
+        readInput(layout, stage.date(), dates, count);
+        readInput(layout, stage.context(), contexts, count);
+        readInput(layout, stage.base(), bases, count);
+        if (stage.key() == Stage.NONE || stage.hasOption(Stage.SHARED_STATE)) {
+            Arrays.fill(stateIndexes, 0);
+        } else {
+            readInput(layout, stage.key(), keyValues, count);
+            indexKeys(count);
+        }
+        for (int index = 0; stage.context() != Stage.NONE && index < count; index++) {
+            stateIndexes[index] += Long.signum(contexts[index] ^ plan.usualContext()) & 1;
+        }
+        // In one short loop the cache misses overlap.
+        for (int index = 0; index < count; index++) {
+            keyValues[index] = prefetchState(stateIndexes[index]);
         }
     }
 
-    /** The inputs of each partition. The array of an unused input is empty. */
-    @SuppressWarnings("ArrayRecordComponent") // Never modified, and never compared by content.
-    private record Inputs(long[] dates, long[] keyIndexes, long[] contexts, long[] bases) {}
+    private void readInput(RowLayout layout, int column, long[] output, int count) {
+        if (column != Stage.NONE) {
+            long[] values = layout.getColumn(column);
+            for (int index = 0; index < count; index++) {
+                output[index] = values[rows[index]];
+            }
+        }
+    }
 
-    private void selectInputs(Inputs inputs, int partition) {
-        if (partition < inputs.dates.length && inputs.dates[partition] != date) {
-            date = inputs.dates[partition];
-            time++;
+    /** Keys are numbered from 1. */
+    private void indexKeys(int count) {
+        for (int index = 0; index < count; index++) {
+            long key = keyValues[index];
+            stateIndexes[index] = 2 + 2 * (keys.getSize() < MAX_KEY_COUNT ? keys.add(key) : keys.findIndex(key));
         }
-        if (partition < inputs.contexts.length) {
-            contextValue = inputs.contexts[partition];
-            context = contextValue == plan.usualContext() ? 0 : 1 + ((int) contextValue & plan.contextMask());
+    }
+
+    private void codeBatch(int[] starts, int first, int count, Runs runs, PairSorter sorter) {
+        for (int index = 0; index < count; index++) {
+            if (dates[index] != date) {
+                date = dates[index];
+                time++;
+            }
+            stateIndex = stateIndexes[index];
+            contextValue = contexts[index];
+            context = (stateIndex & 1) * (1 + ((int) contextValue & plan.contextMask()));
+            base = bases[index];
+            codeNextPartition(runs, starts[first + index + 1] - starts[first + index], sorter);
         }
-        base = partition < inputs.bases.length ? inputs.bases[partition] : 1;
-        stateIndex = (partition < inputs.keyIndexes.length ? 2 * (int) inputs.keyIndexes[partition] : 0)
-                + Math.min(context, 1);
     }
 
     private void codeNextPartition(Runs runs, int rowCount, PairSorter sorter) {
@@ -91,28 +148,10 @@ abstract class PartitionModel {
         codePartition(runs, rowCount);
         if (isNewKey) {
             seenKeyCount++;
-            firstOccurrenceBits = coder.getBitCount() - recurringBits;
+            newKeyBits += coder.getBitCount() - firstOccurrenceBits - recurringBits;
         }
         if (runs.isDecoder && runs.end - runs.start > 1) {
             sorter.sort(runs.values, runs.counts, runs.start, runs.end);
         }
-    }
-
-    /** Replaces keys by their indexes, from 1. */
-    private long[] indexKeys(long[] values) {
-        if (plan.stage().hasOption(Stage.SHARED_STATE)) {
-            return new long[0];
-        }
-        for (int partition = 0; partition < values.length; partition++) {
-            values[partition] = 1L
-                    + (keys.getSize() < MAX_KEY_COUNT
-                            ? keys.add(values[partition])
-                            : keys.findIndex(values[partition]));
-        }
-        return values;
-    }
-
-    private static long[] readInput(RowLayout layout, int column, int[] starts) {
-        return column == Stage.NONE ? new long[0] : layout.getPartitionValues(column, starts);
     }
 }

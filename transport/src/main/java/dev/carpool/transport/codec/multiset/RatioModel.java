@@ -78,6 +78,12 @@ final class RatioModel extends PartitionModel {
     }
 
     @Override
+    long prefetchState(int index) {
+        State state = states.getState(index);
+        return Double.doubleToRawLongBits(state.low) + state.commonHistory;
+    }
+
+    @Override
     void codePartition(Runs runs, int rowCount) {
         State state = states.getState(stateIndex);
         int remaining = rowCount;

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** Codes identifiers: a common value, one of the key's last values, or else any value by its frequency. */
 final class RepeatModel extends PartitionModel {
     private static final int CANDIDATE_COUNT = 4;
+    private static final ValueDictionary.@Nullable Entry[] NO_CANDIDATES = new ValueDictionary.Entry[CANDIDATE_COUNT];
     private static final int HISTORY_MASK = ShareModel.CONTEXT_COUNT - 1;
 
     private final StateTable<State> states = new StateTable<>(State::new);
@@ -17,7 +18,7 @@ final class RepeatModel extends PartitionModel {
 
     private static final class State {
         /** The most recent first. */
-        final ValueDictionary.@Nullable Entry[] candidates = new ValueDictionary.Entry[CANDIDATE_COUNT];
+        ValueDictionary.@Nullable Entry[] candidates = NO_CANDIDATES;
 
         int history;
         int time;
@@ -30,6 +31,12 @@ final class RepeatModel extends PartitionModel {
         firstShares = new ShareModel(coder);
         laterShares = new ShareModel(coder);
         dictionary = new ValueDictionary(coder);
+    }
+
+    @Override
+    long prefetchState(int index) {
+        State state = states.getState(index);
+        return (long) state.history + state.candidates.length;
     }
 
     @Override
@@ -96,7 +103,9 @@ final class RepeatModel extends PartitionModel {
             int run = runs.removeFirst();
             double startBits = coder.getBitCount();
             ValueDictionary.Entry entry = dictionary.codeValue(runs.values[run], time);
-            firstOccurrenceBits += ValueDictionary.isNew(entry) ? coder.getBitCount() - startBits : 0;
+            firstOccurrenceBits += ValueDictionary.isNew(entry)
+                    ? Math.max(0, coder.getBitCount() - startBits - dictionary.getRareValueBits())
+                    : 0;
             int count = laterShares.codeCount(runs.counts[run], remaining, rank);
             runs.add(entry.value, count);
             moveToFront(state, entry, CANDIDATE_COUNT - 1);
@@ -105,6 +114,9 @@ final class RepeatModel extends PartitionModel {
     }
 
     private static void moveToFront(State state, ValueDictionary.Entry entry, int rank) {
+        if (state.candidates[0] == null) {
+            state.candidates = NO_CANDIDATES.clone();
+        }
         System.arraycopy(state.candidates, 0, state.candidates, 1, rank);
         state.candidates[0] = entry;
         entry.history = (4 * entry.history + 3) & 0xFFFF;

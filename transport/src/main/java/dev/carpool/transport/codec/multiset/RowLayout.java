@@ -9,6 +9,9 @@ import java.util.List;
  * and decoder have the same partitions in the same order. The order within a partition is arbitrary.
  */
 final class RowLayout {
+    /** The JIT compiler optimizes a method that is called often sooner than one long loop. */
+    private static final int BLOCK_ROWS = 512;
+
     /** The row at each position. */
     final int[] rows;
 
@@ -17,7 +20,6 @@ final class RowLayout {
 
     final PairSorter sorter = new PairSorter();
 
-    private final long[][] columns;
     private final int[] startBuffer;
     private final byte[] boundaries;
     private final List<Integer> sortColumns = new ArrayList<>();
@@ -25,13 +27,31 @@ final class RowLayout {
     /** For each prefix of the sort columns, the first position of each partition, and then the row count. */
     private final List<int[]> levels = new ArrayList<>();
 
-    RowLayout(long[][] columns, int rowCount) {
-        this.columns = columns;
-        rows = new int[rowCount];
-        Arrays.setAll(rows, row -> row);
-        keys = new long[rowCount];
-        startBuffer = new int[rowCount + 1];
-        boundaries = new byte[rowCount + 1];
+    /** The partitions with several values, numbered from 1, in order and with repetitions. */
+    private final int[] mixedPartitions;
+
+    private int mixedCount;
+    private int partitionCount;
+
+    private long[][] columns = {};
+    private int rowCount;
+
+    RowLayout(int capacity) {
+        rows = new int[capacity];
+        keys = new long[capacity];
+        startBuffer = new int[capacity + 1];
+        boundaries = new byte[capacity + 1];
+        mixedPartitions = new int[capacity];
+    }
+
+    void startChunk(long[][] chunkColumns) {
+        columns = chunkColumns;
+        rowCount = columns[0].length;
+        for (int row = 0; row < rowCount; row++) {
+            rows[row] = row;
+        }
+        sortColumns.clear();
+        levels.clear();
         levels.add(new int[] {0, rowCount});
     }
 
@@ -64,27 +84,27 @@ final class RowLayout {
     /** Sorts each current partition by the rows' values, and returns the starts of the runs of equal values. */
     int[] sortPartitions(long[] values) {
         int[] starts = levels.getLast();
-        gatherKeys(values);
         markBoundaries(starts);
-        sortAtDescents(findDescents());
-        int runCount = findRuns();
-        return runCount + 1 == starts.length ? starts : Arrays.copyOf(startBuffer, runCount + 1);
-    }
-
-    /** Returns a column's value in each partition, within which it must be constant. */
-    long[] getPartitionValues(int column, int[] starts) {
-        long[] values = columns[column];
-        long[] selected = new long[starts.length - 1];
-        for (int partition = 0; partition < selected.length; partition++) {
-            selected[partition] = values[rows[starts[partition]]];
+        mixedCount = 0;
+        partitionCount = 0;
+        for (int start = 0; start < rowCount; start += BLOCK_ROWS) {
+            gatherKeys(values, start, Math.min(rowCount, start + BLOCK_ROWS));
         }
-        return selected;
-    }
-
-    private void gatherKeys(long[] values) {
-        for (int position = 0; position < rows.length; position++) {
-            keys[position] = values[rows[position]];
+        if (mixedCount == 0) {
+            return starts;
         }
+        int runCount = 0;
+        int copiedCount = 0;
+        for (int index = 0; index < mixedCount; index++) {
+            int next = mixedPartitions[index];
+            if (next > copiedCount) {
+                System.arraycopy(starts, copiedCount, startBuffer, runCount, next - copiedCount);
+                runCount = splitPartition(starts[next - 1], starts[next], runCount + next - copiedCount);
+                copiedCount = next;
+            }
+        }
+        System.arraycopy(starts, copiedCount, startBuffer, runCount, starts.length - copiedCount);
+        return Arrays.copyOf(startBuffer, runCount + starts.length - copiedCount);
     }
 
     private void markBoundaries(int[] starts) {
@@ -94,48 +114,34 @@ final class RowLayout {
         }
     }
 
-    /** Most partitions are short and sorted, so one loop without branches is faster than a loop for each. */
-    private int findDescents() {
-        int count = 0;
-        for (int position = 1; position < keys.length; position++) {
-            startBuffer[count] = position;
-            count += (keys[position] < keys[position - 1] ? 1 : 0) & ~boundaries[position];
+    /** Most partitions are short and have one value, so one loop without branches finds the others. */
+    private void gatherKeys(long[] values, int start, int end) {
+        int count = mixedCount;
+        int partition = partitionCount;
+        long previous = keys[Math.max(0, start - 1)];
+        for (int position = start; position < end; position++) {
+            keys[position] = values[rows[position]];
         }
-        return count;
+        for (int position = start; position < end; position++) {
+            long difference = keys[position] ^ previous;
+            previous = keys[position];
+            partition += boundaries[position];
+            mixedPartitions[count] = partition;
+            count += (int) ((difference | -difference) >>> 63) & ~boundaries[position];
+        }
+        mixedCount = count;
+        partitionCount = partition;
     }
 
-    private void sortAtDescents(int descentCount) {
-        int end = 0;
-        for (int index = 0; index < descentCount; index++) {
-            if (startBuffer[index] >= end) {
-                end = sortPartitionAt(startBuffer[index]);
-            }
-        }
-    }
-
-    /** Returns the partition's end. */
-    private int sortPartitionAt(int position) {
-        int start = position;
-        int end = position;
-        while (boundaries[start] == 0) {
-            start--;
-        }
-        while (boundaries[end] == 0) {
-            end++;
-        }
+    /** Appends the start of each run but the first to the buffer, and returns its new size. */
+    private int splitPartition(int start, int end, int runCount) {
         sorter.sort(keys, rows, start, end);
-        return end;
-    }
-
-    private int findRuns() {
-        int count = 1;
-        startBuffer[0] = 0;
-        for (int position = 1; position < keys.length; position++) {
+        int count = runCount;
+        for (int position = start + 1; position < end; position++) {
             long difference = keys[position] ^ keys[position - 1];
             startBuffer[count] = position;
-            count += (int) ((difference | -difference) >>> 63) | boundaries[position];
+            count += (int) ((difference | -difference) >>> 63);
         }
-        startBuffer[count] = keys.length;
         return count;
     }
 }

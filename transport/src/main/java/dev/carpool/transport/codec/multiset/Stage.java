@@ -65,7 +65,7 @@ record Stage(int column, Kind kind, int options, int date, int key, int context,
     /** Returns the distinct inputs, from the outermost partition to the innermost. */
     List<Integer> getInputs() {
         List<Integer> inputs = new ArrayList<>();
-        for (int input : new int[] {date, key, context, base, offset}) {
+        for (int input : new int[] {date, key, base, context, offset}) {
             if (input != NONE && !inputs.contains(input)) {
                 inputs.add(input);
             }

@@ -6,22 +6,34 @@ import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Codes the columns of one chunk, one stage at a time. */
+/** Codes the columns of a chunk, one stage at a time. It reuses its buffers for the next chunk. */
 final class StageCoder {
     private final RangeCoder coder;
     private final RowLayout layout;
     private final Runs runs;
-    private final int rowCount;
+    private int rowCount;
     private @Nullable AssignmentCoder assignments;
     private int[] partitionStarts = {};
     private int[] runStarts = {};
 
-    /** The decoder fills the arrays of the columns that it decodes. */
-    StageCoder(RangeCoder coder, long[][] columns, int rowCount) {
+    StageCoder(RangeCoder coder, int capacity) {
         this.coder = coder;
-        this.layout = new RowLayout(columns, rowCount);
-        this.runs = new Runs(rowCount, coder.isDecoder());
-        this.rowCount = rowCount;
+        this.layout = new RowLayout(capacity);
+        this.runs = new Runs(capacity, coder.isDecoder());
+    }
+
+    int getCapacity() {
+        return layout.rows.length;
+    }
+
+    /** The decoder fills the arrays of the columns that it decodes. */
+    StageCoder startChunk(long[][] columns) {
+        rowCount = columns[0].length;
+        layout.startChunk(columns);
+        if (assignments != null) {
+            assignments.clearHashes();
+        }
+        return this;
     }
 
     /** Codes a column for a reader that has {@code knownColumns}. */

@@ -17,6 +17,9 @@ final class StageEstimator {
     private static final int MAX_SAMPLE_ROWS = 6144;
     private static final int RANGE_COUNT = 24;
 
+    /** Most values are new in a small sample. This share of their extra cost is ignored if they recur elsewhere. */
+    private static final double AMORTIZED_SHARE = 0.3;
+
     private final List<ColumnProfile> profiles;
     private final int rowCount;
     private final int sampleRowCount;
@@ -45,7 +48,13 @@ final class StageEstimator {
         Sample sample =
                 samples.computeIfAbsent(hasManyValues(sampleColumn) ? sampleColumn : Stage.NONE, this::createSample);
         double startBits = coder.getBitCount();
-        sample.stages.codeMultisets(StagePlan.create(stage, profiles).createModel(coder));
+        PartitionModel model = StagePlan.create(stage, profiles).createModel(coder);
+        sample.stages.codeMultisets(model);
+        if (stage.kind() == Stage.Kind.REPEAT
+                && stage.hasOption(Stage.SHARED_STATE)
+                && profiles.get(stage.column()).isRecurring) {
+            startBits += AMORTIZED_SHARE * model.firstOccurrenceBits;
+        }
         double bits = (coder.getBitCount() - startBits + sample.stages.getOrderBits()) / sample.rowCount;
         if (isByValue && hasManyValues(sampleColumn)) {
             bits += Logarithms.log2((float) rowCount / sample.rowCount);
@@ -78,6 +87,6 @@ final class StageEstimator {
                     .getValues();
             entropyBits[index] = profiles.get(index).getEntropyBits(rows);
         }
-        return new Sample(rows.length, entropyBits, new StageCoder(coder, columns, rows.length));
+        return new Sample(rows.length, entropyBits, new StageCoder(coder, rows.length).startChunk(columns));
     }
 }

@@ -4,11 +4,14 @@ import dev.carpool.core.catalog.SqlType;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * Chooses the order of the added columns, and a stage for each. The date comes first, then identifiers by descending
@@ -54,7 +57,36 @@ final class StageSearch {
         }
         pending.removeAll(search.knownColumns);
         search.addMeasures(pending.reversed());
-        return List.copyOf(search.chosenStages);
+        return search.groupByRoot(givenCount);
+    }
+
+    /**
+     * Puts the stages that descend from the same key together, and the largest such group first. Its values then need
+     * no assignment to rows, and each further group needs one.
+     */
+    private List<Stage> groupByRoot(int givenCount) {
+        int[] roots = IntStream.range(0, types.size()).toArray();
+        int[] sizes = new int[roots.length];
+        for (Stage stage : chosenStages) {
+            roots[stage.column()] = stage.key() == Stage.NONE ? stage.column() : roots[stage.key()];
+            sizes[roots[stage.column()]] += measures.get(stage.column()) ? 2 : 1;
+        }
+        List<Stage> pending = new ArrayList<>(chosenStages);
+        pending.sort(Comparator.<Stage, Boolean>comparing(stage -> stage.column() != date)
+                .thenComparingInt(stage -> -sizes[roots[stage.column()]])
+                .thenComparingInt(stage -> roots[stage.column()]));
+        List<Stage> ordered = new ArrayList<>();
+        Set<Integer> available = new HashSet<>(knownColumns.subList(0, givenCount));
+        while (!pending.isEmpty()) {
+            Stage next = pending.stream()
+                    .filter(stage -> available.containsAll(stage.getInputs()))
+                    .findFirst()
+                    .orElseThrow();
+            pending.remove(next);
+            ordered.add(next);
+            available.add(next.column());
+        }
+        return ordered;
     }
 
     private void addStage(Stage stage) {
@@ -101,6 +133,17 @@ final class StageSearch {
                 ratio = selectBetter(
                         ratio, createStage(column, Stage.Kind.RATIO, key).withBase(ratio.base()));
             }
+            // A percentage, such as a rate of discount, is the key of the ratio between two amounts.
+            for (int key : findKnownColumns(input -> input != date
+                    && isContext(input)
+                    && profiles.get(input).distinctCount <= 16
+                    && types.get(input).isExactNumber())) {
+                for (int base : findKnownColumns(
+                        input -> measures.get(input) && profiles.get(column).isProportionalTo(profiles.get(input)))) {
+                    ratio = selectBetter(
+                            ratio, createStage(column, Stage.Kind.RATIO, key).withBase(base));
+                }
+            }
             Stage plain = ratio;
             for (int offset : operands) {
                 if (offset != plain.base()) {
@@ -118,30 +161,46 @@ final class StageSearch {
         for (int context : findKnownColumns(input -> input != date && input != key && isContext(input))) {
             best = selectBetter(best, best.withContext(context));
         }
-        for (int option = 0; option < best.kind().optionCount; option++) {
-            best = selectBetter(best, best.toggleOption(1 << option));
-        }
-        return best;
+        return chooseOptions(best);
     }
 
     private Stage chooseKey(int column) {
         ColumnProfile profile = profiles.get(column);
-        Stage best = selectBetter(
-                createStage(column, Stage.Kind.HISTOGRAM, Stage.NONE),
-                Stage.of(column, Stage.Kind.HISTOGRAM, Stage.NONE, Stage.NONE));
+        Stage best = createStage(column, Stage.Kind.HISTOGRAM, Stage.NONE);
+        Stage undated = Stage.of(column, Stage.Kind.HISTOGRAM, Stage.NONE, Stage.NONE);
+        // A histogram for each date takes time for every value on every date.
+        boolean isSparse = date != Stage.NONE
+                && profile.isRecurring
+                && (long) profile.distinctCount * profiles.get(date).distinctCount > 4L * profile.values.length;
+        best = getCost(undated) < getCost(best) * (isSparse ? 1.01 : 0.99) ? undated : best;
         best = selectBetter(best, createStage(column, Stage.Kind.DISTRIBUTION, Stage.NONE));
         for (int key : findKeys()) {
             if (getCost(best) < 0.15 * profile.entropyBits + INPUT_BITS) {
                 break;
             }
-            best = selectBetter(best, createStage(column, Stage.Kind.REPEAT, key));
-            best = selectBetter(best, createStage(column, Stage.Kind.DELTA, key));
-            if (measures.get(column) || profile.distinctCount <= DistributionModel.MAX_COMMON_VALUES) {
-                best = selectBetter(best, createStage(column, Stage.Kind.DISTRIBUTION, key));
-            }
-            if (profiles.get(key).distinctCount < profile.values.length / 256) {
-                best = selectBetter(best, createStage(column, Stage.Kind.HISTOGRAM, key));
-            }
+            // An earlier key may determine this one, and is then the better choice whatever the samples say.
+            Stage keyed = chooseKind(column, key);
+            best = getCost(keyed) < getCost(best) * (best.key() == Stage.NONE ? 1 : 0.8) ? keyed : best;
+        }
+        return best;
+    }
+
+    private Stage chooseKind(int column, int key) {
+        Stage best =
+                selectBetter(createStage(column, Stage.Kind.REPEAT, key), createStage(column, Stage.Kind.DELTA, key));
+        if (measures.get(column) || profiles.get(column).getFrequentValues().size() > 1) {
+            Stage distribution = createStage(column, Stage.Kind.DISTRIBUTION, key);
+            best = selectBetter(
+                    best, getCost(distribution) < 2 * getCost(best) ? chooseOptions(distribution) : distribution);
+        }
+        boolean hasLargePartitions = profiles.get(key).distinctCount < profiles.get(key).values.length / 256;
+        return hasLargePartitions ? selectBetter(best, createStage(column, Stage.Kind.HISTOGRAM, key)) : best;
+    }
+
+    private Stage chooseOptions(Stage stage) {
+        Stage best = stage;
+        for (int option = 0; option < best.kind().optionCount; option++) {
+            best = selectBetter(best, best.toggleOption(1 << option));
         }
         return best;
     }
@@ -195,7 +254,8 @@ final class StageSearch {
                 .contains(types.get(column).kind());
     }
 
-    /** Fractional types are measures. So are two integer columns of which one divides the other, like a quantity and an amount. */
+    /** Fractional types are measures. So are two integer columns of which one divides the other, like a quantity and an
+     * amount, and integers that are about proportional to a measure. */
     private void findMeasures() {
         for (int column = 0; column < types.size(); column++) {
             if (List.of(SqlType.Kind.NUMERIC, SqlType.Kind.REAL, SqlType.Kind.DOUBLE)
@@ -206,23 +266,18 @@ final class StageSearch {
                 if (factor != column
                         && types.get(factor).isInteger()
                         && (measures.get(column) || types.get(column).isInteger())
-                        && isMultiple(column, factor)) {
+                        && profiles.get(column).isMultipleOf(profiles.get(factor))) {
                     measures.set(column);
                     measures.set(factor);
                 }
             }
         }
-    }
-
-    private boolean isMultiple(int column, int factor) {
-        long[] values = profiles.get(column).values;
-        long[] factors = profiles.get(factor).values;
-        int balance = 0;
-        for (int row = 0; row < values.length && balance > -16; row += 1 + values.length / 512) {
-            if (factors[row] > 2 && values[row] != 0 && values[row] != factors[row]) {
-                balance += values[row] % factors[row] == 0 ? 1 : -1;
+        for (int column = 0; column < types.size(); column++) {
+            ColumnProfile profile = profiles.get(column);
+            if (types.get(column).isInteger()
+                    && measures.stream().anyMatch(measure -> profile.isProportionalTo(profiles.get(measure)))) {
+                measures.set(column);
             }
         }
-        return balance > 8;
     }
 }

@@ -58,6 +58,11 @@ final class ValueDictionary {
         return entry.count <= 1;
     }
 
+    /** Returns about the cost of a known value that is rare. */
+    double getRareValueBits() {
+        return RangeCoder.getLength(values.getSize()) + 3;
+    }
+
     Entry codeValue(long actual, int currentTime) {
         if (currentTime != time) {
             expireRecentEntries();
