@@ -95,6 +95,8 @@ final class StatusCommand implements Callable<Integer> {
         if (!site.path("absent_tables").isEmpty()) {
             output.printf("site %d has absent tables: %s%n", siteId, joinTexts(site.path("absent_tables")));
         }
+        site.path("source_warnings")
+                .forEach(warning -> output.printf("site %d: warning: %s%n", siteId, warning.asText()));
     }
 
     private static String formatSiteState(JsonNode site) {

@@ -8,11 +8,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param stallCause why the site cannot serve current data, or null if it can
  * @param absentTables the declared tables that the source does not have
+ * @param warnings the settings of the source that an operator should change
  */
-public record SourceHealth(@Nullable String stallCause, List<String> absentTables) {
-    public static final SourceHealth NORMAL = new SourceHealth(null, List.of());
+public record SourceHealth(@Nullable String stallCause, List<String> absentTables, List<String> warnings) {
+    public static final SourceHealth NORMAL = new SourceHealth(null, List.of(), List.of());
 
     public SourceHealth {
         absentTables = List.copyOf(absentTables);
+        warnings = List.copyOf(warnings);
     }
 }

@@ -95,8 +95,8 @@ public final class SiteNode implements Node {
         source.addRoutes(routes);
         HubLinks links = register(HubLinks.start(config, database, store));
         links.addRoutes(routes);
-        links.reportSourceHealth(
-                () -> new SourceHealth(source.findUnavailableReason().orElse(null), source.getAbsentTables()));
+        links.reportSourceHealth(() -> new SourceHealth(
+                source.findUnavailableReason().orElse(null), source.getAbsentTables(), source.getWarnings()));
         failureCheck = () -> database.findStorageFailure()
                 .filter(error -> !isCorruption(error))
                 .map(CarpoolException::getMessage)

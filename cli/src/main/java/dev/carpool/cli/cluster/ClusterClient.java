@@ -86,6 +86,16 @@ final class ClusterClient implements AutoCloseable {
         return reason;
     }
 
+    List<String> getSourceWarnings() throws IOException, InterruptedException {
+        return callCoordinator("/v1/status", HttpRequest.newBuilder(), JsonNode.class)
+                .path("sites")
+                .valueStream()
+                .flatMap(site -> site.path("source_warnings")
+                        .valueStream()
+                        .map(warning -> "Warning: site %s: %s".formatted(site.path("site_id"), warning.asText())))
+                .toList();
+    }
+
     MembershipStatus getMembership() throws IOException, InterruptedException {
         return callCoordinator("/v1/membership", HttpRequest.newBuilder(), MembershipStatus.class);
     }

@@ -104,6 +104,7 @@ public final class LocalCluster {
                             .toList(),
                     progress,
                     STALL_ADVICE);
+            client.getSourceWarnings().forEach(progress);
         }
         new ClusterUsers(directory).publishUsers();
     }

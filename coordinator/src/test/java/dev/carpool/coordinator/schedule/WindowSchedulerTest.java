@@ -370,7 +370,7 @@ class WindowSchedulerTest {
     @Test
     void namesTheCauseOfAStalledSourceInTheErrorAndTheStatus() {
         simulation.hubs.setSiteOffline(4, true);
-        simulation.hubs.setSourceHealth(4, new SourceHealth("sales has no column", List.of("stock")));
+        simulation.hubs.setSourceHealth(4, new SourceHealth("sales has no column", List.of("stock"), List.of()));
         Submission failed = simulation.submit("SELECT 1", Sites.ALL);
         simulation.runFor(TestingSimulation.TIMEOUT.plus(SECOND));
 

@@ -92,7 +92,15 @@ final class TableBinder {
         if (temporary != null && (parts.size() == 1 || parts.equals(List.of("pg_temp", name)))) {
             return Optional.of(new Reference(name, false, bindRows(temporary), List.of()));
         }
-        return Scope.findTableName(parts).flatMap(this::findRelation);
+        boolean isInDeclaredSchema = parts.size() == 2
+                && context.getCatalog()
+                        .findDeclaredTable(name)
+                        .map(TableSchema::namespace)
+                        .filter(parts.getFirst()::equals)
+                        .isPresent();
+        return isInDeclaredSchema
+                ? findRelation(name)
+                : Scope.findTableName(parts).flatMap(this::findRelation);
     }
 
     private Optional<Reference> findRelation(String name) {

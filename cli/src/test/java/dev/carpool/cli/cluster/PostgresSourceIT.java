@@ -1,0 +1,100 @@
+package dev.carpool.cli.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.carpool.core.testing.TestingPostgres;
+import dev.carpool.storage.Database;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What an operator and an analyst see of a store's own database, whose schema file is its dump. */
+class PostgresSourceIT {
+    private static final String SCHEMA = """
+            CREATE SCHEMA pos; CREATE TYPE pos.kind AS ENUM ('sale', 'refund'); CREATE DOMAIN pos.price AS numeric(8,2);
+            CREATE TABLE pos.sales (kind pos.kind, id bigint GENERATED ALWAYS AS IDENTITY, day date, amount pos.price DEFAULT 0,
+                PRIMARY KEY (kind, id)) PARTITION BY LIST (kind);
+            CREATE TABLE pos.refunds PARTITION OF pos.sales FOR VALUES IN ('refund');
+            CREATE TABLE pos.others PARTITION OF pos.sales FOR VALUES IN ('sale');
+            CREATE TABLE pos.log (kinds pos.kind[], tags text[], body jsonb, image bytea); ALTER TABLE pos.log REPLICA IDENTITY FULL;
+            CREATE TABLE pos.coupons (id serial PRIMARY KEY);
+            CREATE VIEW pos.entries AS TABLE pos.log;
+            CREATE RULE twice AS ON DELETE TO pos.entries DO INSTEAD (DELETE FROM pos.log; DELETE FROM pos.log);
+            CREATE PROCEDURE pos.clear() BEGIN ATOMIC DELETE FROM pos.log; DELETE FROM pos.log; END""";
+    private static final String INSERTS = """
+            INSERT INTO pos.sales (kind, day, amount) VALUES ('sale', '2024-01-01', 2.5), ('refund', '2024-01-02', -1);
+            INSERT INTO pos.log VALUES ('{refund,NULL}', '{"a b",""}', '{"b": 1.0, "a": ["x\\ty"]}', '\\x00ff')""";
+
+    @Test
+    void followsDumpedSchemaAndReportsStall(@TempDir Path directory) throws Exception {
+        try (TestingPostgres server = TestingPostgres.start("wal_level=logical");
+                Connection store = server.connect();
+                TestingCluster testing = new TestingCluster(directory)) {
+            String url = "postgresql://%s@127.0.0.1:%d/postgres".formatted(TestingPostgres.USER, server.getPort());
+            Path schemaFile = directory.resolve("dump.sql");
+            Database.execute(store, SCHEMA);
+            assertThat(new ProcessBuilder(
+                                    server.getBinaryDirectory()
+                                            .resolve("pg_dump")
+                                            .toString(),
+                                    "--schema-only",
+                                    url)
+                            .redirectOutput(schemaFile.toFile())
+                            .start()
+                            .waitFor())
+                    .isZero();
+            Database.execute(store, "DROP TABLE pos.coupons; " + INSERTS);
+            List<String> messages = new ArrayList<>();
+            LocalCluster cluster = new LocalCluster(testing.clusterDirectory.resolve(""), messages::add);
+            cluster.configure(new LocalClusterOptions(
+                    schemaFile, null, 1, 1, null, Map.of("source.1", url, "snapshot.interval_ms", "200")));
+            LocalSlots slots = new LocalSlots(
+                    testing.clusterDirectory, cluster.readClusterFile().nodes(), messages::add);
+            slots.recordNewSlots();
+            cluster.start();
+            assertThat(messages).anyMatch(message -> message.contains("max_slot_wal_keep_size"));
+
+            try (Connection carpool = testing.connect()) {
+                Database.execute(store, INSERTS + "; UPDATE pos.log SET kinds = '{sale}'; DROP TABLE pos.refunds");
+                requireCurrentVersion(carpool);
+                for (String sql : List.of(
+                        "SELECT kind, sum(amount) FROM pos.sales GROUP BY 1",
+                        "SELECT kinds, tags, body, image FROM pos.log")) {
+                    assertThat(Database.query(carpool, sql, row -> Database.getTexts(row, 1)))
+                            .isEqualTo(Database.query(store, sql, row -> Database.getTexts(row, 1)));
+                }
+
+                Database.execute(store, "UPDATE pos.sales SET day = 'infinity'");
+                requireCurrentVersion(carpool);
+                Database.execute(carpool, "SET statement_timeout = '5s'");
+                assertThatThrownBy(() -> TestingCluster.queryLong(carpool, "SELECT count(*) FROM sales"))
+                        .hasMessageContainingAll("Sources are stalled: site_ids=[1]", "column \"day\"")
+                        .hasMessageNotContaining("infinity");
+            }
+            JsonNode site = testing.send(cluster.readClusterFile().getNode("coordinator-1"), "/v1/status", null)
+                    .at("/sites/1");
+            assertThat(site.path("stall_cause").asText()).contains("column \"day\"");
+            assertThat(site.path("absent_tables")).map(JsonNode::asText).containsExactly("coupons");
+
+            cluster.stop();
+            assertThat(messages.getLast()).contains("pg_drop_replication_slot('carpool_site_1')");
+            slots.dropNewSlots();
+            assertThat(TestingCluster.queryLong(store, "SELECT count(*) FROM pg_replication_slots"))
+                    .isZero();
+        }
+    }
+
+    private static void requireCurrentVersion(Connection carpool) throws SQLException {
+        Database.execute(
+                carpool, "SET carpool.min_version = " + ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
+    }
+}
