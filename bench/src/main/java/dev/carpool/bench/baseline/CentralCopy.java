@@ -4,21 +4,25 @@ import dev.carpool.bench.Parallel;
 import dev.carpool.bench.data.BodegaSchema;
 import dev.carpool.bench.history.RecordedChange;
 import dev.carpool.bench.writer.WriteSource;
+import dev.carpool.core.IntRanges;
 import dev.carpool.core.SqlText;
 import dev.carpool.core.catalog.ColumnSchema;
+import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.storage.ChunkIo;
 import dev.carpool.storage.Database;
+import dev.carpool.storage.transfer.ColumnTransferEncoder;
+import dev.carpool.transport.codec.ChunkCodec;
+import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.Compression;
+import dev.carpool.transport.codec.changelog.ChangeLogCodec;
+import dev.carpool.transport.protocol.ColumnRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,6 +32,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -36,17 +41,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes a copy of the tables and columns that a trace names, and then their changes once per snapshot interval, with
- * the codec of the site links. It counts only the chunks, and no framing, TLS, requests or keepalives.
+ * the codecs of the site links. It counts only the chunks, and no framing, TLS, requests or keepalives.
  */
 final class CentralCopy {
-    private static final String PRODUCT_COLUMN = "product_id";
+    private static final int RANGE_ROWS = 150_000;
     private static final int MEMORY_MIB_PER_THREAD = 2048;
 
     private record CopiedTable(TableSchema schema, List<ColumnSchema> columns) {
-        List<ColumnSchema> getKeyColumns() {
-            return columns.stream()
-                    .filter(column -> schema.primaryKey().contains(column.name()))
-                    .toList();
+        List<String> getColumnNames() {
+            return columns.stream().map(ColumnSchema::name).toList();
         }
     }
 
@@ -72,7 +75,8 @@ final class CentralCopy {
                     .flatMap(Set::stream)
                     .collect(Collectors.toSet());
             List<ColumnSchema> columns = table.columns().stream()
-                    .filter(column -> words.contains(column.name()))
+                    .filter(column ->
+                            words.contains(column.name()) && !column.name().equals(table.siteColumn()))
                     .toList();
             if (!columns.isEmpty()) {
                 tables.put(table.name(), new CopiedTable(table, columns));
@@ -99,62 +103,46 @@ final class CentralCopy {
         }
     }
 
-    /** Encodes the smallest site's file in each candidate order, and the other sites' files in the best of them. */
+    /** Encodes each site's file as one column transfer. */
     private long encodeTable(CopiedTable table) throws InterruptedException {
-        List<Path> files = IntStream.rangeClosed(0, spec.chain().getSpec().getLastSiteId())
+        List<Callable<Long>> tasks = IntStream.rangeClosed(
+                        0, spec.chain().getSpec().getLastSiteId())
                 .mapToObj(siteId -> spec.dataDirectory()
                         .resolve("site_" + siteId)
                         .resolve(table.schema().name() + ".parquet"))
                 .filter(Files::exists)
-                .sorted(Comparator.comparingLong(file -> file.toFile().length()))
+                .<Callable<Long>>map(file -> () -> encodeFile(table, file))
                 .toList();
-        if (files.isEmpty()) {
-            return 0;
-        }
-        List<List<String>> orders = getCandidateOrders(table);
-        List<Long> orderBytes = Parallel.runAll(
-                spec.concurrency(),
-                orders.stream()
-                        .map(order -> createEncodingTask(table, files.getFirst(), order))
-                        .toList());
-        long bestBytes = Collections.min(orderBytes);
-        List<String> bestOrder = orders.get(orderBytes.indexOf(bestBytes));
-        long totalBytes = bestBytes
-                + Parallel.runAll(
-                                spec.concurrency(),
-                                files.stream()
-                                        .skip(1)
-                                        .map(file -> createEncodingTask(table, file, bestOrder))
-                                        .toList())
-                        .stream()
-                        .mapToLong(Long::longValue)
-                        .sum();
-        progress.accept("%s: %,d bytes; the orders %s gave %s for %s"
-                .formatted(table.schema().name(), totalBytes, orders, orderBytes, files.getFirst()));
+        long totalBytes = Parallel.runAll(spec.concurrency(), tasks).stream()
+                .mapToLong(Long::longValue)
+                .sum();
+        progress.accept("%s: %,d bytes".formatted(table.schema().name(), totalBytes));
         return totalBytes;
     }
 
-    /** Primary key order; and with a product column, the copied key columns with the product last and first. */
-    private static List<List<String>> getCandidateOrders(CopiedTable table) {
-        Set<List<String>> orders = new LinkedHashSet<>(List.of(table.schema().primaryKey()));
-        if (table.schema().findColumn(PRODUCT_COLUMN).isPresent()) {
-            List<String> keys = table.getKeyColumns().stream()
-                    .map(ColumnSchema::name)
-                    .filter(name -> !name.equals(PRODUCT_COLUMN))
-                    .toList();
-            orders.add(Stream.concat(keys.stream(), Stream.of(PRODUCT_COLUMN)).toList());
-            orders.add(Stream.concat(Stream.of(PRODUCT_COLUMN), keys.stream()).toList());
-        }
-        return List.copyOf(orders);
+    private long encodeFile(CopiedTable table, Path file) {
+        String relationSql = "read_parquet(%s)".formatted(SqlText.quoteLiteral(file.toString()));
+        List<IntRanges> ranges = table.schema()
+                .findDateColumn()
+                .map(date -> splitDates(relationSql, date.name()))
+                .orElse(List.of(IntRanges.ALL));
+        AtomicLong bytes = new AtomicLong();
+        ColumnTransferEncoder encoder = new ColumnTransferEncoder(
+                database,
+                table.schema(),
+                new ColumnRequest(table.schema().name(), 1, List.of(), table.getColumnNames(), ranges),
+                chunk -> bytes.addAndGet(chunk.length));
+        ranges.forEach(range -> encoder.encodeRange(relationSql, range));
+        return bytes.get();
     }
 
-    private Callable<Long> createEncodingTask(CopiedTable table, Path file, List<String> order) {
-        String sql = "SELECT %s FROM read_parquet(%s) ORDER BY %s"
-                .formatted(
-                        joinIdentifiers(table.columns().stream().map(ColumnSchema::name)),
-                        SqlText.quoteLiteral(file.toString()),
-                        joinIdentifiers(order.stream()));
-        return () -> encodeRows(sql, table.columns());
+    private List<IntRanges> splitDates(String relationSql, String dateName) {
+        String sql = """
+                SELECT min(day), max(day) + 1 FROM (
+                  SELECT day, sum(count(*)) OVER (ORDER BY day) // %d AS range_index
+                  FROM (SELECT %s - DATE '1970-01-01' AS day FROM %s) GROUP BY day)
+                GROUP BY range_index ORDER BY range_index""".formatted(RANGE_ROWS, SqlText.quoteIdentifier(dateName), relationSql);
+        return database.query(sql, row -> IntRanges.range(row.getInt(1), row.getInt(2)));
     }
 
     /** Draws the live writer's transactions without a cluster. A batch keeps the last change of each key. */
@@ -180,43 +168,62 @@ final class CentralCopy {
                 });
             }
         }
+        Map<Integer, List<BatchKey>> keysBySite =
+                batches.keySet().stream().collect(Collectors.groupingBy(BatchKey::siteId));
         return Parallel.runAll(
-                spec.concurrency(),
-                batches.entrySet().stream()
-                        .<Callable<ByteCurve.Point>>map(batch ->
-                                () -> new ByteCurve.Point(batch.getKey().endTimeMs(), (double) encodeBatch(
-                                        getTable(batch.getKey().table()),
-                                        batch.getValue().values())))
-                        .toList());
+                        spec.concurrency(),
+                        keysBySite.values().stream()
+                                .<Callable<List<ByteCurve.Point>>>map(keys -> () -> encodeLog(
+                                        keys,
+                                        key -> readRows(
+                                                getTable(key.table()),
+                                                Objects.requireNonNull(batches.get(key))
+                                                        .values())))
+                                .toList())
+                .stream()
+                .flatMap(List::stream)
+                .toList();
     }
 
-    private long encodeBatch(CopiedTable table, Collection<RecordedChange> changes) {
-        long bytes = 0;
-        for (var entry : changes.stream()
-                .collect(Collectors.groupingBy(RecordedChange::operation))
-                .entrySet()) {
-            List<ColumnSchema> columns =
-                    entry.getKey().equals(RecordedChange.DELETE) ? table.getKeyColumns() : table.columns();
-            if (!columns.isEmpty()) {
-                bytes += encodeRows(
-                        entry.getValue().stream()
-                                .map(change -> toRowSql(change, columns))
-                                .collect(Collectors.joining(", ", "FROM (VALUES ", ") ORDER BY ALL")),
-                        columns);
-            }
-        }
-        return bytes;
+    /** Encodes one site's batches in the order of their times. */
+    private List<ByteCurve.Point> encodeLog(List<BatchKey> keys, Function<BatchKey, ColumnBatch> rowsByKey) {
+        ChangeLogCodec codec = ChangeLogCodec.createEncoder();
+        List<ByteCurve.Point> points = new ArrayList<>();
+        keys.stream()
+                .collect(Collectors.groupingBy(BatchKey::endTimeMs, TreeMap::new, Collectors.toList()))
+                .forEach((timeMs, versionKeys) -> {
+                    List<ChangeLogCodec.LoggedTable> loggedTables = new ArrayList<>();
+                    List<ColumnBatch> loggedRows = new ArrayList<>();
+                    double byteCount = 0;
+                    for (BatchKey key : versionKeys) {
+                        CopiedTable table = getTable(key.table());
+                        ChangeLogCodec.LoggedTable logged =
+                                new ChangeLogCodec.LoggedTable(table.schema(), table.getColumnNames());
+                        ColumnBatch rows = rowsByKey.apply(key);
+                        if (ChangeLogCodec.canEncode(logged, rows)) {
+                            loggedTables.add(logged);
+                            loggedRows.add(rows);
+                        } else {
+                            byteCount += ChunkCodec.encode(rows, Compression.COMPACT).length;
+                        }
+                    }
+                    points.add(new ByteCurve.Point(timeMs, byteCount + codec.encode(loggedTables, loggedRows).length));
+                });
+        return points;
     }
 
-    private long encodeRows(String sql, List<ColumnSchema> columns) {
-        AtomicLong bytes = new AtomicLong();
-        database.run(connection -> ChunkIo.export(
-                connection,
-                sql,
-                columns.stream().map(ColumnSchema::type).toList(),
-                Compression.COMPACT,
-                chunk -> bytes.addAndGet(chunk.length)));
-        return bytes.get();
+    /** A copy needs no commit versions, and no old images. The weight tells an upsert from a delete. */
+    private ColumnBatch readRows(CopiedTable table, Collection<RecordedChange> changes) {
+        String sql = changes.stream()
+                .map(change -> toRowSql(change, table.columns()))
+                .collect(Collectors.joining(", ", "FROM (VALUES ", ") ORDER BY ALL"));
+        List<SqlType> types = Stream.concat(
+                        Stream.of(SqlType.BIGINT, SqlType.BIGINT),
+                        table.columns().stream().map(ColumnSchema::type))
+                .toList();
+        List<ColumnBatch> batches = new ArrayList<>();
+        database.run(connection -> ChunkIo.exportBatches(connection, sql, types, batches::add));
+        return ColumnBatch.concatenate(batches);
     }
 
     private CopiedTable getTable(String name) {
@@ -232,10 +239,9 @@ final class CentralCopy {
                                     value == null ? "NULL" : SqlText.quoteLiteral(value),
                                     column.type().getDuckDbType());
                 })
-                .collect(Collectors.joining(", ", "(", ")"));
+                .collect(Collectors.joining(
+                        ", ", change.operation().equals(RecordedChange.DELETE) ? "(0, -1, " : "(0, 1, ", ")"));
     }
 
-    private static String joinIdentifiers(Stream<String> names) {
-        return names.map(SqlText::quoteIdentifier).collect(Collectors.joining(", "));
-    }
+    
 }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Maps a column's values to the integers that the models code. The same value gets the same integer in successive
  * chunks, unless a chunk forces a change. Both ends derive the mapping of a given column from its rows, in any order.
  */
-final class ColumnMapping {
+public final class ColumnMapping {
     private static final int MAX_TEXT_COUNT = 1 << 17;
     private static final int MAX_TEXT_LENGTH = 2 << 20;
     private static final int RAW_BITS = 7;
@@ -41,7 +41,7 @@ final class ColumnMapping {
     /** For floating-point numbers, the decimal digits that have made every value so far an integer, or RAW_BITS. */
     private int scale;
 
-    ColumnMapping(SqlType type) {
+    public ColumnMapping(SqlType type) {
         kind = type.kind();
         scale = kind == SqlType.Kind.DOUBLE || kind == SqlType.Kind.REAL ? 0 : RAW_BITS;
     }
@@ -52,7 +52,7 @@ final class ColumnMapping {
     }
 
     /** Adapts the mapping to a chunk. The result may be the vector's own array. */
-    long[] toIntegers(ColumnVector vector) {
+    public long[] toIntegers(ColumnVector vector) {
         isText = vector instanceof ColumnVector.Texts;
         return switch (vector) {
             case ColumnVector.Texts values -> mapTexts(values);
@@ -61,7 +61,7 @@ final class ColumnMapping {
     }
 
     /** Writes or reads what {@link #toIntegers} has chosen. */
-    void codeParameters(RangeCoder coder) {
+    public void codeParameters(RangeCoder coder) {
         isText = coder.codeFlag(isText);
         hasNulls = coder.codeFlag(hasNulls);
         nullValue = hasNulls ? coder.codeNumber(nullValue) : nullValue;
@@ -79,7 +79,7 @@ final class ColumnMapping {
     }
 
     /** The inverse of {@link #toIntegers}. It reuses the array. */
-    ColumnVector toVector(long[] values) {
+    public ColumnVector toVector(long[] values) {
         if (isText) {
             List<@Nullable String> rows = new ArrayList<>(values.length);
             for (long value : values) {

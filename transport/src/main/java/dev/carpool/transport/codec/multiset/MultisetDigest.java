@@ -5,17 +5,17 @@ import java.util.BitSet;
 import java.util.List;
 
 /** A 64-bit hash of rows that does not depend on their order: the sum of a hash of each row. */
-final class MultisetDigest {
+public final class MultisetDigest {
     private static final long NULL_HASH = 0x6A09E667F3BCC909L;
 
     private final long[] rowHashes;
 
-    MultisetDigest(int rowCount) {
+    public MultisetDigest(int rowCount) {
         rowHashes = new long[rowCount];
     }
 
     /** Appends columns to the rows, and returns the digest of all columns so far. */
-    long addColumns(List<ColumnVector> columns) {
+    public long addColumns(List<ColumnVector> columns) {
         for (ColumnVector column : columns) {
             switch (column) {
                 case ColumnVector.Longs longs -> addNumbers(longs.getValues(), longs.getNulls());

@@ -5,7 +5,7 @@ import dev.carpool.transport.codec.Logarithms;
 import dev.carpool.transport.codec.RangeCoder;
 
 /** Codes magnitudes by their bit length, relative to an expected length, and then by their leading bits. */
-final class NumberModel {
+public final class NumberModel {
     static final int CONTEXT_COUNT = 16;
 
     private static final int MAX_STEP = 7;
@@ -27,7 +27,7 @@ final class NumberModel {
     private int pivot;
     private int fraction;
 
-    NumberModel(RangeCoder coder) {
+    public NumberModel(RangeCoder coder) {
         this.coder = coder;
         decisions = new DecisionModel(
                 coder,
@@ -37,7 +37,7 @@ final class NumberModel {
     }
 
     /** Codes an unsigned value other than 0, whose logarithm is expected to differ from {@code sizeLog} by a constant. */
-    long codeMagnitude(long value, float sizeLog, int valueContext) {
+    public long codeMagnitude(long value, float sizeLog, int valueContext) {
         int quarters = Math.clamp(
                 (int) (FRACTION_COUNT * (sizeLog + biases[valueContext] + 0.5f)),
                 FRACTION_COUNT,

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Codes identifiers: a common value, one of the key's last values, or else any value by its frequency. */
 final class RepeatModel extends PartitionModel {
+    private static final int MAX_VALUE_COUNT = 1 << 19;
     private static final int CANDIDATE_COUNT = 4;
     private static final ValueDictionary.@Nullable Entry[] NO_CANDIDATES = new ValueDictionary.Entry[CANDIDATE_COUNT];
     private static final int HISTORY_MASK = ShareModel.CONTEXT_COUNT - 1;
@@ -30,7 +31,7 @@ final class RepeatModel extends PartitionModel {
         commonShares = new ShareModel(coder);
         firstShares = new ShareModel(coder);
         laterShares = new ShareModel(coder);
-        dictionary = new ValueDictionary(coder);
+        dictionary = new ValueDictionary(coder, MAX_VALUE_COUNT);
     }
 
     @Override

@@ -12,14 +12,15 @@ import java.util.stream.Stream;
  * Codes identifiers that recur, such as customers and promotions. Known values are in classes by their frequency and
  * recency. A value costs its class, by the class's size and measured hit rate, and then its position in the class.
  */
-final class ValueDictionary {
-    private static final int MAX_SIZE = 1 << 20;
+public final class ValueDictionary {
+
     private static final int FREQUENCY_COUNT = 24;
     private static final int CLASS_COUNT = 2 * FREQUENCY_COUNT;
     private static final int PRECISION_BITS = 22;
     private static final int MAX_REFRESH_INTERVAL = 32;
 
     private final RangeCoder coder;
+    private final int maxSize;
     private final LongIndex values = new LongIndex();
     private final StateTable<Entry> entries = new StateTable<>(Entry::new);
     private final List<List<Entry>> classes =
@@ -48,7 +49,8 @@ final class ValueDictionary {
         private int position;
     }
 
-    ValueDictionary(RangeCoder coder) {
+    public ValueDictionary(RangeCoder coder, int maxSize) {
+        this.maxSize = maxSize;
         this.coder = coder;
         numbers = new NumberModel(coder);
         decisions = new DecisionModel(coder, 4, 2, 1);
@@ -63,6 +65,11 @@ final class ValueDictionary {
         return RangeCoder.getLength(values.getSize()) + 3;
     }
 
+    /** Codes a value without regard to recency. */
+    public long codeValue(long actual) {
+        return codeValue(actual, 0).value;
+    }
+
     Entry codeValue(long actual, int currentTime) {
         if (currentTime != time) {
             expireRecentEntries();
@@ -75,7 +82,7 @@ final class ValueDictionary {
         Entry entry = isNew ? codeNewValue(actual) : codeKnownValue(entries.getState(index));
         if (!isNew) {
             removeFromClass(entry);
-        } else if (values.getSize() == MAX_SIZE) {
+        } else if (values.getSize() == maxSize) {
             return entry;
         } else {
             values.add(entry.value);
@@ -92,7 +99,7 @@ final class ValueDictionary {
             int sign = decisions.codeBit(difference > 0, 0, 2, 3) ? 1 : -1;
             lastNewValue += sign * numbers.codeMagnitude(sign * difference, 0, sign + 1);
         }
-        Entry entry = values.getSize() == MAX_SIZE ? new Entry() : entries.getState(values.getSize());
+        Entry entry = values.getSize() == maxSize ? new Entry() : entries.getState(values.getSize());
         entry.value = lastNewValue;
         return entry;
     }
