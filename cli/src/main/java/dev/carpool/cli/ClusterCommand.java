@@ -2,6 +2,7 @@ package dev.carpool.cli;
 
 import dev.carpool.cli.cluster.CertificateRotation;
 import dev.carpool.cli.cluster.ClusterDirectory;
+import dev.carpool.cli.cluster.ClusterSchema;
 import dev.carpool.cli.cluster.ClusterSpec;
 import dev.carpool.cli.cluster.ClusterUpdate;
 import dev.carpool.cli.cluster.ClusterUsers;
@@ -115,15 +116,45 @@ final class ClusterCommand {
     }
 
     @Command(
+            name = "set-schema",
+            description = "Changes a running cluster's schema to that of a file, and waits until queries can use it.")
+    void setSchema(
+            @Option(names = "--directory", required = true, paramLabel = "DIR") Path directory,
+            @Option(
+                            names = "--schema",
+                            required = true,
+                            paramLabel = "FILE",
+                            description = "The complete new schema. What it omits is dropped.")
+                    Path schemaFile,
+            @Option(
+                            names = "--set",
+                            paramLabel = "KEY=VALUE",
+                            description = "reference_tables, site_column.<table> or schema.exclude.")
+                    @Nullable
+                    Map<String, String> settings,
+            @Option(names = "--dry-run", description = "Checks and lists the changes, and makes none.")
+                    boolean isDryRun)
+            throws IOException, InterruptedException {
+        List<String> steps = new ClusterSchema(new ClusterDirectory(directory), System.err::println)
+                .setSchema(schemaFile, settings == null ? Map.of() : settings, isDryRun);
+        steps.forEach(System.out::println);
+        System.out.println(
+                steps.isEmpty()
+                        ? "The cluster already has this schema."
+                        : isDryRun ? "Nothing was changed." : "The schema is changed.");
+    }
+
+    @Command(
             name = "apply",
             description =
-                    "Makes the nodes of a running cluster those of a changed topology file, and lists what remains to be done.")
+                    "Makes the schema and the nodes of a running cluster those of a changed topology file, and lists what remains to be done.")
     void applyTopology(
             @Option(names = "--directory", required = true, paramLabel = "DIR") Path directory,
             @Option(names = "--topology", required = true, paramLabel = "FILE") Path topologyFile)
             throws IOException, InterruptedException {
         ClusterUpdate update = new ClusterUpdate(new ClusterDirectory(directory));
-        ClusterUpdate.Difference difference = update.apply(ClusterSpec.read(topologyFile));
+        ClusterUpdate.Difference difference =
+                update.apply(ClusterSpec.read(topologyFile), step -> System.out.println("Schema: " + step));
         difference
                 .added()
                 .forEach(name -> System.out.printf(

@@ -10,6 +10,7 @@ import dev.carpool.coordinator.schedule.HubCluster;
 import dev.carpool.coordinator.schedule.QueryScheduler;
 import dev.carpool.coordinator.schedule.ResultReader;
 import dev.carpool.core.Node;
+import dev.carpool.core.catalog.LiveCatalog;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
@@ -65,7 +66,8 @@ public final class CoordinatorNode implements Node {
     }
 
     /** Returns once the node listens. {@code GET /health} tells when it can answer. */
-    public static CoordinatorNode start(NodeConfig config, ClientProtocols clientProtocols) {
+    public static CoordinatorNode start(NodeConfig configured, ClientProtocols clientProtocols) {
+        NodeConfig config = configured.withCatalog(LiveCatalog.open(configured));
         return create(config, clientProtocols, node -> {
             HubCluster hubs = node.addComponent(new HubCluster(config, node.topology));
             node.startServices(
@@ -79,11 +81,12 @@ public final class CoordinatorNode implements Node {
 
     /** Starts a coordinator whose queries run on the given schedulers instead of on the topology's hubs. */
     public static CoordinatorNode start(
-            NodeConfig config,
+            NodeConfig configured,
             ClientProtocols clientProtocols,
             QueryScheduler.Factory schedulerFactory,
             ResultReader resultReader,
             HubProbe hubProbe) {
+        NodeConfig config = configured.withCatalog(LiveCatalog.open(configured));
         return create(
                 config,
                 clientProtocols,

@@ -3,6 +3,7 @@ package dev.carpool.hub;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Node;
+import dev.carpool.core.catalog.LiveCatalog;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
@@ -55,7 +56,7 @@ public final class HubNode implements Node {
     public static HubNode start(NodeConfig config) {
         HubNode node = new HubNode();
         try {
-            node.startComponents(config);
+            node.startComponents(config.withCatalog(LiveCatalog.open(config)));
         } catch (RuntimeException e) {
             node.close();
             throw e;
@@ -126,7 +127,11 @@ public final class HubNode implements Node {
         UserRelay.register(handlers, topology, users);
         addComponent(RpcServer.start(config.listenHost(), address.rpcPort(), RpcOptions.of(config), handlers));
         links.prefetchReferences();
-        addComponent(HttpServer.start(config, users, routes.addHealth(links::findUnreadyReason)));
+        addComponent(HttpServer.start(
+                config,
+                users,
+                routes.addHealth(
+                        () -> LiveCatalog.from(config.catalog()).findMismatch().or(links::findUnreadyReason))));
     }
 
     /** A database holds only what a hub can obtain again, so it is in memory and spills to the data directory. */

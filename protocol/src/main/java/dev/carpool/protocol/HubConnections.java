@@ -1,20 +1,40 @@
 package dev.carpool.protocol;
 
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeConfig;
+import dev.carpool.core.config.Role;
+import dev.carpool.transport.protocol.CatalogOffer;
 import dev.carpool.transport.rpc.RpcCaller;
+import dev.carpool.transport.rpc.RpcClient;
 import dev.carpool.transport.rpc.RpcClients;
+import dev.carpool.transport.rpc.RpcConnection;
 import dev.carpool.transport.rpc.RpcMethod;
 import dev.carpool.transport.rpc.RpcOptions;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 
-/** A node's reconnecting clients of every other hub. */
+/** A node's reconnecting clients of every other hub. A coordinator's call waits until the hub has accepted its catalog. */
 public final class HubConnections implements HubCaller, AutoCloseable {
+    private static final Duration OFFER_TIMEOUT = Duration.ofSeconds(2);
+
     private final RpcClients clients;
+    private final Catalog catalog;
+    private final boolean isCoordinator;
+    private final Map<String, Offer> offersByHub = new ConcurrentHashMap<>();
+
+    /** An acceptance holds for one connection, since the hub may have restarted on another configuration before the next. */
+    private record Offer(Optional<RpcConnection> connection, CatalogSnapshot catalog, CompletableFuture<?> reply) {}
 
     public HubConnections(NodeConfig config, LiveTopology topology) {
+        catalog = config.catalog();
+        isCoordinator = config.role() == Role.COORDINATOR;
         clients = new RpcClients(RpcOptions.of(config));
         topology.subscribe(current -> clients.setPeers(current.hubs().stream()
                 .filter(hub -> !hub.name().equals(config.name()))
@@ -28,7 +48,31 @@ public final class HubConnections implements HubCaller, AutoCloseable {
 
     @Override
     public <Q, R> CompletableFuture<R> call(String hub, RpcMethod<Q, R> method, Q request, Duration timeout) {
-        return clients.call(hub, method, request, timeout);
+        if (!isCoordinator) {
+            return clients.call(hub, method, request, timeout);
+        }
+        CompletableFuture<?> acceptance;
+        try {
+            acceptance = offerCatalog(clients.getClient(hub));
+        } catch (CarpoolException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+        return RpcClient.callAfter(acceptance, method, hub, timeout, () -> clients.call(hub, method, request, timeout));
+    }
+
+    private CompletableFuture<?> offerCatalog(RpcClient client) {
+        Optional<RpcConnection> connection = client.findConnection();
+        return offersByHub
+                .compute(client.getPeerName(), (_, last) -> {
+                    CatalogSnapshot current = catalog.getSnapshot();
+                    return last != null
+                                    && last.connection.equals(connection)
+                                    && last.catalog.equals(current)
+                                    && !last.reply.isCompletedExceptionally()
+                            ? last
+                            : new Offer(connection, current, CatalogOffer.send(client, current, OFFER_TIMEOUT));
+                })
+                .reply();
     }
 
     @Override

@@ -4,16 +4,20 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Node;
 import dev.carpool.core.SourceHealth;
+import dev.carpool.core.catalog.LiveCatalog;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.Settings;
 import dev.carpool.site.postgres.PostgresSource;
 import dev.carpool.site.source.EmbeddedSource;
+import dev.carpool.site.source.SchemaStatus;
 import dev.carpool.site.source.SiteSource;
 import dev.carpool.site.transfer.HubLinks;
 import dev.carpool.sql.function.PostgresFunctions;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.version.StoreOptions;
 import dev.carpool.storage.version.VersionedStore;
+import dev.carpool.transport.http.Access;
+import dev.carpool.transport.http.HttpResponse;
 import dev.carpool.transport.http.HttpServer;
 import dev.carpool.transport.http.Routes;
 import io.micrometer.core.instrument.Metrics;
@@ -24,6 +28,7 @@ import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -50,7 +55,7 @@ public final class SiteNode implements Node {
     public static SiteNode start(NodeConfig config) {
         SiteNode node = new SiteNode();
         try {
-            node.openResources(config);
+            node.openResources(config.withCatalog(LiveCatalog.open(config)));
             return node;
         } catch (RuntimeException e) {
             node.close();
@@ -92,11 +97,25 @@ public final class SiteNode implements Node {
                 .<SiteSource>map(url -> PostgresSource.start(config, database, url))
                 .orElseGet(() -> EmbeddedSource.open(config, database)));
         VersionedStore store = source.getStore();
+        LiveCatalog catalog = LiveCatalog.from(config.catalog());
+        catalog.update(store.getCatalog());
+        AtomicBoolean isAltering = new AtomicBoolean();
+        catalog.addPreparer(next -> {
+            isAltering.set(true);
+            try {
+                source.changeCatalog(next);
+            } finally {
+                isAltering.set(false);
+            }
+        });
         source.addRoutes(routes);
+        routes.add("GET", "/v1/schema_status", Access.OPERATOR, _ -> HttpResponse.json(200, SchemaStatus.of(store)));
         HubLinks links = register(HubLinks.start(config, database, store));
         links.addRoutes(routes);
         links.reportSourceHealth(() -> new SourceHealth(
-                source.findUnavailableReason().orElse(null), source.getAbsentTables(), source.getWarnings()));
+                source.findUnavailableReason().or(links::findSchemaMismatch).orElse(null),
+                source.getAbsentTables(),
+                source.getWarnings()));
         failureCheck = () -> database.findStorageFailure()
                 .filter(error -> !isCorruption(error))
                 .map(CarpoolException::getMessage)
@@ -104,6 +123,7 @@ public final class SiteNode implements Node {
         routes.addHealth(() -> database.findStorageFailure()
                 .filter(SiteNode::isCorruption)
                 .map(error -> "Restore this site's data directory: " + error.getMessage())
+                .or(() -> Optional.of(SchemaStatus.ALTERING_REASON).filter(_ -> isAltering.get()))
                 .or(source::findUnavailableReason)
                 .or(links::findUnavailableReason));
 

@@ -5,6 +5,8 @@ import dev.carpool.coordinator.membership.MembershipStatus;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Json;
+import dev.carpool.core.catalog.CatalogSnapshot;
+import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.config.Role;
 import dev.carpool.core.config.SiteLink;
 import dev.carpool.core.config.Topology;
@@ -118,6 +120,36 @@ final class ClusterClient implements AutoCloseable {
                 "/v1/users",
                 HttpRequest.newBuilder().PUT(HttpRequest.BodyPublishers.ofByteArray(body)),
                 UserRoutes.Status.class);
+    }
+
+    CatalogSnapshot getCatalog() throws IOException, InterruptedException {
+        return callCoordinator("/v1/catalog", HttpRequest.newBuilder(), CatalogSnapshot.class);
+    }
+
+    CatalogSnapshot changeCatalog(long expectedVersion, List<TableSchema> tables)
+            throws IOException, InterruptedException {
+        byte[] body = Json.MAPPER.writeValueAsBytes(new MembershipRoutes.CatalogChange(expectedVersion, tables));
+        return callCoordinator(
+                "/v1/catalog",
+                HttpRequest.newBuilder().PUT(HttpRequest.BodyPublishers.ofByteArray(body)),
+                CatalogSnapshot.class);
+    }
+
+    /** Returns nothing if the node does not answer with the resource. */
+    <T> Optional<T> findResource(ClusterFile.Node node, String path, Class<T> type) throws InterruptedException {
+        try {
+            HttpResponse<byte[]> response = send(
+                    node,
+                    path,
+                    HttpRequest.newBuilder()
+                            .timeout(HEALTH_TIMEOUT)
+                            .header("Authorization", "Bearer " + cluster.token()));
+            return response.statusCode() == 200
+                    ? Optional.of(Json.MAPPER.readValue(response.body(), type))
+                    : Optional.empty();
+        } catch (IOException _) {
+            return Optional.empty();
+        }
     }
 
     @Override

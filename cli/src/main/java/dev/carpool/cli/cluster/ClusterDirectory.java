@@ -3,6 +3,8 @@ package dev.carpool.cli.cluster;
 import dev.carpool.cli.cluster.ClusterSpec.Machine;
 import dev.carpool.cli.cluster.ClusterSpec.Site;
 import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.CatalogSnapshot;
+import dev.carpool.core.catalog.SchemaChange;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.Role;
@@ -23,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
@@ -103,15 +106,41 @@ public final class ClusterDirectory {
         return getNodeDirectory(name).resolve("node.json");
     }
 
+    /** Returns the catalog in the existing node directories. */
+    Optional<CatalogSnapshot> findWrittenCatalog() throws IOException {
+        if (Files.exists(getClusterFile())) {
+            for (ClusterFile.Node node : readClusterFile().nodes()) {
+                if (Files.exists(getNodeFile(node.name()))) {
+                    return Optional.of(
+                            NodeFile.read(getNodeFile(node.name())).catalog().getSnapshot());
+                }
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Writes the directories without a running cluster, which alone can extend the history of a changed schema. */
     public void write(ClusterSpec spec) throws IOException {
-        write(spec, TopologyBuilder.build(spec), (_, hubHost) -> hubHost);
+        Catalog declared = parseCatalog(spec);
+        Optional<CatalogSnapshot> changed = findWrittenCatalog().filter(catalog -> catalog.version() > 0);
+        ClusterSpec.require(
+                changed.isEmpty()
+                        || SchemaChange.derive(changed.get(), declared.tables())
+                                .steps()
+                                .isEmpty(),
+                spec.schema() + " differs from the cluster's schema; change that with cluster apply");
+        write(
+                spec,
+                changed.isPresent() ? changed.get() : declared,
+                TopologyBuilder.build(spec),
+                (_, hubHost) -> hubHost);
     }
 
     /** {@code getDialedHost} maps a site id and a hub's host to the address at which that site reaches the hub. */
-    void write(ClusterSpec spec, Topology topology, BiFunction<Integer, String, String> getDialedHost)
+    void write(ClusterSpec spec, Catalog catalog, Topology topology, BiFunction<Integer, String, String> getDialedHost)
             throws IOException {
         Settings settings = new Settings(spec.settings());
-        Catalog catalog = parseCatalog(spec);
+        SettingKeys.validate(settings, spec);
         Files.setPosixFilePermissions(
                 Files.createDirectories(resolve("nodes")), PosixFilePermissions.fromString("rwx------"));
         NodeWriter writer = new NodeWriter(catalog, settings, UserFile.update(resolve("users.json"), spec.users()));

@@ -162,6 +162,10 @@ public record ClusterSpec(
                 schema, referenceTables, newCoordinators, newHubs, newSites, users, settings, backboneMbit);
     }
 
+    ClusterSpec withReferenceTables(List<String> names) {
+        return new ClusterSpec(schema, names, coordinators, hubs, sites, users, settings, backboneMbit);
+    }
+
     ClusterSpec withUsers(List<Account> newUsers) {
         return new ClusterSpec(schema, referenceTables, coordinators, hubs, sites, newUsers, settings, backboneMbit);
     }

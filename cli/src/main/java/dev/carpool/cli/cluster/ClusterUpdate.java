@@ -1,8 +1,10 @@
 package dev.carpool.cli.cluster;
 
 import dev.carpool.coordinator.membership.MembershipStatus;
+import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.config.Membership;
 import dev.carpool.core.config.NodeAddress;
+import dev.carpool.core.config.Settings;
 import dev.carpool.core.config.SiteLink;
 import dev.carpool.core.config.Topology;
 import java.io.IOException;
@@ -10,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -22,15 +25,29 @@ public final class ClusterUpdate {
         this.directory = directory;
     }
 
+    /** Commits the specification's topology, users and schema. An impossible schema change is refused first. */
+    public Difference apply(ClusterSpec spec, Consumer<String> schemaSteps) throws IOException, InterruptedException {
+        try (ClusterClient client = new ClusterClient(directory.readClusterFile())) {
+            ClusterSchema.Plan plan = ClusterSchema.planChange(client, spec);
+            Difference difference = applyTopology(spec);
+            if (!plan.steps().isEmpty()) {
+                new ClusterSchema(directory, _ -> {}).commitChange(client, plan);
+                plan.steps().forEach(schemaSteps);
+            }
+            return difference;
+        }
+    }
+
     /**
      * Commits the specification's topology, and rewrites the node directories for it. The new nodes may start
      * afterwards. It returns the names of the added and the removed nodes.
      */
-    public Difference apply(ClusterSpec spec) throws IOException, InterruptedException {
+    Difference applyTopology(ClusterSpec spec) throws IOException, InterruptedException {
         ClusterSpec.require(
                 !new WanNamespace(directory).isConfigured(), "The nodes of a cluster with --wan cannot be changed");
-        ClusterDirectory.parseCatalog(spec);
+        SettingKeys.validate(new Settings(spec.settings()), spec);
         try (ClusterClient client = new ClusterClient(directory.readClusterFile())) {
+            CatalogSnapshot catalog = client.getCatalog();
             Membership current = client.getMembership().membership();
             Topology topology = TopologyBuilder.rebuild(spec, current.topology());
             MembershipStatus status = client.changeTopology(current.version(), topology);
@@ -42,7 +59,7 @@ public final class ClusterUpdate {
                     Files.createFile(marker);
                 }
             }
-            directory.write(spec, topology, (_, hubHost) -> hubHost);
+            directory.write(spec, catalog, topology, (_, hubHost) -> hubHost);
             new ClusterUsers(directory).publishUsers();
             return new Difference(subtract(topology, current.topology()), subtract(current.topology(), topology));
         }

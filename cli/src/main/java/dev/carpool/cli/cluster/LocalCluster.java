@@ -5,6 +5,7 @@ import dev.carpool.cli.cluster.ProgressWait.Pending;
 import dev.carpool.cli.wan.LinkProfile;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.config.Role;
 import dev.carpool.core.config.SiteLink;
 import dev.carpool.site.postgres.PostgresSource;
@@ -67,7 +68,8 @@ public final class LocalCluster {
         ClusterSpec.require(
                 schemaFile == null || Files.isRegularFile(schemaFile), "--schema=" + schemaFile + " is not a file");
         ClusterSpec spec;
-        if (Files.exists(specFile) && (schemaFile == null || hasStarted())) {
+        boolean hasStarted = Files.exists(specFile) && hasStarted();
+        if (hasStarted || (Files.exists(specFile) && schemaFile == null)) {
             ClusterSpec existing = ClusterSpec.read(specFile);
             checkUnchanged(existing, options);
             Map<String, String> settings = new TreeMap<>(existing.settings());
@@ -89,7 +91,9 @@ public final class LocalCluster {
             Files.copy(schemaFile, schemaCopy, StandardCopyOption.REPLACE_EXISTING);
             wan.configure(spec, options.wanProfile());
         }
-        directory.write(spec, TopologyBuilder.build(spec), wan.getDialedHosts(spec));
+        Catalog catalog =
+                hasStarted ? directory.findWrittenCatalog().orElseThrow() : ClusterDirectory.parseCatalog(spec);
+        directory.write(spec, catalog, TopologyBuilder.build(spec), wan.getDialedHosts(spec));
         JsonFiles.write(specFile, spec);
     }
 
@@ -241,11 +245,11 @@ public final class LocalCluster {
                                 == existing.hubs().size()
                         && (options.wanProfile() == null || wan.isConfigured())
                         && options.settings().entrySet().stream()
-                                .filter(setting ->
-                                        setting.getKey().matches("(source|site_column)\\..*|reference_tables"))
+                                .filter(setting -> setting.getKey()
+                                        .matches("(source|site_column)\\..*|reference_tables|schema\\.exclude"))
                                 .allMatch(existing.settings().entrySet()::contains),
                 directory.resolve("")
-                        + " holds a cluster with a different schema, data, sources or nodes. Restart it with --directory alone, or choose a new directory");
+                        + " holds a cluster with a different schema, data, sources or nodes. Restart it with --directory alone and then use cluster set-schema, or choose a new directory");
     }
 
     private ProcessHandle launch(Node node, List<String> wrapper) throws IOException {

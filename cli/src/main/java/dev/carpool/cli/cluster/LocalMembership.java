@@ -150,7 +150,7 @@ public final class LocalMembership {
     }
 
     private void applySpec(ClusterSpec spec) throws IOException, InterruptedException {
-        new ClusterUpdate(directory).apply(spec);
+        new ClusterUpdate(directory).applyTopology(spec);
         JsonFiles.write(directory.getSpecFile(), spec);
     }
 

@@ -3,6 +3,7 @@ package dev.carpool.cli.cluster;
 import dev.carpool.cli.cluster.ClusterSpec.Machine;
 import dev.carpool.cli.cluster.ClusterSpec.Site;
 import dev.carpool.cli.wan.LinkProfile;
+import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.config.Settings;
 import dev.carpool.core.config.SiteLink;
@@ -12,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +24,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -87,6 +90,45 @@ final class LocalSpecBuilder {
                 List.of(),
                 options.settings(),
                 0);
+    }
+
+    /**
+     * Completes a specification whose schema file has changed. An added table is a reference table if the
+     * reference_tables setting names it or site 0 has its file. Without any file, it is one if it lacks the site column
+     * that all site tables declare.
+     */
+    static ClusterSpec changeSchema(ClusterSpec spec, Catalog current) throws IOException {
+        Settings settings = new Settings(spec.settings());
+        Catalog declared = Catalog.of(SchemaParser.parseTables(Files.readString(spec.schema()), settings));
+        Map<String, Boolean> isReferenceByName = new HashMap<>();
+        for (Site site : spec.sites()) {
+            Path directory = site.importDirectory();
+            if (directory != null && Files.isDirectory(directory)) {
+                matchEntries(directory, TABLE_FILE)
+                        .forEach(match ->
+                                isReferenceByName.put(match.group(1), site.siteId() == SiteLink.REFERENCE_SITE_ID));
+            }
+        }
+        current.tables().forEach(table -> isReferenceByName.put(table.declaredName(), table.isReference()));
+        Predicate<TableSchema> hasSiteColumn =
+                table -> table.findColumn(SchemaParser.getSiteColumnName(table.name(), settings))
+                        .isPresent();
+        boolean declaresSiteColumns = declared.tables().stream()
+                .filter(table -> !isReferenceByName.getOrDefault(table.name(), true))
+                .allMatch(hasSiteColumn);
+        SortedSet<String> referenceTables = new TreeSet<>();
+        settings.find("reference_tables")
+                .ifPresent(names -> referenceTables.addAll(List.of(names.strip().split("\\s*,\\s*"))));
+        declared.tables().stream()
+                .filter(table ->
+                        isReferenceByName.getOrDefault(table.name(), declaresSiteColumns && !hasSiteColumn.test(table)))
+                .forEach(table -> referenceTables.add(table.name()));
+        Map<String, String> values = new TreeMap<>(spec.settings());
+        current.tables().stream()
+                .map(TableSchema::declaredName)
+                .filter(name -> declared.findTable(name).isEmpty())
+                .forEach(name -> values.remove("site_column." + name));
+        return spec.with(spec.schema(), values).withReferenceTables(List.copyOf(referenceTables));
     }
 
     private static Map<Integer, Path> findSiteDirectories(@Nullable Path dataDirectory) throws IOException {

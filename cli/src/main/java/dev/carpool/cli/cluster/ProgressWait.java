@@ -40,6 +40,24 @@ final class ProgressWait {
     /** Throws OBJECT_NOT_IN_PREREQUISITE_STATE, with the reasons and then the advice, if the wait stalls. */
     static void waitUntilReady(Check check, Consumer<String> progress, String advice)
             throws IOException, InterruptedException {
+        List<Pending> stalled = waitWhileProgressing(check, progress, STALL_TIMEOUT);
+        if (!stalled.isEmpty()) {
+            throw new CarpoolException(
+                    ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "No progress for %d s.\n%s\n%s"
+                            .formatted(
+                                    STALL_TIMEOUT.toSeconds(),
+                                    stalled.stream()
+                                            .limit(MAX_LISTED_COUNT)
+                                            .map(Pending::toString)
+                                            .collect(Collectors.joining("\n")),
+                                    advice));
+        }
+    }
+
+    /** Returns what is still pending once nothing has changed for stallTimeout. */
+    static List<Pending> waitWhileProgressing(Check check, Consumer<String> progress, Duration stallTimeout)
+            throws IOException, InterruptedException {
         Set<Pending> seen = new HashSet<>();
         long changedAtNanos = System.nanoTime();
         long reportedAtNanos = changedAtNanos;
@@ -49,17 +67,8 @@ final class ProgressWait {
             if (seen.addAll(pending) || pending.stream().anyMatch(Pending::isWorking)) {
                 changedAtNanos = nowNanos;
             }
-            if (nowNanos - changedAtNanos > STALL_TIMEOUT.toNanos()) {
-                throw new CarpoolException(
-                        ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                        "No progress for %d s.\n%s\n%s"
-                                .formatted(
-                                        STALL_TIMEOUT.toSeconds(),
-                                        pending.stream()
-                                                .limit(MAX_LISTED_COUNT)
-                                                .map(Pending::toString)
-                                                .collect(Collectors.joining("\n")),
-                                        advice));
+            if (nowNanos - changedAtNanos > stallTimeout.toNanos()) {
+                return pending;
             }
             if (nowNanos - reportedAtNanos > PROGRESS_INTERVAL.toNanos()) {
                 reportedAtNanos = nowNanos;
@@ -70,5 +79,6 @@ final class ProgressWait {
             }
             Thread.sleep(POLL_INTERVAL);
         }
+        return List.of();
     }
 }

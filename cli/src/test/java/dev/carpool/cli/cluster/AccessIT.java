@@ -47,7 +47,7 @@ class AccessIT {
     void applyAddsAndRemovesAUserOnEveryNode() throws Exception {
         ClusterSpec spec = ClusterSpec.read(testing.clusterDirectory.getSpecFile());
         ClusterUpdate update = new ClusterUpdate(testing.clusterDirectory);
-        update.apply(spec.withUsers(List.of(createAnalyst("maria"))));
+        update.apply(spec.withUsers(List.of(createAnalyst("maria"))), _ -> {});
         assertThat(users.awaitNodes()).isEmpty();
         UserFile.Entry maria = getEntry("maria");
         assertThat(getStatusCodes(maria)).hasSize(5).containsOnly(200);
@@ -56,7 +56,7 @@ class AccessIT {
 
         try (Connection connection = connect(maria)) {
             assertThat(TestingCluster.queryLong(connection, SUM)).isEqualTo(3);
-            update.apply(spec);
+            update.apply(spec, _ -> {});
             assertThatThrownBy(() -> TestingCluster.queryLong(connection, SUM)).isInstanceOf(SQLException.class);
             assertThat(connection.isValid(60)).isFalse();
         }

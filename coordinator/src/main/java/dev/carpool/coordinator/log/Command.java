@@ -3,6 +3,7 @@ package dev.carpool.coordinator.log;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.Topology;
 import dev.carpool.core.config.User;
@@ -19,6 +20,7 @@ import java.util.List;
     @JsonSubTypes.Type(Command.ChangeViews.class),
     @JsonSubTypes.Type(Command.Expire.class),
     @JsonSubTypes.Type(Command.ChangeMembership.class),
+    @JsonSubTypes.Type(Command.ChangeCatalog.class),
     @JsonSubTypes.Type(Command.Barrier.class)
 })
 public sealed interface Command {
@@ -42,6 +44,12 @@ public sealed interface Command {
             List<NodeAddress> leavingCoordinators,
             IntRanges sites)
             implements Command {}
+
+    /**
+     * Sets the first catalog, or the direct successor of the current one. A successor also advances the membership's
+     * version, which fences the attempts that were compiled with the old catalog.
+     */
+    record ChangeCatalog(CatalogSnapshot catalog) implements Command {}
 
     /** Cancels a query that has no outcome yet. */
     record Cancel(long queryId, long cancelledAtMs) implements Command {}

@@ -2,6 +2,7 @@ package dev.carpool.coordinator.log;
 
 import dev.carpool.coordinator.log.QueryRecord.Active;
 import dev.carpool.coordinator.log.QueryRecord.Finished;
+import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.config.Membership;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -29,6 +30,7 @@ public final class QueryTable {
     private long expiredCount;
     private long latestAnsweredVersion;
     private @Nullable Membership membership;
+    private @Nullable CatalogSnapshot catalog;
 
     private record UserKey(String userName, String idempotencyKey) {}
 
@@ -41,7 +43,8 @@ public final class QueryTable {
             long latestAnsweredVersion,
             @Nullable UserState users,
             @Nullable ViewState views,
-            @Nullable Membership membership) {}
+            @Nullable Membership membership,
+            @Nullable CatalogSnapshot catalog) {}
 
     /** Applies a command that committed in the given term, and returns the record that it created, if any. */
     synchronized Optional<QueryRecord> apply(Command command, long term) {
@@ -73,6 +76,10 @@ public final class QueryTable {
                 changeMembership(change);
                 yield Optional.empty();
             }
+            case Command.ChangeCatalog change -> {
+                changeCatalog(change.catalog());
+                yield Optional.empty();
+            }
             case Command.Barrier _ -> Optional.empty();
         };
     }
@@ -88,6 +95,11 @@ public final class QueryTable {
     /** Returns the membership, once the first leader has committed it. */
     public synchronized Optional<Membership> findMembership() {
         return Optional.ofNullable(membership);
+    }
+
+    /** Returns the catalog, once a leader has committed it. */
+    public synchronized Optional<CatalogSnapshot> findCatalog() {
+        return Optional.ofNullable(catalog);
     }
 
     public synchronized Optional<QueryRecord> findQuery(long queryId) {
@@ -140,7 +152,8 @@ public final class QueryTable {
                 latestAnsweredVersion,
                 users,
                 views,
-                membership);
+                membership,
+                catalog);
     }
 
     synchronized void restoreSnapshot(Snapshot snapshot) {
@@ -154,6 +167,7 @@ public final class QueryTable {
         expiredCount = snapshot.expiredCount();
         latestAnsweredVersion = snapshot.latestAnsweredVersion();
         membership = snapshot.membership();
+        catalog = snapshot.catalog();
         snapshot.active().forEach(this::addActive);
         for (Finished query : snapshot.finished()) {
             finishedQueries.put(query.queryId(), query);
@@ -176,6 +190,22 @@ public final class QueryTable {
                             change.leavingCoordinators(),
                             change.sites(),
                             latestAnsweredVersion);
+        }
+    }
+
+    private void changeCatalog(CatalogSnapshot next) {
+        if (catalog == null) {
+            catalog = next;
+        } else if (membership != null
+                && next.version() == catalog.version() + 1
+                && next.descendsFrom(catalog.computeId())) {
+            catalog = next;
+            changeMembership(new Command.ChangeMembership(
+                    membership.version(),
+                    0,
+                    membership.topology(),
+                    membership.leavingCoordinators(),
+                    membership.getSites()));
         }
     }
 

@@ -6,6 +6,7 @@ import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.catalog.LiveCatalog;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.Membership;
 import dev.carpool.core.config.NodeAddress;
@@ -24,7 +25,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +41,7 @@ public final class MembershipService implements AutoCloseable {
     private final LiveTopology topology;
     private final QueryLog log;
     private final TopologyPublisher publisher;
+    private final CatalogService catalog;
     private final InstantSource clock;
     private final Thread thread =
             Thread.ofPlatform().daemon().name("membership").unstarted(this::runSteps);
@@ -58,14 +59,19 @@ public final class MembershipService implements AutoCloseable {
         this.topology = topology;
         this.log = log;
         this.clock = clock;
+        catalog = new CatalogService(LiveCatalog.from(config.catalog()), log);
         publisher = new TopologyPublisher(hubs, peers);
         PublishTopology.register(peers.getHandlers(), topology, () -> IntRanges.EMPTY);
         thread.start();
     }
 
+    public CatalogService getCatalogService() {
+        return catalog;
+    }
+
     /** Returns a status that includes every change acknowledged before the call. */
     public MembershipStatus getStatus() {
-        commit(new Command.Barrier());
+        log.commit(new Command.Barrier());
         return createStatus(getMembership());
     }
 
@@ -82,7 +88,8 @@ public final class MembershipService implements AutoCloseable {
             List<NodeAddress> leaving = current.getConnectedTopology().coordinators().stream()
                     .filter(node -> !names.contains(node.name()))
                     .toList();
-            commit(createChange(current, requested, leaving, current.getSites().intersect(requested.getSiteIds())));
+            log.commit(
+                    createChange(current, requested, leaving, current.getSites().intersect(requested.getSiteIds())));
         }
         Membership result = getMembership();
         if (!result.topology().equals(requested)) {
@@ -130,14 +137,6 @@ public final class MembershipService implements AutoCloseable {
         return names;
     }
 
-    private void commit(Command command) {
-        try {
-            log.append(command).join();
-        } catch (CompletionException e) {
-            throw CarpoolException.from(e);
-        }
-    }
-
     private Command createChange(Membership current, Topology next, List<NodeAddress> leaving, IntRanges sites) {
         return new Command.ChangeMembership(current.version(), getNowMicros(), next, leaving, sites);
     }
@@ -176,6 +175,8 @@ public final class MembershipService implements AutoCloseable {
         if (!log.hasCaughtUp()) {
             return;
         }
+        // Publishing offers the catalog too, so a hub that has this membership version also has its catalog.
+        catalog.runStep(isLeader);
         LiveTopology.Versioned versioned =
                 new LiveTopology.Versioned(current.version(), current.getConnectedTopology());
         topology.update(versioned);

@@ -2,6 +2,7 @@ package dev.carpool.coordinator.query;
 
 import dev.carpool.coordinator.log.Submission;
 import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.core.query.QueryContext;
 import dev.carpool.sql.QueryDescription;
@@ -18,7 +19,6 @@ final class CompilerPool implements AutoCloseable {
     /** Descriptions take their turns as one user, whose name no other has. */
     private static final String DESCRIPTION_QUEUE_NAME = "";
 
-    private final SqlCompiler compiler;
     private final FairTaskQueue tasks = new FairTaskQueue();
     private final ExecutorService executor = Executors.newFixedThreadPool(
             Runtime.getRuntime().availableProcessors(),
@@ -28,22 +28,37 @@ final class CompilerPool implements AutoCloseable {
                     .name("compiler-", 0)
                     .factory());
 
+    private volatile Current current;
+
+    /** Each catalog has its own compiler, and so its own cache. */
+    private record Current(CatalogSnapshot catalog, SqlCompiler compiler) {
+        Current(CatalogSnapshot catalog) {
+            this(catalog, new SqlCompiler(catalog));
+        }
+    }
+
     CompilerPool(Catalog catalog) {
-        compiler = new SqlCompiler(catalog);
+        current = new Current(catalog.getSnapshot());
+        catalog.subscribe(snapshot -> current = new Current(snapshot));
+    }
+
+    CatalogSnapshot getCatalog() {
+        return current.catalog;
     }
 
     /** A cached query does not wait in the queue. */
     CompletableFuture<CompiledQuery> compile(Submission submission) {
-        return compiler.findCached(submission.sql(), submission.context())
+        return current.compiler
+                .findCached(submission.sql(), submission.context())
                 .map(CompletableFuture::completedFuture)
                 .orElseGet(() -> CompletableFuture.supplyAsync(
-                        () -> compiler.compile(submission.sql(), submission.context()),
+                        () -> current.compiler.compile(submission.sql(), submission.context()),
                         getExecutor(submission.userName())));
     }
 
     CompletableFuture<QueryDescription> describe(String sql, QueryContext context) {
         return CompletableFuture.supplyAsync(
-                () -> compiler.describe(sql, context), getExecutor(DESCRIPTION_QUEUE_NAME));
+                () -> current.compiler.describe(sql, context), getExecutor(DESCRIPTION_QUEUE_NAME));
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.carpool.coordinator.query;
 import dev.carpool.coordinator.log.Command;
 import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.coordinator.schedule.QueryScheduler;
+import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.config.Membership;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -25,6 +26,7 @@ final class QueryRunner implements AutoCloseable {
     private final ExpirySchedule expiry;
     private final Thread thread;
     private volatile @Nullable LeaderTerm leaderTerm;
+    private @Nullable CatalogSnapshot termCatalog;
 
     QueryRunner(
             QueryLog log,
@@ -71,14 +73,20 @@ final class QueryRunner implements AutoCloseable {
         OptionalLong expiredCount =
                 expiry.observe(System.nanoTime(), log.getTable().getFinishedCount());
         Membership membership = log.getTable().findMembership().orElse(null);
-        if (term.isEmpty() || membership == null) {
+        // A change of the catalog advances the membership's version. Since the catalog is read second, an attempt under
+        // an older catalog has an older membership version, and so cannot finish.
+        CatalogSnapshot catalog = compiler.getCatalog();
+        if (term.isEmpty()
+                || membership == null
+                || !log.getTable().findCatalog().map(catalog::equals).orElse(true)) {
             endTerm();
             precompiler.compileNewQueries();
             return;
         }
         LeaderTerm current = leaderTerm;
-        if (current == null || current.getTerm() != term.getAsLong()) {
+        if (current == null || current.getTerm() != term.getAsLong() || !catalog.equals(termCatalog)) {
             endTerm();
+            termCatalog = catalog;
             LOG.info(
                     "Leading in term {} with {} active queries",
                     term.getAsLong(),

@@ -2,23 +2,67 @@ package dev.carpool.core.catalog;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import dev.carpool.core.Json;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * One immutable version of the catalog.
  *
- * @param version 0 for the schema with which the cluster was created; it grows with every change
+ * @param version 0 for the schema with which the cluster was created; each change adds 1
  * @param droppedTables every table that an earlier version had, and this one lacks
+ * @param tableNames the names of the current and dropped tables. Later versions only append, so an index identifies a
+ *     table in messages.
+ * @param ancestors the identifiers of all earlier versions
  */
 public record CatalogSnapshot(
         long version,
         List<TableSchema> tables,
-        @JsonSetter(nulls = Nulls.AS_EMPTY) List<TableSchema> droppedTables) implements Catalog {
+        @JsonSetter(nulls = Nulls.AS_EMPTY) List<TableSchema> droppedTables,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> tableNames,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) List<Id> ancestors)
+        implements Catalog {
+    /** Identifies a version by its tables and its history, so that two schemas with the same number differ. */
+    public record Id(long version, UUID digest) {}
+
     public CatalogSnapshot {
         tables = List.copyOf(tables);
         droppedTables = List.copyOf(droppedTables);
+        tableNames = Stream.concat(
+                        tableNames.stream(),
+                        tables.stream().map(TableSchema::name).sorted())
+                .distinct()
+                .toList();
+        ancestors = List.copyOf(ancestors);
+    }
+
+    public CatalogSnapshot(long version, List<TableSchema> tables, List<TableSchema> droppedTables) {
+        this(version, tables, droppedTables, List.of(), List.of());
+    }
+
+    /** The digest is stored in {@link #ancestors}, so its input is a stored format. */
+    public Id computeId() {
+        List<List<Object>> description = tables.stream()
+                .sorted(Comparator.comparing(TableSchema::name))
+                .map(table -> List.<Object>of(
+                        table.name(),
+                        table.primaryKey(),
+                        String.valueOf(table.siteColumn()),
+                        table.columns().stream()
+                                .map(column -> List.of(
+                                        column.name(), Widenings.describeType(column.type()), column.isNullable()))
+                                .toList()))
+                .toList();
+        return new Id(version, Json.computeDigest(List.of(description, ancestors)));
+    }
+
+    /** Returns whether this is the given version, or was derived from it. */
+    public boolean descendsFrom(Id id) {
+        return ancestors.contains(id) || computeId().equals(id);
     }
 
     @Override

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param declaredName the name in the schema file, in users' SQL and at the sources
  * @param defaultValue the value at a site whose source lacks the column; null if the schema declares none
  * @param addedVersion the catalog version that added the column to an existing table; otherwise 0
+ * @param initialValue the default with which the column was added, which an embedded site gives to its earlier rows
  */
 public record ColumnSchema(
         String name,
@@ -17,7 +18,8 @@ public record ColumnSchema(
         boolean isNullable,
         String declaredName,
         @Nullable DefaultValue defaultValue,
-        long addedVersion) {
+        long addedVersion,
+        @Nullable DefaultValue initialValue) {
     /** A constant in PostgreSQL's text format; {@code text} is null for {@code DEFAULT NULL}. */
     public record DefaultValue(@Nullable String text) {}
 
@@ -27,10 +29,15 @@ public record ColumnSchema(
     }
 
     public ColumnSchema(String name, SqlType type, boolean isNullable) {
-        this(name, type, isNullable, name, null, 0);
+        this(name, type, isNullable, name, null, 0, null);
     }
 
     public ColumnSchema withDefault(@Nullable DefaultValue newDefault) {
-        return new ColumnSchema(name, type, isNullable, declaredName, newDefault, addedVersion);
+        return new ColumnSchema(name, type, isNullable, declaredName, newDefault, addedVersion, initialValue);
+    }
+
+    /** Returns whether two versions of a table's column hold the same values: it was at most widened between them. */
+    public boolean isSameColumn(ColumnSchema other) {
+        return declaredName.equals(other.declaredName) && addedVersion == other.addedVersion;
     }
 }

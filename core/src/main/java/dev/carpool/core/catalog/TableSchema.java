@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param declaredName the name in the schema file, in users' SQL and at the sources
  * @param droppedColumns every column that the table had in an earlier catalog version, and lacks now
  * @param namespace the PostgreSQL schema that the schema file qualifies the name with; null if it is unqualified
+ * @param addedVersion the catalog version that added the table
  */
 public record TableSchema(
         String name,
@@ -27,7 +28,8 @@ public record TableSchema(
         @Nullable String siteColumn,
         String declaredName,
         @JsonSetter(nulls = Nulls.AS_EMPTY) List<ColumnSchema> droppedColumns,
-        @Nullable String namespace) {
+        @Nullable String namespace,
+        long addedVersion) {
     public TableSchema {
         columns = List.copyOf(columns);
         primaryKey = List.copyOf(primaryKey);
@@ -37,11 +39,17 @@ public record TableSchema(
     }
 
     public TableSchema(String name, List<ColumnSchema> columns, List<String> primaryKey, @Nullable String siteColumn) {
-        this(name, columns, primaryKey, siteColumn, name, List.of(), null);
+        this(name, columns, primaryKey, siteColumn, name, List.of(), null, 0);
     }
 
     public TableSchema withNamespace(@Nullable String newNamespace) {
-        return new TableSchema(name, columns, primaryKey, siteColumn, declaredName, droppedColumns, newNamespace);
+        return new TableSchema(
+                name, columns, primaryKey, siteColumn, declaredName, droppedColumns, newNamespace, addedVersion);
+    }
+
+    /** Returns whether two versions of a table hold the same rows: it was not dropped between them. */
+    public boolean isSameTable(TableSchema other) {
+        return declaredName.equals(other.declaredName) && addedVersion == other.addedVersion;
     }
 
     public boolean isReference() {
@@ -74,11 +82,13 @@ public record TableSchema(
                         "column \"%s\" of relation \"%s\" does not exist".formatted(columnName, name)));
     }
 
-    /** Returns the column by which transfers of a site table are partitioned: its first NOT NULL date column. */
+    /** Returns the column by which transfers of a site table are partitioned: the first NOT NULL date column that it was created with. */
     public Optional<ColumnSchema> findDateColumn() {
         return columns.stream()
-                .filter(column ->
-                        !isReference() && !column.isNullable() && column.type().equals(SqlType.DATE))
+                .filter(column -> !isReference()
+                        && column.addedVersion() == 0
+                        && !column.isNullable()
+                        && column.type().equals(SqlType.DATE))
                 .findFirst();
     }
 }

@@ -1,17 +1,6 @@
 package dev.carpool.core.config;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.SYNC;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
-import static java.nio.file.StandardOpenOption.WRITE;
-
-import dev.carpool.core.CarpoolException;
-import dev.carpool.core.ErrorCode;
-import dev.carpool.core.Json;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -20,13 +9,12 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The newest topology that a node has received. It decides only whom the node dials and accepts, so an outdated one
- * costs time and never exactness. Its file lies beside the bootstrap marker, and so survives a lost data directory.
+ * costs time and never exactness.
  */
 public final class LiveTopology {
     private static final Logger LOG = LoggerFactory.getLogger(LiveTopology.class);
-    private static final int FORMAT_VERSION = 1;
 
-    private final Path file;
+    private final NodeStateFile<Content> file;
     private final Topology configured;
     private final List<Consumer<Topology>> listeners = new ArrayList<>();
     private volatile Versioned current;
@@ -34,12 +22,12 @@ public final class LiveTopology {
     /** A topology and the {@link Membership#version} that it belongs to; 0 for a configured one. */
     public record Versioned(long version, Topology topology) {}
 
-    record Content(int formatVersion, Topology configured, Versioned received) {}
+    record Content(Topology configured, Versioned received) {}
 
     public LiveTopology(NodeConfig config) {
-        file = config.bootstrapMarker().resolveSibling(config.bootstrapMarker().getFileName() + ".topology.json");
+        file = new NodeStateFile<>(config, "topology", Content.class);
         configured = config.topology();
-        current = Files.exists(file) ? readFile() : new Versioned(0, configured);
+        current = file.read().map(this::mergeSaved).orElseGet(() -> new Versioned(0, config.topology()));
     }
 
     public Topology get() {
@@ -76,30 +64,13 @@ public final class LiveTopology {
             listeners.forEach(listener -> listener.accept(received.topology()));
         }
         try {
-            Path temporaryFile = file.resolveSibling(file.getFileName() + ".new");
-            byte[] bytes = Json.MAPPER.writeValueAsBytes(new Content(FORMAT_VERSION, configured, received));
-            Files.write(temporaryFile, bytes, CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
-            Files.move(temporaryFile, file, ATOMIC_MOVE);
+            file.write(new Content(configured, received));
         } catch (IOException e) {
             LOG.warn("Cannot write {}, so a restart begins with an older topology: {}", file, e.toString());
         }
     }
 
-    private Versioned readFile() {
-        Content content;
-        try {
-            content = Json.MAPPER.readValue(file.toFile(), Content.class);
-            if (content.formatVersion() != FORMAT_VERSION) {
-                throw new IOException(
-                        "format_version=%d, expected %d".formatted(content.formatVersion(), FORMAT_VERSION));
-            }
-        } catch (IOException e) {
-            throw new CarpoolException(
-                    ErrorCode.DATA_CORRUPTED,
-                    "Cannot read %s: %s. Delete it to start from the configured topology"
-                            .formatted(file, e.getMessage()),
-                    e);
-        }
+    private Versioned mergeSaved(Content content) {
         Versioned received = content.received();
         // A replaced node.json may be older or newer than the file, so the nodes of both are accepted. The lower
         // version makes the cluster send its topology again.

@@ -30,4 +30,22 @@ public record NodeConfig(
         List<User> users,
         Catalog catalog,
         Topology topology,
-        Settings settings) {}
+        Settings settings) {
+    public NodeConfig withCatalog(Catalog newCatalog) {
+        return new NodeConfig(
+                name,
+                role,
+                siteId,
+                listenHost,
+                httpPort,
+                postgresPort,
+                dataDirectory,
+                importDirectory,
+                bootstrapMarker,
+                tls,
+                users,
+                newCatalog,
+                topology,
+                settings);
+    }
+}

@@ -1,37 +1,53 @@
 package dev.carpool.gateway.http;
 
+import dev.carpool.coordinator.membership.CatalogService;
 import dev.carpool.coordinator.membership.MembershipService;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.config.Topology;
 import dev.carpool.transport.http.Access;
 import dev.carpool.transport.http.HttpResponse;
 import dev.carpool.transport.http.Routes;
+import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The {@code /v1/membership} resource. */
+/** The {@code /v1/membership} and {@code /v1/catalog} resources. */
 public final class MembershipRoutes {
     private MembershipRoutes() {}
 
     /** The body of {@code PUT /v1/membership}. */
     public record Change(long expectedVersion, @Nullable Topology topology) {}
 
+    /** The body of {@code PUT /v1/catalog}: the tables of a schema file. */
+    public record CatalogChange(
+            long expectedVersion, @Nullable List<TableSchema> tables) {}
+
     public static void addTo(Routes routes, MembershipService service) {
-        routes.add("GET", "/v1/membership", Access.OPERATOR, _ -> HttpResponse.json(200, service.getStatus()))
-                .add(
-                        "PUT",
-                        "/v1/membership",
-                        Access.OPERATOR,
-                        request -> applyChange(service, request.readJson(Change.class)));
+        CatalogService catalog = service.getCatalogService();
+        routes.add("GET", "/v1/catalog", Access.OPERATOR, _ -> HttpResponse.json(200, catalog.getCatalog()));
+        routes.add("PUT", "/v1/catalog", Access.OPERATOR, request -> {
+            CatalogChange change = request.readJson(CatalogChange.class);
+            return applyChange(
+                    change.tables(), "tables", tables -> catalog.changeCatalog(change.expectedVersion(), tables));
+        });
+        routes.add("GET", "/v1/membership", Access.OPERATOR, _ -> HttpResponse.json(200, service.getStatus()));
+        routes.add("PUT", "/v1/membership", Access.OPERATOR, request -> {
+            Change change = request.readJson(Change.class);
+            return applyChange(
+                    change.topology(),
+                    "topology",
+                    topology -> service.changeTopology(change.expectedVersion(), topology));
+        });
     }
 
-    private static HttpResponse applyChange(MembershipService service, Change change) {
-        Topology topology = change.topology();
-        if (topology == null) {
-            throw new CarpoolException(ErrorCode.INVALID_PARAMETER_VALUE, "topology is missing");
+    private static <T> HttpResponse applyChange(@Nullable T value, String fieldName, Function<T, Object> change) {
+        if (value == null) {
+            throw new CarpoolException(ErrorCode.INVALID_PARAMETER_VALUE, fieldName + " is missing");
         }
         try {
-            return HttpResponse.json(200, service.changeTopology(change.expectedVersion(), topology));
+            return HttpResponse.json(200, change.apply(value));
         } catch (CarpoolException e) {
             return e.getCode() == ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE
                     ? HttpResponse.error(409, e)

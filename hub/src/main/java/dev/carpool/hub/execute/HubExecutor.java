@@ -1,5 +1,6 @@
 package dev.carpool.hub.execute;
 
+import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
@@ -24,6 +25,7 @@ import dev.carpool.protocol.ReleaseWindow;
 import dev.carpool.protocol.RunPartition;
 import dev.carpool.protocol.RunQuery;
 import dev.carpool.storage.Database;
+import dev.carpool.transport.protocol.CatalogOffer;
 import dev.carpool.transport.rpc.Empty;
 import dev.carpool.transport.rpc.RpcCall;
 import dev.carpool.transport.rpc.RpcHandlers;
@@ -42,6 +44,7 @@ public final class HubExecutor implements AutoCloseable {
     /** Results outlive their queries' records, whose retention starts a little later. */
     private static final Duration RETENTION_MARGIN = Duration.ofMinutes(10);
 
+    private final Catalog catalog;
     private final LiveTopology topology;
     private final ObservedSiteGateway gateway;
 
@@ -85,6 +88,7 @@ public final class HubExecutor implements AutoCloseable {
         nanoClock = resources.nanoClock;
         windows = new WindowRegistry(nanoClock);
         versions = new VersionAdvancer(sources.store, sources.references);
+        catalog = config.catalog();
         Settings settings = config.settings();
         resultLog = ResultLog.open(
                 new ResultLog.Options(
@@ -138,6 +142,7 @@ public final class HubExecutor implements AutoCloseable {
     public void registerMethods(RpcHandlers handlers) {
         handlers.addListener(traffic);
         RpcHandlers forCoordinators = handlers.restrictTo(topology::isCoordinator);
+        CatalogOffer.register(forCoordinators, catalog);
         CommitMark.register(handlers, topology);
         PublishTopology.register(handlers, topology, gateway::getConnectedSites);
         forCoordinators.register(HubMethods.HEARTBEAT, this::handleHeartbeat);

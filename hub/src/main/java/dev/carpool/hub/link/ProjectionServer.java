@@ -88,6 +88,11 @@ final class ProjectionServer {
             ReferenceCopy copy, ProjectionRequest request, long readVersion) {
         List<GivenProjection> givens = new ArrayList<>();
         for (HeldProjection held : request.heldProjections()) {
+            if (!held.projection().columns().stream()
+                    .allMatch(column ->
+                            copy.getCatalog().isCurrent(held.projection().table(), column))) {
+                continue;
+            }
             long version = copy.getLastChangeVersion(held.projection(), readVersion);
             if (held.baseVersion() <= version && version <= held.toVersion()) {
                 givens.add(new GivenProjection(held.projection(), version));

@@ -1,7 +1,9 @@
 package dev.carpool.hub.link;
 
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
-import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.storage.Database;
@@ -10,6 +12,7 @@ import dev.carpool.storage.replica.HistoryTable;
 import dev.carpool.transport.codec.Compression;
 import dev.carpool.transport.protocol.ChangeReport;
 import dev.carpool.transport.protocol.ChangeReport.TableReport;
+import dev.carpool.transport.protocol.ReferenceLayout;
 import dev.carpool.transport.protocol.ReferenceProjection;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -24,6 +27,7 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A hub's copy of all reference tables of one incarnation of site 0, readable from baseVersion to toVersion. Readers
@@ -31,7 +35,8 @@ import java.util.concurrent.ConcurrentSkipListSet;
  */
 final class ReferenceCopy {
     private final Database database;
-    private final Catalog catalog;
+    private final CatalogSnapshot catalog;
+    private final ReferenceLayout layout;
     private final long incarnation;
     private final Map<String, HistoryTable> tables = new LinkedHashMap<>();
     private final Map<ReferenceProjection, NavigableSet<Long>> changeVersions = new HashMap<>();
@@ -39,7 +44,14 @@ final class ReferenceCopy {
     private volatile long toVersion;
 
     /** Creates empty tables, which the first {@link #applyReport} fills. */
-    ReferenceCopy(Database database, HistorySchema schema, Catalog catalog, long incarnation, long baseVersion) {
+    ReferenceCopy(
+            Database database,
+            HistorySchema schema,
+            CatalogSnapshot catalog,
+            ReferenceLayout layout,
+            long incarnation,
+            long baseVersion) {
+        this.layout = layout;
         this.database = database;
         this.catalog = catalog;
         this.incarnation = incarnation;
@@ -59,6 +71,14 @@ final class ReferenceCopy {
         return incarnation;
     }
 
+    CatalogSnapshot getCatalog() {
+        return catalog;
+    }
+
+    ReferenceLayout getLayout() {
+        return layout;
+    }
+
     long getBaseVersion() {
         return baseVersion;
     }
@@ -72,12 +92,12 @@ final class ReferenceCopy {
     }
 
     HistoryTable getTable(String name) {
-        return Objects.requireNonNull(tables.get(name), () -> name + " is not a reference table");
+        return requireCopied(tables.get(name), name);
     }
 
     /** Returns the last version, at most {@code version}, that may have changed a column or the set of keys. */
     long getLastChangeVersion(String table, String column, long version) {
-        Long changeVersion = Objects.requireNonNull(changeVersions.get(getChangeUnit(table, column)), column)
+        Long changeVersion = requireCopied(changeVersions.get(getChangeUnit(table, column)), table)
                 .floor(version);
         return changeVersion == null ? version : changeVersion;
     }
@@ -137,7 +157,7 @@ final class ReferenceCopy {
                 }
             });
         }
-        return new ChangeReport(latestCommitVersion, omittedAgeMs, copyVersion, reports);
+        return new ChangeReport(latestCommitVersion, omittedAgeMs, copyVersion, layout, reports);
     }
 
     /**
@@ -166,6 +186,15 @@ final class ReferenceCopy {
                                 row -> row.getLong(1)));
             }
         }
+    }
+
+    private static <T> T requireCopied(@Nullable T value, String table) {
+        if (value == null) {
+            throw new CarpoolException(
+                    ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "The schema of reference table %s has changed".formatted(table));
+        }
+        return value;
     }
 
     /** Without a primary key, no row has an identity, so any change counts for every column. */

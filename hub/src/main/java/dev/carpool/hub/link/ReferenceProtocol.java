@@ -1,10 +1,12 @@
 package dev.carpool.hub.link;
 
 import dev.carpool.transport.protocol.ChangeReport;
+import dev.carpool.transport.protocol.ReferenceLayout;
 import dev.carpool.transport.rpc.Empty;
 import dev.carpool.transport.rpc.MethodId;
 import dev.carpool.transport.rpc.Priority;
 import dev.carpool.transport.rpc.RpcMethod;
+import org.jspecify.annotations.Nullable;
 
 /** The calls with which a hub reads the reference tables from another hub. */
 final class ReferenceProtocol {
@@ -20,7 +22,7 @@ final class ReferenceProtocol {
      *
      * @param requiredVersion a version that the peer reads from site 0 first if it must and can; 0 for none
      */
-    record PeerRequest(long incarnation, long fromVersion, long requiredVersion) {}
+    record PeerRequest(long incarnation, @Nullable ReferenceLayout layout, long fromVersion, long requiredVersion) {}
 
     /**
      * A peer's changes up to toVersion, which is 0 if it has no copy.

@@ -1,6 +1,8 @@
 package dev.carpool.hub.link;
 
 import dev.carpool.storage.columnar.LookupTables;
+import java.util.Collection;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** A hub's versioned copy of the reference tables, in the hub's database. Site 0 sends each change over its link once. */
@@ -15,6 +17,9 @@ public interface ReferenceStore {
     interface ReferenceSnapshot extends LookupTables {
         /** Returns site 0's confirmation of this version. */
         Freshness getFreshness();
+
+        /** Throws if site 0 lacks one of the columns at this version. The relations have placeholders for their values. */
+        default void checkReadable(Map<String, ? extends Collection<String>> columnsByTable) {}
 
         /** Returns the incarnation of site 0 that the tables belong to. */
         default long getIncarnation() {

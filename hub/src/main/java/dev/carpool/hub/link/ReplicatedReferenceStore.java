@@ -6,8 +6,8 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.Catalog;
-import dev.carpool.core.catalog.ColumnSchema;
-import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.core.catalog.CatalogSnapshot;
+import dev.carpool.core.catalog.ColumnStates;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
@@ -18,6 +18,7 @@ import dev.carpool.hub.link.SiteConnections.Confirmation;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.replica.HistorySchema;
 import dev.carpool.transport.protocol.ChangeReport;
+import dev.carpool.transport.protocol.ReferenceLayout;
 import dev.carpool.transport.protocol.ReferenceProjection;
 import dev.carpool.transport.protocol.SiteRequest;
 import dev.carpool.transport.protocol.TransferKey.ReferenceStamp;
@@ -25,13 +26,14 @@ import dev.carpool.transport.rpc.Empty;
 import dev.carpool.transport.rpc.RpcCaller;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -75,7 +77,6 @@ final class ReplicatedReferenceStore implements ReferenceStore {
     private final SiteConnections sites;
     private final Function<String, ? extends RpcCaller> hubByName;
     private final LiveTopology topology;
-    private final Map<String, List<String>> referenceColumns = new TreeMap<>();
     private final long historyMicros;
     private final Map<Long, CompletableFuture<Snapshot>> pendingOpens = new ConcurrentHashMap<>();
     private final ConcurrentNavigableMap<Long, Freshness> confirmations = new ConcurrentSkipListMap<>();
@@ -86,6 +87,8 @@ final class ReplicatedReferenceStore implements ReferenceStore {
     private final ReentrantLock siteLock = new ReentrantLock();
     private volatile @Nullable ReferenceCopy copy;
     private volatile boolean isSiteUnreachable;
+    private volatile boolean hasTables;
+    private @Nullable ReferenceCopy lastCreatedCopy;
 
     ReplicatedReferenceStore(
             NodeConfig config,
@@ -102,21 +105,26 @@ final class ReplicatedReferenceStore implements ReferenceStore {
         this.sites = sites;
         this.hubByName = hubByName;
         this.historyMicros = TimeUnit.SECONDS.toMicros(config.settings().getLong("reference.retention_s", 24 * 3600));
-        catalog.tables().stream()
-                .filter(TableSchema::isReference)
-                .forEach(table -> referenceColumns.put(
-                        table.name(),
-                        table.columns().stream().map(ColumnSchema::name).toList()));
         this.topology = topology;
-        if (referenceColumns.isEmpty()) {
-            ReferenceCopy emptyCopy = new ReferenceCopy(database, schema, catalog, 0, 0);
-            emptyCopy.applyReport(new ChangeReport(0, 0, 0, List.of()), Long.MAX_VALUE);
+        catalog.subscribe(this::applyCatalog);
+    }
+
+    /** Discards a copy with other columns. The next one has the same history, so what was derived from it stays valid. */
+    private synchronized void applyCatalog(CatalogSnapshot snapshot) {
+        ReferenceLayout layout = ReferenceLayout.of(snapshot, ColumnStates.EMPTY);
+        ReferenceCopy current = copy;
+        hasTables = !ReferenceLayout.getColumns(snapshot).isEmpty();
+        if (!hasTables) {
+            ReferenceCopy emptyCopy = new ReferenceCopy(database, schema, snapshot, layout, 0, 0);
+            emptyCopy.applyReport(new ChangeReport(0, 0, 0, layout, List.of()), Long.MAX_VALUE);
             copy = emptyCopy;
+        } else if (current != null && current.getLayout().columnsDigest() != layout.columnsDigest()) {
+            copy = null;
         }
     }
 
     private List<String> getSourceHubs() {
-        return referenceColumns.isEmpty()
+        return !hasTables
                 ? List.of()
                 : topology.get().getHubsOfSite(REFERENCE_SITE_ID).stream()
                         .map(NodeAddress::name)
@@ -139,7 +147,10 @@ final class ReplicatedReferenceStore implements ReferenceStore {
                 .thenApply(snapshot -> new ReferenceStamp(
                         snapshot.source().getIncarnation(),
                         projections.stream()
-                                .map(projection -> snapshot.source().getLastChangeVersion(projection, version))
+                                .map(projection -> {
+                                    snapshot.checkReadable(Map.of(projection.table(), projection.columns()));
+                                    return snapshot.source().getLastChangeVersion(projection, version);
+                                })
                                 .toList()));
     }
 
@@ -157,7 +168,10 @@ final class ReplicatedReferenceStore implements ReferenceStore {
                 .map(known -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - known.completeAtNanos()) + 1)
                 .orElse(UNKNOWN_AGE);
         ChangeReport report = callOnDatabase(() -> current.exportReport(
-                current.getIncarnation() == request.incarnation() ? request.fromVersion() : 0,
+                current.getIncarnation() == request.incarnation()
+                                && current.getLayout().equals(request.layout())
+                        ? request.fromVersion()
+                        : 0,
                 toVersion,
                 freshness.map(Freshness::latestCommitVersion).orElse(0L),
                 ageMs));
@@ -233,7 +247,7 @@ final class ReplicatedReferenceStore implements ReferenceStore {
 
     /** A confirmation holds for every version that has the same reference rows. */
     private Optional<Freshness> findFreshness(ReferenceCopy current, long version) {
-        if (referenceColumns.isEmpty()) {
+        if (!hasTables) {
             return Optional.of(new Freshness(System.nanoTime(), 0, IntRanges.EMPTY));
         }
         return Optional.ofNullable(confirmations.lowerEntry(current.getNextChangeVersion(version)))
@@ -313,11 +327,15 @@ final class ReplicatedReferenceStore implements ReferenceStore {
             return Optional.empty();
         }
         SiteRequest request = new SiteRequest.Advance(
-                Math.min(current.getToVersion(), version), version, referenceColumns, List.of());
+                Math.min(current.getToVersion(), version),
+                version,
+                ReferenceLayout.getColumns(current.getCatalog()),
+                List.of());
         try {
             return Optional.of(sites.requestConfirmation(REFERENCE_SITE_ID, request, version)
                             .join())
-                    .filter(confirmation -> confirmation.incarnation() == current.getIncarnation());
+                    .filter(confirmation -> confirmation.incarnation() == current.getIncarnation()
+                            && current.getLayout().equals(confirmation.report().layout()));
         } catch (CompletionException e) {
             rethrowUnless(ErrorCode.SNAPSHOT_TOO_OLD, e);
             return Optional.empty();
@@ -327,8 +345,9 @@ final class ReplicatedReferenceStore implements ReferenceStore {
     private void updateFromPeer(String hub, long requiredVersion) {
         ReferenceCopy current = copy;
         PeerRequest request = current == null
-                ? new PeerRequest(0, 0, requiredVersion)
-                : new PeerRequest(current.getIncarnation(), current.getToVersion(), requiredVersion);
+                ? new PeerRequest(0, null, 0, requiredVersion)
+                : new PeerRequest(
+                        current.getIncarnation(), current.getLayout(), current.getToVersion(), requiredVersion);
         long sentAtNanos = System.nanoTime();
         PeerResponse response;
         try {
@@ -357,7 +376,10 @@ final class ReplicatedReferenceStore implements ReferenceStore {
 
     private synchronized void updateCopy(long incarnation, ChangeReport report, long toVersion) {
         ReferenceCopy current = copy;
-        if (current != null && current.getIncarnation() == incarnation && report.baseVersion() == 0) {
+        if (current != null
+                && current.getIncarnation() == incarnation
+                && report.baseVersion() == 0
+                && current.getLayout().equals(report.layout())) {
             current.applyReport(report, toVersion);
             if (current.getToVersion() - current.getBaseVersion() > historyMicros + PRUNE_INTERVAL_MICROS) {
                 current.pruneHistory(current.getToVersion() - historyMicros);
@@ -367,20 +389,30 @@ final class ReplicatedReferenceStore implements ReferenceStore {
         boolean isNewer = current == null
                 || incarnation > current.getIncarnation()
                 || (incarnation == current.getIncarnation() && toVersion > current.getToVersion());
-        if (report.baseVersion() == 0 || !isNewer) {
+        CatalogSnapshot snapshot = catalog.getSnapshot();
+        ReferenceLayout layout = Objects.requireNonNull(report.layout());
+        if (report.baseVersion() == 0
+                || !isNewer
+                || layout.columnsDigest() != ReferenceLayout.computeDigest(snapshot)) {
             return;
         }
         // Cells that were computed from another incarnation must appear changed, and cannot be corrected by a diff.
-        long baseVersion = current != null && current.getIncarnation() != incarnation
-                ? Math.max(report.baseVersion(), current.getToVersion() + 1)
-                : report.baseVersion();
-        ReferenceCopy created = new ReferenceCopy(database, schema, catalog, incarnation, baseVersion);
+        ReferenceCopy previous = lastCreatedCopy;
+        long baseVersion = Math.max(
+                report.baseVersion(),
+                previous == null
+                        ? 0
+                        : previous.getIncarnation() == incarnation
+                                ? previous.getBaseVersion()
+                                : previous.getToVersion() + 1);
+        ReferenceCopy created = new ReferenceCopy(database, schema, snapshot, layout, incarnation, baseVersion);
         created.applyReport(report, toVersion);
         confirmations.clear();
         copy = created;
+        lastCreatedCopy = created;
         LOG.info("Copied the reference tables: incarnation={}, version={}", incarnation, toVersion);
-        if (current != null) {
-            current.getTables().forEach(schema::retireTable);
+        if (previous != null) {
+            previous.getTables().forEach(schema::retireTable);
         }
     }
 
@@ -415,6 +447,11 @@ final class ReplicatedReferenceStore implements ReferenceStore {
         @Override
         public long getIncarnation() {
             return source.getIncarnation();
+        }
+
+        @Override
+        public void checkReadable(Map<String, ? extends Collection<String>> columnsByTable) {
+            source.getLayout().states().checkReadable(source.getCatalog(), REFERENCE_SITE_ID, columnsByTable, version);
         }
 
         @Override

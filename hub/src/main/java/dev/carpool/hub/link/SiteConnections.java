@@ -11,6 +11,7 @@ import dev.carpool.core.config.Topology;
 import dev.carpool.core.statistics.TableStatistics;
 import dev.carpool.hub.link.PendingRequest.Response;
 import dev.carpool.hub.memory.HeapShare;
+import dev.carpool.transport.protocol.CatalogOffer;
 import dev.carpool.transport.protocol.ChangeReport;
 import dev.carpool.transport.protocol.LinkProtocol;
 import dev.carpool.transport.protocol.LinkProtocol.Bytes;
@@ -80,6 +81,11 @@ final class SiteConnections implements ConnectionListener {
         markIntervalNanos = TimeUnit.SECONDS.toNanos(config.settings().getLong("hub.high_water_interval_s", 20));
         this.topology = topology;
         topology.subscribe(this::applyTopology);
+        // A site receives the catalog before its handshake, so after reconnecting it knows every name in a request.
+        catalog.subscribe(_ -> {
+            statisticsRequests.clear();
+            connections.forEach(RpcConnection::close);
+        });
     }
 
     /** Admits the added sites, drops the removed ones, and tells the connected ones their hubs. */
@@ -245,6 +251,8 @@ final class SiteConnections implements ConnectionListener {
                 closedVersion.get());
         SiteState state;
         try {
+            CatalogOffer.send(connection, catalog.getSnapshot(), HANDSHAKE_TIMEOUT)
+                    .join();
             state = connection
                     .call(LinkProtocol.HANDSHAKE, handshake, HANDSHAKE_TIMEOUT)
                     .join();
@@ -286,9 +294,7 @@ final class SiteConnections implements ConnectionListener {
             return;
         }
         var _ = submitRequest(
-                        siteId,
-                        new SiteRequest.GetStatistics(),
-                        response -> StatisticsCodec.decode(response.payload(), catalog))
+                        siteId, new SiteRequest.GetStatistics(), response -> StatisticsCodec.decode(response.payload()))
                 .whenComplete((tables, error) -> {
                     if (error == null) {
                         putStatistics(siteId, tables);

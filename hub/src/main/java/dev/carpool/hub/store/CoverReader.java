@@ -6,6 +6,8 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.ColumnDemand;
 import dev.carpool.core.aggregate.Slice;
+import dev.carpool.core.catalog.ColumnSchema;
+import dev.carpool.core.query.WindowPlan.Cover;
 import dev.carpool.core.query.WindowPlan.FragmentPlan;
 import dev.carpool.hub.compute.FragmentEvaluator;
 import dev.carpool.hub.compute.FragmentEvaluator.CellInput;
@@ -22,8 +24,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Reads the fragments of one cover at one version. Each read waits only for its own sites and dates. */
@@ -50,7 +54,7 @@ final class CoverReader implements AggregateStore.CoverLease {
         return StoreServices.startTask(() -> {
             for (int attempt = 0; ; attempt++) {
                 try {
-                    return readCells(fragment);
+                    return readWithFallback(fragment);
                 } catch (CancellationException e) {
                     throw context.createClosedException();
                 } catch (CarpoolException e) {
@@ -75,15 +79,57 @@ final class CoverReader implements AggregateStore.CoverLease {
         context.close();
     }
 
-    private FragmentCells readCells(FragmentPlan fragment) {
+    /**
+     * A site may lack a column, or still be reading it, that only other fragments of the cover need. The fragment is
+     * then its own cover.
+     */
+    private FragmentCells readWithFallback(FragmentPlan fragment) {
+        try {
+            return readCells(fragment, cover, siteReader);
+        } catch (CarpoolException e) {
+            Slice slice = fragment.slice();
+            boolean mayLackColumn = e.getCode() == ErrorCode.UNDEFINED_COLUMN
+                    || (e instanceof SitesUnavailableException unavailable
+                            && services.gateway().getConnectedSites().containsAll(unavailable.getSites())
+                            && readsOtherColumn(slice, column -> column.addedVersion() > 0));
+            if (!mayLackColumn || !readsOtherColumn(slice, _ -> true)) {
+                throw e;
+            }
+            Cover ownCover = new Cover(
+                    slice,
+                    context.queryIds(),
+                    fragment.unsharedBytesPerSite() * slice.sites().getSize());
+            return readCells(
+                    fragment,
+                    slice.definition(),
+                    new SiteReader(services, new CoverDemand(ownCover, List.of(slice)), context));
+        }
+    }
+
+    /** Returns whether the cover reads a matching column that the slice does not. */
+    private boolean readsOtherColumn(Slice slice, Predicate<ColumnSchema> filter) {
+        Map<String, Set<String>> ownColumns = slice.definition().getReadColumns();
+        return cover.getReadColumns().entrySet().stream()
+                .anyMatch(entry -> entry.getValue().stream()
+                        .filter(name -> !ownColumns
+                                .getOrDefault(entry.getKey(), Set.of())
+                                .contains(name))
+                        .map(services.catalog().getTable(entry.getKey())::getColumn)
+                        .anyMatch(filter));
+    }
+
+    private FragmentCells readCells(FragmentPlan fragment, AggregateDefinition readCover, SiteReader reader) {
         Slice slice = fragment.slice();
         CompletableFuture<ReferenceSnapshot> referenceRequest = slice.definition().getReadColumns().keySet().stream()
                         .anyMatch(table -> services.catalog().getTable(table).isReference())
                 ? services.references().open(context.version())
                 : null;
         IntRanges connectedSites = services.gateway().getConnectedSites();
-        List<SiteInput> inputs = readSites(slice, connectedSites);
+        List<SiteInput> inputs = readSites(reader, slice, connectedSites);
         ReferenceSnapshot references = referenceRequest == null ? null : context.await(referenceRequest);
+        if (references != null) {
+            references.checkReadable(slice.definition().getReadColumns());
+        }
         List<RowInput> rows =
                 inputs.stream().flatMap(input -> input.rows().stream()).toList();
         List<CellInput> cells =
@@ -91,7 +137,7 @@ final class CoverReader implements AggregateStore.CoverLease {
         List<byte[]> chunks = services.evaluator()
                 .evaluate(
                         new FragmentEvaluator.Request(
-                                slice.definition(), rows, cover, cells, context.version(), references),
+                                slice.definition(), rows, readCover, cells, context.version(), references),
                         context::isClosed);
         String source =
                 inputs.stream().anyMatch(SiteInput::neededSite) ? "site" : cells.isEmpty() ? "columns" : "aggregate";
@@ -111,13 +157,13 @@ final class CoverReader implements AggregateStore.CoverLease {
                         freshness.unreachableSites().union(slice.sites().subtract(connectedSites))));
     }
 
-    private List<SiteInput> readSites(Slice slice, IntRanges connectedSites) {
+    private List<SiteInput> readSites(SiteReader reader, Slice slice, IntRanges connectedSites) {
         ColumnDemand demand = ColumnDemand.of(slice.definition(), services.catalog());
         Map<Integer, CompletableFuture<SiteInput>> requests = new LinkedHashMap<>();
         slice.sites().stream()
                 .forEach(siteId -> requests.put(
                         siteId,
-                        siteReader.readSite(
+                        reader.readSite(
                                 sites.getSite(siteId), demand, slice.dates(), connectedSites.contains(siteId))));
         List<SiteInput> inputs = new ArrayList<>();
         List<SiteStore> unreachableSites = new ArrayList<>();
@@ -134,7 +180,7 @@ final class CoverReader implements AggregateStore.CoverLease {
         if (!unreachableSites.isEmpty()) {
             throw new SitesUnavailableException(
                     IntRanges.from(unreachableSites.stream().mapToInt(site -> site.siteId)),
-                    siteReader.findReadableVersion(
+                    reader.findReadableVersion(
                             unreachableSites.stream().map(SiteStore::getState).toList(), demand, slice.dates()));
         }
         return inputs;

@@ -16,9 +16,12 @@ final class ChangeDecoder {
     /** The last relation that was described since the previous change. The next row is stored in it. */
     private PgOutput.@Nullable Relation leaf;
 
-    ChangeDecoder(SourceCatalog catalog, Repair repair, int siteId) {
+    ChangeDecoder(SourceCatalog catalog, Repair repair, ColumnBackfill backfill, int siteId) {
         this.repair = repair;
-        catalog.tables().forEach(table -> decoders.put(table.relation().oid(), new TableDecoder(table, siteId)));
+        catalog.tables()
+                .forEach(table -> decoders.put(
+                        table.relation().oid(),
+                        new TableDecoder(table, column -> backfill.isPending(table.schema(), column), siteId)));
     }
 
     /** The repair's snapshot must not be consulted for ever, since transaction ids wrap around. */

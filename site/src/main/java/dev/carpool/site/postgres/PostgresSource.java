@@ -2,6 +2,8 @@ package dev.carpool.site.postgres;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.catalog.CatalogSnapshot;
+import dev.carpool.core.catalog.ColumnStates;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.site.source.SiteSource;
 import dev.carpool.storage.Database;
@@ -22,6 +24,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -39,7 +42,7 @@ public final class PostgresSource implements SiteSource {
     private static final Duration MAX_RETRY_DELAY = Duration.ofMinutes(30);
 
     /** After a copy failed at the site, wait this many times its duration, to keep the load on the source low. */
-    private static final int FAILED_COPY_DELAY_FACTOR = 5;
+    static final int FAILED_COPY_DELAY_FACTOR = 5;
 
     /** A value that cannot be converted, a row of more than 1 GB, or a publication that did not exist at the time. */
     private static final Pattern UNDECODABLE_SQL_STATES = Pattern.compile("22...|54000|42704");
@@ -50,6 +53,9 @@ public final class PostgresSource implements SiteSource {
     private final SourceState state = new SourceState();
     private final Heartbeats heartbeats = state.heartbeats;
     private final VersionedStore store;
+    /** Held during a session, all of whose changes have the columns of one catalog. */
+    private final ReentrantLock sessionLock = new ReentrantLock(true);
+
     private final CountDownLatch closed = new CountDownLatch(1);
     private final Thread thread =
             Thread.ofPlatform().name("postgres-source").daemon().unstarted(this::followSource);
@@ -102,7 +108,9 @@ public final class PostgresSource implements SiteSource {
         String reason = Stream.of(
                         store.findUnavailableReason(),
                         heartbeats.findOutageReason().map(outage -> "PostgreSQL at %s: %s".formatted(address, outage)),
-                        Optional.ofNullable(state.copyError).map(error -> COPY_ERROR_PREFIX + error))
+                        Optional.ofNullable(state.copyError).map(error -> COPY_ERROR_PREFIX + error),
+                        Optional.ofNullable(state.additionError),
+                        describeColumns(ColumnStates.Status.MISSING, true, "PostgreSQL has no column %s any more"))
                 .flatMap(Optional::stream)
                 .collect(Collectors.joining(" "));
         return reason.isEmpty() ? Optional.empty() : Optional.of(reason);
@@ -115,7 +123,50 @@ public final class PostgresSource implements SiteSource {
 
     @Override
     public List<String> getWarnings() {
-        return state.warnings;
+        return Stream.concat(
+                        state.warnings.stream(),
+                        Stream.of(
+                                        describeColumns(
+                                                ColumnStates.Status.MISSING,
+                                                false,
+                                                "the site cannot read %s yet, so queries that need it fail"),
+                                        describeColumns(
+                                                ColumnStates.Status.DEFAULTED,
+                                                false,
+                                                "PostgreSQL has no column %s, so queries read its default"))
+                                .flatMap(Optional::stream))
+                .toList();
+    }
+
+    /** A lost column is a fault. One that a schema change added may just await the store's upgrade. */
+    private Optional<String> describeColumns(ColumnStates.Status status, boolean isLostOnly, String format) {
+        CatalogSnapshot catalog = store.getCatalog();
+        String names = store.getColumnStates().getStates(status).stream()
+                .filter(column -> !isLostOnly
+                        || catalog.findTable(column.table())
+                                .flatMap(table -> table.findColumn(column.column()))
+                                .filter(found -> found.addedVersion() == 0)
+                                .isPresent())
+                .map(column -> column.describe(catalog))
+                .collect(Collectors.joining(", "));
+        return names.isEmpty() ? Optional.empty() : Optional.of(format.replace("%s", names));
+    }
+
+    @Override
+    public void changeCatalog(CatalogSnapshot catalog) {
+        try {
+            do {
+                Optional.ofNullable(session).ifPresent(ReplicationSession::abort);
+            } while (!sessionLock.tryLock(100, TimeUnit.MILLISECONDS));
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new CarpoolException(ErrorCode.QUERY_CANCELED, "Interrupted while stopping the replication", e);
+        }
+        try {
+            store.changeCatalog(catalog);
+        } finally {
+            sessionLock.unlock();
+        }
     }
 
     @Override
@@ -182,7 +233,16 @@ public final class PostgresSource implements SiteSource {
     }
 
     private Exception runSession() {
-        ReplicationSession current = new ReplicationSession(address, options, store, state, dataDirectory);
+        sessionLock.lock();
+        try {
+            return runSession(options.withCatalog(store.getCatalog()));
+        } finally {
+            sessionLock.unlock();
+        }
+    }
+
+    private Exception runSession(StoreOptions sessionOptions) {
+        ReplicationSession current = new ReplicationSession(address, sessionOptions, store, state, dataDirectory);
         session = current;
         if (closed.getCount() == 0) {
             current.abort();

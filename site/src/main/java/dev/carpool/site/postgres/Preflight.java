@@ -2,12 +2,14 @@ package dev.carpool.site.postgres;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.storage.Database;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -54,7 +56,8 @@ final class Preflight {
         SourceCatalog catalog = SourceCatalog.read(connection, schemas, slotName);
         for (SourceTable table : catalog.tables()) {
             defects.addAll(table.findDefects());
-            table.getMissingColumns()
+            table.getMissingColumns().stream()
+                    .filter(column -> !mayBeMissing(table.schema(), column, isRequired.test(table.schema())))
                     .forEach(column -> defects.add("%s has no column \"%s\", or it is generated"
                             .formatted(table.getSqlName(), column.declaredName())));
         }
@@ -95,6 +98,12 @@ final class Preflight {
             connection.setAutoCommit(true);
         }
         return SourceCatalog.read(connection, schemas, slotName);
+    }
+
+    /** A store may get an added column later. For a table's first copy, any other missing column is taken for a mistake. */
+    private static boolean mayBeMissing(TableSchema table, ColumnSchema column, boolean isFollowed) {
+        return (isFollowed || column.addedVersion() > 0 || column.defaultValue() != null)
+                && !table.findDateColumn().equals(Optional.of(column));
     }
 
     /** Creates the publication, or extends one that Carpool created. */

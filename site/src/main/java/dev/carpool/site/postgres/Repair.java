@@ -30,18 +30,19 @@ record Repair(TransactionSnapshot snapshot, List<TableRepair> tables) {
             SourcePosition position,
             SourceCatalog catalog,
             Set<String> tablesToRepair,
+            ColumnBackfill backfill,
             String publication)
             throws SQLException, InterruptedException {
         List<SourceTable> changedTables = catalog.tables().stream()
                 .filter(table -> tablesToRepair.contains(table.schema().name())
-                        || !table.getFingerprint()
-                                .equals(position.tables().get(table.schema().name())))
+                        || backfill.needsCompleteRepair(table)
+                        || !table.getFingerprint().equals(position.tables().get(SourcePosition.getKey(table.schema()))))
                 .toList();
         if (changedTables.isEmpty()) {
             return new Repair(catalog.snapshot(), List.of());
         }
         for (SourceTable table : changedTables) {
-            if (!position.tables().containsKey(table.schema().name())) {
+            if (!position.tables().containsKey(SourcePosition.getKey(table.schema()))) {
                 awaitWriters(source, table);
             }
         }
@@ -61,7 +62,7 @@ record Repair(TransactionSnapshot snapshot, List<TableRepair> tables) {
                         publication)
                 .requireSameAs(catalog)
                 .snapshot();
-        RepairPlanner planner = new RepairPlanner(source, position, snapshot);
+        RepairPlanner planner = new RepairPlanner(source, position, snapshot, backfill);
         List<TableRepair> repairs = new ArrayList<>();
         for (SourceTable table : changedTables) {
             planner.planRepair(table, tablesToRepair.contains(table.schema().name()))

@@ -18,6 +18,7 @@ final class RepairPlanner {
     private final Connection source;
     private final SourcePosition position;
     private final TransactionSnapshot snapshot;
+    private final ColumnBackfill backfill;
 
     /**
      * How to bring one table up to date.
@@ -28,7 +29,8 @@ final class RepairPlanner {
     record TableRepair(SourceTable table, @Nullable String keptRowsSql, List<String> readConditions) {}
 
     /** {@code source} is in a transaction with {@code snapshot} that has locked the tables. */
-    RepairPlanner(Connection source, SourcePosition position, TransactionSnapshot snapshot) {
+    RepairPlanner(Connection source, SourcePosition position, TransactionSnapshot snapshot, ColumnBackfill backfill) {
+        this.backfill = backfill;
         this.source = source;
         this.position = position;
         this.snapshot = snapshot;
@@ -41,13 +43,18 @@ final class RepairPlanner {
      * @throws CopyRequiredException if only a new copy helps
      */
     Optional<TableRepair> planRepair(SourceTable table, boolean hasUnknownPartition) throws SQLException {
-        TableFingerprint earlier = position.tables().get(table.schema().name());
+        TableFingerprint earlier = position.tables().get(SourcePosition.getKey(table.schema()));
         TableRepair completeRepair = new TableRepair(table, null, List.of("true"));
         if (earlier == null) {
             return Optional.of(completeRepair);
         }
         TableFingerprint current = table.getFingerprint();
         if (!current.identity().equals(earlier.identity())) {
+            // Widening a key column creates the constraint anew. The stream has carried the table all the time.
+            if (!table.schema().primaryKey().isEmpty()
+                    && current.getIdentityWithoutKey().equals(earlier.getIdentityWithoutKey())) {
+                return Optional.of(completeRepair);
+            }
             throw new CopyRequiredException("Table %s, its primary key or its publication was replaced in PostgreSQL."
                     .formatted(table.getSqlName()));
         }
@@ -64,13 +71,14 @@ final class RepairPlanner {
         }
         List<ColumnSchema> changedColumns =
                 current.findChangedColumns(table.schema(), earlier, continuousOids.isEmpty());
-        if (!changedColumns.isEmpty()) {
-            throw new CopyRequiredException("Columns %s of %s changed in PostgreSQL."
-                    .formatted(
-                            changedColumns.stream()
-                                    .map(ColumnSchema::declaredName)
-                                    .toList(),
-                            table.getSqlName()));
+        // A keyed table's columns that only appeared or disappeared are left to the backfill.
+        boolean hasChangedValues = changedColumns.stream()
+                .anyMatch(column -> table.schema().primaryKey().isEmpty()
+                        || (table.findColumn(column).isPresent()
+                                && (earlier.columns().containsKey(column.declaredName())
+                                        || !backfill.isPending(table.schema(), column))));
+        if (hasChangedValues || backfill.needsCompleteRepair(table)) {
+            return Optional.of(completeRepair);
         }
         if (!hasUnknownPartition
                 && continuousOids.equals(current.leaves().keySet())

@@ -1,6 +1,7 @@
 package dev.carpool.site.postgres;
 
 import dev.carpool.core.CarpoolException;
+import dev.carpool.core.catalog.ColumnStates;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.version.StoreOptions;
@@ -13,6 +14,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,19 +28,22 @@ import org.slf4j.LoggerFactory;
 final class ReplicationSession {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicationSession.class);
     private static final int CONTROL_TIMEOUT_MILLIS = 30_000;
+    private static final long BACKFILL_POLL_MILLIS = 100;
+    private static final long ADDITION_RETRY_MILLIS = 2000;
 
     private final SourceAddress address;
     private final ReplicationSlot slot;
     private final StoreOptions options;
-    private final List<TableSchema> schemas;
+    private List<TableSchema> schemas;
     private final VersionedStore store;
     private final SourceState state;
     private final Heartbeats heartbeats;
     private final Path dataDirectory;
     private final List<Connection> connections = new CopyOnWriteArrayList<>();
-    private volatile boolean isAborted;
+    private final CountDownLatch aborted = new CountDownLatch(1);
     private volatile @Nullable Exception heartbeatError;
     private boolean isCopying;
+    private volatile boolean isBackfilling;
 
     ReplicationSession(
             SourceAddress address, StoreOptions options, VersionedStore store, SourceState state, Path dataDirectory) {
@@ -61,12 +68,11 @@ final class ReplicationSession {
                 slot.awaitRelease(control);
                 slot.dropIfExists(control);
             }
-            SourceCatalog catalog = Preflight.prepare(
+            SourceCatalog catalog = prepareSource(
                     control,
-                    schemas,
-                    slot.name(),
                     table -> position.filter(json -> SourcePosition.hasTable(json, table))
-                            .isPresent());
+                            .isPresent(),
+                    isFenced);
             state.setCatalog(catalog, schemas);
             Connection replication = register(address.connectForReplication());
             Connection heartbeat = register(address.connect());
@@ -98,7 +104,7 @@ final class ReplicationSession {
 
     /** Closes the connections, which makes {@link #run} throw. */
     void abort() {
-        isAborted = true;
+        aborted.countDown();
         for (Connection connection : connections) {
             try {
                 connection.abort(Runnable::run);
@@ -106,6 +112,86 @@ final class ReplicationSession {
                 LOGGER.debug("Cannot abort a connection to {}", address, e);
             }
         }
+    }
+
+    /** A table that the site has not followed yet and cannot read is left out, so that only its own queries fail. */
+    private SourceCatalog prepareSource(Connection control, Predicate<TableSchema> isFollowed, boolean isFenced)
+            throws SQLException {
+        state.additionError = null;
+        SourceCatalog catalog;
+        try {
+            catalog = Preflight.prepare(control, schemas, slot.name(), isFollowed);
+        } catch (CarpoolException e) {
+            if (isFenced) {
+                throw e;
+            }
+            SourceCatalog complete = SourceCatalog.read(control, schemas, slot.name());
+            schemas = schemas.stream()
+                    .filter(table -> isFollowed.test(table) || !complete.hasTable(table))
+                    .toList();
+            catalog = Preflight.prepare(control, schemas, slot.name(), isFollowed);
+            state.additionError = e.getMessage();
+        }
+        for (TableSchema table : isFenced ? List.<TableSchema>of() : options.getTables()) {
+            if (!schemas.contains(table)) {
+                store.createColumnFiller().setStatus(table.name(), ColumnStates.ROWS, ColumnStates.Status.MISSING);
+            } else if (store.getColumnStates()
+                            .getState(table.name(), ColumnStates.ROWS)
+                            .status()
+                    == ColumnStates.Status.MISSING) {
+                store.createColumnFiller().setStatus(table.name(), ColumnStates.ROWS, ColumnStates.Status.PENDING);
+            }
+        }
+        return catalog;
+    }
+
+    /** Runs beside the stream: backfills the added columns, then ends the session once the left-out tables can be read. */
+    private void completeAdditions(ColumnBackfill backfill) {
+        String tableError = state.additionError;
+        try {
+            long delayMillis = 0;
+            while ((backfill.hasWork() || tableError != null) && !aborted.await(delayMillis, TimeUnit.MILLISECONDS)) {
+                delayMillis = heartbeats.findOutageReason().isPresent()
+                        ? BACKFILL_POLL_MILLIS
+                        : attemptAdditions(backfill, tableError);
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    /** Returns the delay before the next attempt, in milliseconds. */
+    private long attemptAdditions(ColumnBackfill backfill, @Nullable String tableError) {
+        long startNanos = System.nanoTime();
+        try (Connection connection = register(address.connect())) {
+            try {
+                isBackfilling = backfill.hasWork();
+                if (isBackfilling) {
+                    backfill.run(connection, slot.name());
+                    state.additionError = tableError;
+                } else {
+                    Preflight.prepare(
+                            connection,
+                            options.getTables(),
+                            slot.name(),
+                            table -> SourcePosition.hasTable(
+                                    store.getSourcePosition().orElseThrow(), table));
+                    heartbeatError = new SessionRestartException("An added table can be read now");
+                    abort();
+                }
+            } finally {
+                isBackfilling = false;
+                connections.remove(connection);
+            }
+        } catch (SQLException | RuntimeException e) {
+            if (aborted.getCount() > 0 && !Objects.equals(e.getMessage(), state.additionError)) {
+                LOGGER.error("Cannot read an added column or table from {}: {}", address, e.getMessage());
+                state.additionError = e.getMessage();
+            }
+        }
+        return ADDITION_RETRY_MILLIS
+                + PostgresSource.FAILED_COPY_DELAY_FACTOR
+                        * TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
     }
 
     private record Connections(Connection control, Connection heartbeat, Connection replication) {}
@@ -118,7 +204,9 @@ final class ReplicationSession {
         SourcePosition position =
                 SourcePosition.parse(store.getSourcePosition().orElseThrow(), source.control, catalog, slot.name());
         long confirmedLsn = slot.requireContinuation(source.control, position.lsn());
-        Repair repair = Repair.begin(source.control, position, catalog, state.tablesToRepair, slot.name());
+        ColumnBackfill backfill = new ColumnBackfill(store, heartbeats, catalog, options.siteId());
+        backfill.updateStatuses();
+        Repair repair = Repair.begin(source.control, position, catalog, state.tablesToRepair, backfill, slot.name());
         repair.readRows(new TableReader(source.control, options.siteId(), this::reportProgress), buffer);
         // The repair's locks are held until its end is verified, so frequent truncations cannot starve it.
         long heartbeatNanos = heartbeats.writeHeartbeat(source.heartbeat);
@@ -139,7 +227,7 @@ final class ReplicationSession {
         }
         CommitGate gate = new CommitGate(store, heartbeats, createGateSource(source.control, stream), verified);
         TransactionAssembler assembler = new TransactionAssembler(
-                new ChangeDecoder(verified, repair, options.siteId()),
+                new ChangeDecoder(verified, repair, backfill, options.siteId()),
                 gate,
                 heartbeats,
                 buffer,
@@ -150,11 +238,13 @@ final class ReplicationSession {
         StreamReader reader = new StreamReader(store, stream, assembler, gate);
         Thread writer =
                 Thread.ofPlatform().name("postgres-heartbeat").daemon().start(() -> writeHeartbeats(source.heartbeat));
+        Thread additions =
+                Thread.ofPlatform().name("postgres-backfill").daemon().start(() -> completeAdditions(backfill));
         try {
             if (confirmedLsn < position.lsn()) {
                 reader.skipThrough(position);
             }
-            reader.readMessages(verified.isStandbyCandidate());
+            reader.readMessages(verified.isStandbyCandidate(), () -> isBackfilling);
         } catch (SessionRestartException e) {
             releaseSlot(source, verified.isStandbyCandidate() ? gate.getAppliedLsn() : 0);
             throw e;
@@ -167,6 +257,7 @@ final class ReplicationSession {
             abort();
             writer.interrupt();
             writer.join();
+            additions.join();
         }
     }
 
@@ -209,7 +300,7 @@ final class ReplicationSession {
 
     private void writeHeartbeats(Connection connection) {
         try {
-            while (!isAborted) {
+            while (aborted.getCount() > 0) {
                 heartbeats.awaitDueTime();
                 heartbeats.writeHeartbeat(connection);
             }
@@ -225,7 +316,7 @@ final class ReplicationSession {
 
     private Connection register(Connection connection) {
         connections.add(connection);
-        if (isAborted) {
+        if (aborted.getCount() == 0) {
             abort();
         }
         return connection;

@@ -76,9 +76,10 @@ record SourceCatalog(
         return findTable(table -> table.schema().name().equals(schema.name())).isPresent();
     }
 
-    /** Returns each table's fingerprint, by {@link TableSchema#name}. */
+    /** Returns each table's fingerprint, by {@link SourcePosition#getKey}. */
     Map<String, TableFingerprint> getFingerprints() {
-        return tables.stream().collect(Collectors.toMap(table -> table.schema().name(), SourceTable::getFingerprint));
+        return tables.stream()
+                .collect(Collectors.toMap(table -> SourcePosition.getKey(table.schema()), SourceTable::getFingerprint));
     }
 
     /** Returns this catalog if a session that started with {@code earlier} can continue, and otherwise throws. */

@@ -17,7 +17,7 @@ import java.util.Map;
  * @param lsn the end of the last applied commit record, or the slot's start after a copy
  * @param commitMicros the time of that commit, which tells it from a commit of another history at the same LSN
  * @param xmin every transaction with a lower id had ended when PostgreSQL last showed these fingerprints
- * @param tables by {@link TableSchema#name}
+ * @param tables by {@link #getKey}
  */
 record SourcePosition(int formatVersion, long lsn, long commitMicros, long xmin, Map<String, TableFingerprint> tables) {
     static final int FORMAT_VERSION = 2;
@@ -59,13 +59,18 @@ record SourcePosition(int formatVersion, long lsn, long commitMicros, long xmin,
         };
     }
 
+    /** Returns a key that stays the same for as long as the table keeps its rows, unlike its name. */
+    static String getKey(TableSchema table) {
+        return table.declaredName() + (table.addedVersion() == 0 ? "" : "@" + table.addedVersion());
+    }
+
     /** Returns whether the store has followed a table up to a position of any format. */
     static boolean hasTable(String json, TableSchema table) {
         JsonNode tree = parseTree(json);
-        return tree.path("tables").has(table.name())
+        return tree.path("tables").has(getKey(table))
                 || tree.at("/fingerprint/table_names")
                         .valueStream()
-                        .anyMatch(name -> name.asText().equals(table.name()));
+                        .anyMatch(name -> name.asText().equals(getKey(table)));
     }
 
     private static JsonNode parseTree(String json) {

@@ -35,8 +35,8 @@ record SourcePositionV1(long lsn, long commitMicros, Fingerprint fingerprint) {
         List<List<String>> inputs = new ArrayList<>();
         Map<String, TableFingerprint> tables = new HashMap<>();
         for (String name : fingerprint.tableNames) {
-            SourceTable table = catalog.findTable(
-                            candidate -> candidate.schema().name().equals(name))
+            SourceTable table = catalog.findTable(candidate ->
+                            SourcePosition.getKey(candidate.schema()).equals(name))
                     .orElse(null);
             if (table != null) {
                 String[] columnNames = table.relation().columns().keySet().toArray(String[]::new);

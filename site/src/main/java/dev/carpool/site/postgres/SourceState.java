@@ -20,6 +20,9 @@ final class SourceState {
     final Set<String> tablesToRepair = new HashSet<>();
 
     volatile @Nullable String copyError;
+    /** Why an added column or table cannot be read. The site follows the others meanwhile. */
+    volatile @Nullable String additionError;
+
     volatile List<String> absentTables = List.of();
     volatile List<String> warnings = List.of();
 

@@ -4,6 +4,7 @@ import dev.carpool.storage.version.VersionedStore;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.postgresql.replication.LogSequenceNumber;
 
 /**
@@ -46,9 +47,11 @@ final class StreamReader {
 
     /**
      * Returns only by throwing. A standby candidate never confirms a position in the stream, since PostgreSQL would then
-     * count it as a synchronous standby. Its session ends at intervals instead, and advances the slot with SQL.
+     * count it as a synchronous standby. Its session ends at intervals instead, and advances the slot with SQL. It does not end
+     * while {@code isBackfilling}, since the backfill would start again.
      */
-    void readMessages(boolean isStandbyCandidate) throws SQLException, IOException, InterruptedException {
+    void readMessages(boolean isStandbyCandidate, BooleanSupplier isBackfilling)
+            throws SQLException, IOException, InterruptedException {
         long intervalNanos = isStandbyCandidate ? STANDBY_CANDIDATE_CONFIRM_INTERVAL_NANOS : CONFIRM_INTERVAL_NANOS;
         long lastConfirmNanos = System.nanoTime();
         long confirmedLsn = 0;
@@ -57,7 +60,8 @@ final class StreamReader {
             assembler.addMessage(message);
             if (message instanceof PgOutput.Commit
                     && gate.getAppliedLsn() > confirmedLsn
-                    && System.nanoTime() - lastConfirmNanos >= intervalNanos) {
+                    && System.nanoTime() - lastConfirmNanos >= intervalNanos
+                    && !(isStandbyCandidate && isBackfilling.getAsBoolean())) {
                 if (isStandbyCandidate) {
                     throw new SessionRestartException("The slot is due to advance");
                 }

@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,7 @@ final class TableDecoder {
     private final boolean isKeyless;
     private final List<ColumnSchema> columns;
     private final RowConverter converter;
+    private final Predicate<ColumnSchema> isPending;
     /** The columns that identify a row at the source: its primary key, or all of them. */
     private final List<Integer> identityIndexes;
 
@@ -53,7 +55,9 @@ final class TableDecoder {
     private record InvalidRow(
             String message, @Nullable List<@Nullable String> storedKey, List<Integer> storedIndexes) {}
 
-    TableDecoder(SourceTable table, int siteId) {
+    /** The stream may still have rows from before the source got a column that {@code isPending}. */
+    TableDecoder(SourceTable table, Predicate<ColumnSchema> isPending, int siteId) {
+        this.isPending = isPending;
         this.table = table;
         this.name = table.schema().name();
         this.isKeyless = table.schema().primaryKey().isEmpty();
@@ -88,7 +92,12 @@ final class TableDecoder {
                 .filter(index -> tupleIndexes.get(index) < 0)
                 .boxed()
                 .toList();
-        hasAllColumns = columnNames.containsAll(table.getFingerprint().columns().keySet());
+        hasAllColumns = table.getFingerprint().columns().keySet().stream()
+                .allMatch(name -> columnNames.contains(name)
+                        || table.schema()
+                                .findDeclaredColumn(name)
+                                .filter(isPending)
+                                .isPresent());
     }
 
     /** A relation without a replica identity has only inserts, since PostgreSQL refuses its other changes. */

@@ -20,10 +20,20 @@ record TableFingerprint(String identity, Map<String, Column> columns, Map<Long, 
      * @param version changed by any ALTER COLUMN
      * @param enumLabels the labels of every enum within its type, by the oid and version of their catalog rows
      */
-    record Column(String identity, String version, Map<String, String> enumLabels) {}
+    record Column(String identity, String version, Map<String, String> enumLabels) {
+        /** A change between varchar (oid 1043) and text (oid 25) keeps every value, unless it rewrites the table. */
+        String getValueIdentity() {
+            return identity.replaceFirst("/1043$", "/25");
+        }
+    }
 
     /** {@code attachment} is changed by detaching the leaf or an ancestor, and {@code file} by any rewrite or truncation. */
     record Leaf(String attachment, long file) {}
+
+    /** For a table with a primary key, whose oid is the second part of the identity. */
+    String getIdentityWithoutKey() {
+        return identity.replaceFirst("/\\d+", "");
+    }
 
     /**
      * Returns the columns that appeared or disappeared since {@code earlier}, or whose values may have changed.
@@ -38,7 +48,7 @@ record TableFingerprint(String identity, Map<String, Column> columns, Map<Long, 
                     if (before == null || after == null) {
                         return before != null || after != null;
                     }
-                    return !after.identity.equals(before.identity)
+                    return !after.getValueIdentity().equals(before.getValueIdentity())
                             || !after.enumLabels.entrySet().containsAll(before.enumLabels.entrySet())
                             || (isRewritten && !after.version.equals(before.version));
                 })

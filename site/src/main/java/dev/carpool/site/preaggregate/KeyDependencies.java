@@ -6,6 +6,7 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Json;
 import dev.carpool.core.SqlText;
+import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.statistics.TableStatistics;
 import dev.carpool.storage.Database;
@@ -86,6 +87,13 @@ public final class KeyDependencies {
             proofsByTable.put(table.name(), proof);
             saveProof(table.name());
         }
+    }
+
+    void removeOutdated(Catalog catalog) {
+        proofsByTable
+                .values()
+                .removeIf(proof ->
+                        !proof.columns().stream().allMatch(column -> catalog.isCurrent(proof.table(), column)));
     }
 
     /** Keeps each proof within the store's history, and drops those that no longer hold. */

@@ -13,13 +13,12 @@ import dev.carpool.storage.Database;
 import dev.carpool.storage.version.StoreReader;
 import dev.carpool.storage.version.VersionedStore;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -47,8 +46,8 @@ public final class PreaggregateMaintenance implements AutoCloseable {
     private final PreaggregateTables tables;
     private final Preaggregates preaggregates;
     private final KeyDependencies dependencies;
-    private final List<Long> retiredIds = new ArrayList<>();
-    private final Set<Selection> finishedSelections = new HashSet<>();
+    private final Set<Long> retiredIds = ConcurrentHashMap.newKeySet();
+    private final Set<Selection> finishedSelections = ConcurrentHashMap.newKeySet();
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("site-preaggregates").daemon().factory());
     private volatile boolean isAwaitingImport;
@@ -70,6 +69,20 @@ public final class PreaggregateMaintenance implements AutoCloseable {
             lastId = Math.max(lastId, preaggregate.id());
         }
         dependencies = new KeyDependencies(database, store);
+        catalog.subscribe(this::removeOutdated);
+    }
+
+    /** Removes what reads a dropped or widened column. The next round builds its replacement. */
+    private void removeOutdated(Catalog current) {
+        dependencies.removeOutdated(current);
+        for (Preaggregate preaggregate : preaggregates.getAll()) {
+            if (!preaggregate.definition().isCurrent(current)) {
+                preaggregates.remove(preaggregate.id());
+                retiredIds.add(preaggregate.id());
+                finishedSelections.clear();
+            }
+        }
+        preaggregates.getScannedRowsByDemand().keySet().removeIf(demand -> !demand.isCurrent(current));
     }
 
     public static PreaggregateMaintenance create(NodeConfig config, Database database, VersionedStore store) {
@@ -105,8 +118,10 @@ public final class PreaggregateMaintenance implements AutoCloseable {
 
     /** Runs one round. A table that a round retires is dropped by the next, when no statement is about to read it. */
     public void run() {
-        retiredIds.forEach(tables::drop);
-        retiredIds.clear();
+        for (long id : List.copyOf(retiredIds)) {
+            tables.drop(id);
+            retiredIds.remove(id);
+        }
         if (store.findUnavailableReason().isPresent()) {
             return;
         }

@@ -76,7 +76,9 @@ final class PreaggregateSelector {
         dateColumn = new Column(date.name(), date.type());
         Set<Expression> signs = new LinkedHashSet<>();
         for (ColumnSchema schema : table.columns()) {
-            if (!schema.equals(date) && !schema.name().equals(table.siteColumn())) {
+            if (statistics.columns().containsKey(schema.name())
+                    && !schema.equals(date)
+                    && !schema.name().equals(table.siteColumn())) {
                 addColumn(schema, Objects.requireNonNull(statistics.columns().get(schema.name())), signs);
             }
         }

@@ -32,7 +32,7 @@ public final class Preaggregates {
     private static final int MAX_DEMAND_COUNT = 256;
 
     private final Catalog catalog;
-    private final Catalog lookupCatalog;
+    private volatile Catalog lookupCatalog = Catalog.of(List.of());
     private final VersionedStore store;
     private final PreaggregateTables tables;
     private final Map<Long, Preaggregate> preaggregatesById = new ConcurrentHashMap<>();
@@ -152,9 +152,9 @@ public final class Preaggregates {
         this.catalog = catalog;
         this.tables = tables;
         // Unlike a hub, a site can look up its own tables from the keys of a cell.
-        lookupCatalog = Catalog.of(catalog.tables().stream()
+        catalog.subscribe(current -> lookupCatalog = Catalog.of(current.tables().stream()
                 .map(table -> new TableSchema(table.name(), table.columns(), table.primaryKey(), null))
-                .toList());
+                .toList()));
     }
 
     /** Returns the smallest pre-aggregate that covers a definition. */

@@ -15,6 +15,7 @@ final class ChangedDates {
 
     private final NavigableMap<Long, Interval> intervalsByStart = new TreeMap<>();
     private long incarnation;
+    private long catalogVersion;
 
     private record Interval(long endVersion, Map<String, IntRanges> datesByTable) {}
 
@@ -33,7 +34,8 @@ final class ChangedDates {
     private Interval getInterval(StoreReader reader, long startVersion, long maxVersion) {
         long endVersion;
         synchronized (this) {
-            if (incarnation != reader.getIncarnation()) {
+            if (incarnation != reader.getIncarnation() || catalogVersion != reader.getCatalogVersion()) {
+                catalogVersion = reader.getCatalogVersion();
                 incarnation = reader.getIncarnation();
                 intervalsByStart.clear();
             }

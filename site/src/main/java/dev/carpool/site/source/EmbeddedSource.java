@@ -2,6 +2,7 @@ package dev.carpool.site.source;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.load.CsvOptions;
@@ -24,6 +25,8 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +42,10 @@ public final class EmbeddedSource implements SiteSource {
 
     private final VersionedStore store;
     private final TableLoader loader;
-    private final TransactionParser parser;
+    private final int siteId;
+    /** A transaction holds the read lock from its parsing to its commit, so both see one catalog. */
+    private final ReadWriteLock catalogLock = new ReentrantReadWriteLock();
+
     private final Semaphore parsedBodyBytes = new Semaphore(MAX_PARSED_BODY_BYTES, true);
     private final Semaphore threadPermits = new Semaphore(MAX_THREAD_COUNT, true);
 
@@ -58,10 +64,10 @@ public final class EmbeddedSource implements SiteSource {
 
     record RecoveryResponse(long incarnation) {}
 
-    private EmbeddedSource(VersionedStore store, TableLoader loader, TransactionParser parser) {
+    private EmbeddedSource(VersionedStore store, TableLoader loader, int siteId) {
         this.store = store;
         this.loader = loader;
-        this.parser = parser;
+        this.siteId = siteId;
     }
 
     /** Opens the store, and imports the site's files into it if it is new. */
@@ -71,10 +77,7 @@ public final class EmbeddedSource implements SiteSource {
         TableLoader loader = importDirectory == null
                 ? TableLoader.EMPTY
                 : new FileImporter(importDirectory, options, CsvOptions.of(config.settings(), config.siteId()));
-        return new EmbeddedSource(
-                VersionedStore.open(database, options, loader),
-                loader,
-                new TransactionParser(config.catalog(), config.siteId()));
+        return new EmbeddedSource(VersionedStore.open(database, options, loader), loader, config.siteId());
     }
 
     @Override
@@ -85,6 +88,16 @@ public final class EmbeddedSource implements SiteSource {
     @Override
     public Optional<String> findUnavailableReason() {
         return store.findUnavailableReason();
+    }
+
+    @Override
+    public void changeCatalog(CatalogSnapshot catalog) {
+        catalogLock.writeLock().lock();
+        try {
+            store.changeCatalog(catalog);
+        } finally {
+            catalogLock.writeLock().unlock();
+        }
     }
 
     @Override
@@ -102,13 +115,16 @@ public final class EmbeddedSource implements SiteSource {
     private CommitResponse commitTransaction(HttpRequest request) {
         int permitCount = Math.min(request.getBody().length, MAX_PARSED_BODY_BYTES);
         parsedBodyBytes.acquireUninterruptibly(permitCount);
+        catalogLock.readLock().lock();
         try {
             long startNanos = System.nanoTime();
-            Transaction transaction = parser.parse(request.readJson(TransactionParser.Request.class));
+            Transaction transaction = new TransactionParser(store.getCatalog(), siteId)
+                    .parse(request.readJson(TransactionParser.Request.class));
             long version = store.commit(transaction);
             Metrics.timer("carpool.site.commit").record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
             return new CommitResponse(version);
         } finally {
+            catalogLock.readLock().unlock();
             parsedBodyBytes.release(permitCount);
         }
     }

@@ -1,5 +1,6 @@
 package dev.carpool.site.source;
 
+import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.storage.version.VersionedStore;
 import dev.carpool.transport.http.Routes;
 import java.util.List;
@@ -21,6 +22,9 @@ public interface SiteSource extends AutoCloseable {
     default List<String> getWarnings() {
         return List.of();
     }
+
+    /** Alters the store for a newer catalog, between two transactions. */
+    void changeCatalog(CatalogSnapshot catalog);
 
     void addRoutes(Routes routes);
 

@@ -4,6 +4,7 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.SourceHealth;
+import dev.carpool.core.catalog.LiveCatalog;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
@@ -16,6 +17,7 @@ import dev.carpool.storage.version.VersionedStore;
 import dev.carpool.transport.http.Access;
 import dev.carpool.transport.http.HttpResponse;
 import dev.carpool.transport.http.Routes;
+import dev.carpool.transport.protocol.CatalogOffer;
 import dev.carpool.transport.protocol.LinkProtocol;
 import dev.carpool.transport.protocol.LinkProtocol.Handshake;
 import dev.carpool.transport.protocol.LinkProtocol.RequestPacket;
@@ -62,6 +64,7 @@ public final class HubLinks implements AutoCloseable {
     private final HubDialer dialer;
     private final SourceHealthReporter healthReporter = new SourceHealthReporter();
     private final LiveTopology topology;
+    private final LiveCatalog catalog;
     private final LiveUsers users;
     private final CompletableFuture<Boolean> firstHandshake = new CompletableFuture<>();
     private final Map<RpcConnection, HubSession> sessions = new ConcurrentHashMap<>();
@@ -89,6 +92,8 @@ public final class HubLinks implements AutoCloseable {
         topology = new LiveTopology(config);
         users = new LiveUsers(config);
         RpcHandlers handlers = createHandlers();
+        catalog = LiveCatalog.from(config.catalog());
+        CatalogOffer.register(handlers, catalog);
         PublishUsers.register(handlers, users, _ -> IntRanges.EMPTY);
         RpcOptions options = RpcOptions.of(config).withByteListener(new LedgerListener());
         dialer = new HubDialer(
@@ -143,9 +148,14 @@ public final class HubLinks implements AutoCloseable {
         return ledger;
     }
 
+    /** Returns why the site refuses its hubs, if that is a different schema. */
+    public Optional<String> findSchemaMismatch() {
+        return catalog.findMismatch().filter(_ -> sessions.isEmpty());
+    }
+
     public Optional<String> findUnavailableReason() {
         return sessions.isEmpty()
-                ? Optional.of("The site has not completed a handshake with a hub")
+                ? findSchemaMismatch().or(() -> Optional.of("The site has not completed a handshake with a hub"))
                 : maintenance.findUnavailableReason();
     }
 

@@ -99,7 +99,10 @@ final class HubSession {
         LongConsumer byteCounter = openByteCounter(request);
         SiteReply reply;
         try {
+            producer.checkReadable(request);
             PayloadProducer.Result result = produceResult(requestId, request);
+            // Closing the version may have revealed that the source has lost a column.
+            producer.checkReadable(request);
             sender.awaitResponsiveHub();
             reply = createReply(requestId, result, sender, byteCounter);
         } catch (RuntimeException | Error e) {

@@ -2,8 +2,10 @@ package dev.carpool.site.transfer;
 
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.ColumnStates;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.config.NodeConfig;
+import dev.carpool.core.config.SiteLink;
 import dev.carpool.site.preaggregate.PreaggregateMaintenance;
 import dev.carpool.site.reference.ReferenceReplica;
 import dev.carpool.site.reference.ReferenceView;
@@ -18,25 +20,31 @@ import dev.carpool.storage.version.VersionedStore;
 import dev.carpool.transport.codec.Compression;
 import dev.carpool.transport.protocol.ChangeReport;
 import dev.carpool.transport.protocol.ChangeReport.TableReport;
+import dev.carpool.transport.protocol.ColumnRequest;
 import dev.carpool.transport.protocol.LinkProtocol.ProjectionChanges;
 import dev.carpool.transport.protocol.LinkProtocol.ProjectionRequest;
+import dev.carpool.transport.protocol.ReferenceLayout;
 import dev.carpool.transport.protocol.SiteRequest;
 import dev.carpool.transport.protocol.SiteRequest.Advance;
 import dev.carpool.transport.protocol.SiteRequest.Fetch;
 import dev.carpool.transport.protocol.StatisticsCodec;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Computes the payloads of requests. Its methods block, and are called on virtual threads. */
 final class PayloadProducer {
     private final Catalog catalog;
+    private final boolean isReferenceSite;
     private final Database database;
     private final VersionedStore store;
     private final ScanPools pools;
@@ -70,6 +78,7 @@ final class PayloadProducer {
             ScanPools pools,
             Spool spool) {
         this.catalog = config.catalog();
+        this.isReferenceSite = config.siteId() == SiteLink.REFERENCE_SITE_ID;
         this.database = database;
         this.store = store;
         this.pools = pools;
@@ -94,18 +103,19 @@ final class PayloadProducer {
     }
 
     Result produceStatistics() {
-        return spoolBytes(
-                callOn(pools.getTableExecutor(), () -> StatisticsCodec.encode(store.getStatistics(), catalog)));
+        return spoolBytes(callOn(pools.getTableExecutor(), () -> StatisticsCodec.encode(store.getStatistics())));
     }
 
     Result produceAdvance(Advance advance, Requester requester) {
         ClosedVersion closed = closeVersion(advance.toVersion());
         long omittedAgeMs = getOmittedAgeMs(closed);
+        ReferenceLayout layout =
+                isReferenceSite ? ReferenceLayout.of(store.getCatalog(), store.getColumnStates()) : null;
         List<TableReport> tables = advance.fromVersion() == advance.toVersion()
                 ? List.of()
                 : callOn(pools.getChangeExecutor(), () -> readChanges(advance, requester));
         SiteScanner.checkIncarnation(closed.incarnation(), requester.getIncarnation());
-        return spoolBytes(new ChangeReport(closed.latestCommitVersion(), omittedAgeMs, 0, tables)
+        return spoolBytes(new ChangeReport(closed.latestCommitVersion(), omittedAgeMs, 0, layout, tables)
                 .encode(catalog, advance.toVersion()));
     }
 
@@ -116,7 +126,8 @@ final class PayloadProducer {
             long baseVersion = Math.min(Math.max(1, store.getOldestVersion()), toVersion);
             try (StoreReader reader = openReader(baseVersion, requester)) {
                 List<TableReport> tables = new ArrayList<>();
-                for (TableSchema table : catalog.tables()) {
+                ReferenceLayout layout = ReferenceLayout.of(store.getCatalog(), store.getColumnStates());
+                for (TableSchema table : store.getCatalog().tables()) {
                     if (table.isReference()) {
                         String signedSql = HistoryTable.getCopySql(
                                 reader.getSnapshotSql(table.name(), baseVersion),
@@ -129,8 +140,9 @@ final class PayloadProducer {
                                         database, signedSql, table.columns(), Compression.COMPACT)));
                     }
                 }
-                return spoolBytes(new ChangeReport(closed.latestCommitVersion(), omittedAgeMs, baseVersion, tables)
-                        .encode(catalog, toVersion));
+                return spoolBytes(
+                        new ChangeReport(closed.latestCommitVersion(), omittedAgeMs, baseVersion, layout, tables)
+                                .encode(catalog, toVersion));
             }
         });
     }
@@ -161,6 +173,37 @@ final class PayloadProducer {
                 .encode());
     }
 
+    /** Throws if a request reads a column that is dropped, or that the site lacks at one of the request's versions. */
+    void checkReadable(SiteRequest request) {
+        switch (request) {
+            case Advance advance
+            when isReferenceSite -> {
+                store.checkCurrent(advance.changeColumns());
+                checkNoBackfill();
+            }
+            case SiteRequest.CopyReferenceTables _ -> checkNoBackfill();
+            case Advance advance -> store.checkReadable(advance.changeColumns(), advance.fromVersion());
+            case Fetch fetch ->
+                store.checkReadable(
+                        fetch.key().definition().getReadColumns(), fetch.key().getEarlierVersion());
+            case SiteRequest.FetchColumns(ColumnRequest columns, var _) ->
+                store.checkReadable(
+                        Map.of(
+                                columns.table(),
+                                Stream.concat(columns.givenColumns().stream(), columns.addedColumns().stream())
+                                        .toList()),
+                        columns.version());
+            case SiteRequest.GetColumnCosts _, SiteRequest.GetStatistics _, SiteRequest.Cancel _ -> {}
+        }
+    }
+
+    /** Hubs copy the reference tables whole, with their missing columns, and check each query against the layout. */
+    private void checkNoBackfill() {
+        store.getColumnStates()
+                .getStates(ColumnStates.Status.PENDING)
+                .forEach(state -> state.checkReadable(catalog, SiteLink.REFERENCE_SITE_ID, 0));
+    }
+
     SiteScanner getScanner() {
         return scanner;
     }
@@ -173,20 +216,25 @@ final class PayloadProducer {
     private List<TableReport> readChanges(Advance advance, Requester requester) {
         try (StoreReader reader = openReader(advance.fromVersion(), requester)) {
             List<TableReport> reports = new ArrayList<>();
-            scanner.getChangedDates(reader, advance.fromVersion(), advance.toVersion())
-                    .forEach((table, dates) -> {
-                        List<String> columns = advance.changeColumns().get(table);
-                        List<byte[]> chunks = columns == null
-                                ? List.of()
-                                : HistoryTable.exportNetChanges(
-                                        database,
-                                        reader.getChangesSql(table, advance.fromVersion(), advance.toVersion()),
-                                        columns.stream()
-                                                .map(catalog.getTable(table)::getColumn)
-                                                .toList(),
-                                        Compression.COMPACT);
-                        reports.add(new TableReport(table, dates, chunks));
-                    });
+            Map<String, IntRanges> changedDates =
+                    new TreeMap<>(scanner.getChangedDates(reader, advance.fromVersion(), advance.toVersion()));
+            // While a served column is compared with the source, a hub must not take its cells for unchanged.
+            store.getColumnStates().getStates(ColumnStates.Status.PENDING).stream()
+                    .filter(state -> state.firstVersion() != ColumnStates.NO_VERSION)
+                    .forEach(state -> changedDates.put(state.table(), IntRanges.ALL));
+            changedDates.forEach((table, dates) -> {
+                List<String> columns = advance.changeColumns().get(table);
+                List<byte[]> chunks = columns == null
+                        ? List.of()
+                        : HistoryTable.exportNetChanges(
+                                database,
+                                reader.getChangesSql(table, advance.fromVersion(), advance.toVersion()),
+                                columns.stream()
+                                        .map(catalog.getTable(table)::getColumn)
+                                        .toList(),
+                                Compression.COMPACT);
+                reports.add(new TableReport(table, dates, chunks));
+            });
             return reports;
         }
     }

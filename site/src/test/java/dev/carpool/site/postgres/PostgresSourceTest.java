@@ -156,12 +156,25 @@ class PostgresSourceTest extends TestingSourceBase {
     @ValueSource(
             strings = {
                 "ALTER TABLE accounts ALTER balance TYPE numeric(12,2) USING balance * 2",
-                "ALTER TABLE accounts DROP note; ALTER TABLE accounts ADD note text DEFAULT 'new'",
-                "ALTER PUBLICATION %1$s DROP TABLE accounts; DELETE FROM accounts WHERE id = 1; ALTER PUBLICATION %1$s ADD TABLE accounts"
+                "ALTER TABLE accounts DROP note; ALTER TABLE accounts ADD note text DEFAULT 'new'"
             })
-    void copiesAgainAfterChangeThatStreamCannotCarry(String sql) throws SQLException {
+    void commitsColumnChangeThatStreamCannotCarry(String sql) throws SQLException {
         long incarnation = site.startAndAwait();
-        site.execute(sql.formatted(site.name));
+        long version = site.awaitVersion();
+        site.execute(sql);
+        site.assertEqualToSource(ACCOUNTS, "accounts");
+        site.assertEqualToSource(EVENTS, "events");
+        assertThat(site.queryChanges(ACCOUNTS.formatted("(FROM %s WHERE \"$weight\" > 0)"), "accounts", version))
+                .isEqualTo(site.querySource(ACCOUNTS.formatted("accounts")));
+        assertThat(site.getIncarnation()).isEqualTo(incarnation);
+    }
+
+    @Test
+    void copiesAgainAfterChangeThatStreamCannotCarry() throws SQLException {
+        long incarnation = site.startAndAwait();
+        site.execute(
+                "ALTER PUBLICATION %1$s DROP TABLE accounts; DELETE FROM accounts WHERE id = 1; ALTER PUBLICATION %1$s ADD TABLE accounts"
+                        .formatted(site.name));
         site.assertEqualToSource(ACCOUNTS, "accounts");
         site.assertEqualToSource(EVENTS, "events");
         assertThat(site.getIncarnation()).isGreaterThan(incarnation);
@@ -199,13 +212,16 @@ class PostgresSourceTest extends TestingSourceBase {
     void stopsWithMessageUntilSourceIsRepaired() throws SQLException {
         site.startAndAwait();
         site.execute("ALTER TABLE accounts RENAME note TO remark");
-        site.awaitUnavailableReason("accounts has no column \"note\"");
+        site.awaitVersion();
+        assertThat(site.source.findUnavailableReason().orElseThrow()).contains("no column accounts.note");
         site.execute("ALTER TABLE accounts RENAME remark TO note; ALTER TABLE events RENAME TO old_events");
         site.awaitUnavailableReason("table \"events\" was dropped or renamed");
         site.execute("ALTER TABLE old_events RENAME TO events; UPDATE events SET day = 'infinity' WHERE id = 91");
         site.awaitUnavailableReason("column \"day\" of table \"events\" has a value");
         site.execute("DELETE FROM events WHERE id = 91");
         site.assertEqualToSource(EVENTS, "events");
+        site.awaitBackfill();
+        site.assertEqualToSource(ACCOUNTS, "accounts");
         assertThat(site.source.findUnavailableReason()).isEmpty();
     }
 

@@ -8,8 +8,10 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Json;
 import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.SchemaChange;
 import dev.carpool.core.config.Settings;
 import dev.carpool.core.testing.TestingPostgres;
+import dev.carpool.site.source.SchemaStatus;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.schema.SchemaParser;
 import dev.carpool.storage.version.ReplicatedCommit;
@@ -87,6 +89,24 @@ final class TestingReplica implements AutoCloseable {
             database.close();
             throw e;
         }
+    }
+
+    /** Changes the running site's schema, and returns once it has read what it can. */
+    void changeSchema(String schemaSql) {
+        beginSchemaChange(schemaSql);
+        awaitBackfill();
+    }
+
+    void beginSchemaChange(String schemaSql) {
+        source.changeCatalog(SchemaChange.derive(
+                        source.getStore().getCatalog(),
+                        SchemaParser.parse(schemaSql, Set.of(), Settings.EMPTY).tables())
+                .catalog());
+    }
+
+    void awaitBackfill() {
+        awaitVersion();
+        waitUntil(() -> SchemaStatus.of(source.getStore()).pending().isEmpty());
     }
 
     /** Rewrites the stored source position of the stopped site. */

@@ -19,10 +19,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -52,14 +50,35 @@ public final class FileImporter implements TableLoader {
         this.options = options;
     }
 
+    /** Refuses every visible entry that belongs to no table, since ignoring it would silently leave rows out. */
     @Override
     public void checkInputs() {
-        findFiles();
+        List<TableSchema> tables = options.getTables();
+        for (Path file : listFiles()) {
+            if (Stream.concat(tables.stream(), options.catalog().getSnapshot().droppedTables().stream())
+                    .noneMatch(table -> isFileOf(file, table))) {
+                throw createFileError(
+                        file,
+                        "its name is not <table>.parquet or <table>.csv for one of the site's tables %s; rename it, or move it out of the directory"
+                                .formatted(tables.stream()
+                                        .map(TableSchema::declaredName)
+                                        .toList()));
+            }
+        }
+    }
+
+    /** The directory may have been deleted after the first import. A table that is added again does not get its old rows. */
+    @Override
+    public void loadAddedTable(DuckDBConnection connection, VersionedTable table) throws SQLException {
+        if (Files.exists(directory)
+                && table.getSchema().name().equals(table.getSchema().declaredName())) {
+            load(connection, table);
+        }
     }
 
     @Override
     public void load(DuckDBConnection connection, VersionedTable table) throws SQLException {
-        Path file = findFiles().get(table.getSchema().declaredName());
+        Path file = findFile(table.getSchema()).orElse(null);
         if (file == null) {
             return;
         }
@@ -87,42 +106,36 @@ public final class FileImporter implements TableLoader {
         LOGGER.info("Imported {} in {} ms", file, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
     }
 
-    /** Refuses every visible entry that belongs to no table, since ignoring it would silently leave rows out. */
-    private Map<String, Path> findFiles() {
-        Map<String, Path> filesByTable = new HashMap<>();
+    /** Returns the file named after a table. One with an unknown extension is an error, and not an empty table. */
+    private Optional<Path> findFile(TableSchema table) {
+        List<Path> files =
+                listFiles().stream().filter(file -> isFileOf(file, table)).toList();
+        if (files.size() > 1) {
+            throw createFileError(files.get(1), "%s holds the same table".formatted(files.getFirst()));
+        }
+        if (files.size() == 1 && EXTENSIONS.stream().noneMatch(getLowerCaseName(files.getFirst())::endsWith)) {
+            throw createFileError(files.getFirst(), "its extension is not one of " + EXTENSIONS);
+        }
+        return files.stream().findFirst();
+    }
+
+    private List<Path> listFiles() {
         try (Stream<Path> files = Files.list(directory)) {
-            for (Path file : files.sorted().toList()) {
-                String name = file.getFileName().toString().toLowerCase(Locale.ROOT);
-                Optional<String> table = findTable(name, options.getTables());
-                if (table.isPresent()) {
-                    Path other = filesByTable.put(table.get(), file);
-                    if (other != null) {
-                        throw createFileError(file, "%s holds the same table".formatted(other));
-                    }
-                } else if (!name.startsWith(".")
-                        && findTable(name, options.catalog().getSnapshot().droppedTables())
-                                .isEmpty()) {
-                    throw createFileError(
-                            file,
-                            "its name is not <table>.parquet or <table>.csv for one of the site's tables %s; rename it, or move it out of the directory"
-                                    .formatted(options.getTables().stream()
-                                            .map(TableSchema::declaredName)
-                                            .toList()));
-                }
-            }
+            return files.filter(file -> !getLowerCaseName(file).startsWith("."))
+                    .sorted()
+                    .toList();
         } catch (IOException e) {
             throw new CarpoolException(
                     ErrorCode.IO_ERROR, "Cannot list import directory %s: %s".formatted(directory, e), e);
         }
-        return filesByTable;
     }
 
-    private static Optional<String> findTable(String fileName, List<TableSchema> tables) {
-        return tables.stream()
-                .map(TableSchema::declaredName)
-                .filter(table ->
-                        EXTENSIONS.stream().anyMatch(extension -> fileName.equalsIgnoreCase(table + extension)))
-                .findFirst();
+    private static boolean isFileOf(Path file, TableSchema table) {
+        return getLowerCaseName(file).replaceFirst("\\.[^.]*$", "").equalsIgnoreCase(table.declaredName());
+    }
+
+    private static String getLowerCaseName(Path file) {
+        return file.getFileName().toString().toLowerCase(Locale.ROOT);
     }
 
     private static void checkUniqueKeys(Connection connection, VersionedTable table, String relationSql, String unit)

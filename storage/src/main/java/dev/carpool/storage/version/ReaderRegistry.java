@@ -4,6 +4,7 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** The open readers, which keep history from being purged and tables from being replaced. It is thread-safe. */
@@ -11,6 +12,7 @@ final class ReaderRegistry {
     private final Map<StoreReader, Long> pinnedVersions = new HashMap<>();
     private long oldestVersion;
     private long closedVersion;
+    private boolean isSuspended;
 
     /** Returns the version up to which every commit is in the tables. */
     synchronized long getClosedVersion() {
@@ -27,6 +29,7 @@ final class ReaderRegistry {
 
     /** Pins a version for the reader that {@code factory} creates. The factory runs under this object's monitor. */
     synchronized StoreReader register(long version, Supplier<StoreReader> factory) {
+        waitWhile(() -> isSuspended);
         StoreReader reader = factory.get();
         if (version < oldestVersion) {
             throw new CarpoolException(
@@ -48,9 +51,29 @@ final class ReaderRegistry {
         return oldestVersion;
     }
 
-    synchronized void awaitNoReaders() {
+    /** Runs an action once no reader is open. Only from then on do new readers wait, since a reader may open another. */
+    void runExclusively(Runnable action) {
+        synchronized (this) {
+            awaitNoReaders();
+            isSuspended = true;
+        }
         try {
-            while (!pinnedVersions.isEmpty()) {
+            action.run();
+        } finally {
+            synchronized (this) {
+                isSuspended = false;
+                notifyAll();
+            }
+        }
+    }
+
+    synchronized void awaitNoReaders() {
+        waitWhile(() -> !pinnedVersions.isEmpty());
+    }
+
+    private void waitWhile(BooleanSupplier condition) {
+        try {
+            while (condition.getAsBoolean()) {
                 wait();
             }
         } catch (InterruptedException e) {

@@ -5,6 +5,7 @@ import static dev.carpool.core.SqlText.quoteIdentifier;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.SqlText;
 import dev.carpool.core.catalog.ColumnSchema;
+import dev.carpool.core.catalog.ColumnStates;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.statistics.TableStatistics;
 import dev.carpool.core.statistics.TableStatistics.ColumnStatistics;
@@ -58,11 +59,19 @@ final class StatisticsCache {
 
     synchronized Map<String, TableStatistics> getStatistics(long incarnation) {
         Map<String, TableStatistics> current = new TreeMap<>();
-        for (VersionedTable table : tables.getTables()) {
+        for (VersionedTable storedTable : tables.getTables()) {
+            VersionedTable table = removeUnfilledColumns(storedTable.getSchema());
             String name = table.getSchema().name();
             long changeCount = tables.getChangeCount(name);
             Entry entry = entries.get(name);
-            if (entry == null || entry.isOutdated(incarnation, changeCount)) {
+            if (entry == null
+                    || entry.isOutdated(incarnation, changeCount)
+                    || !entry.statistics()
+                            .columns()
+                            .keySet()
+                            .equals(table.getSchema().columns().stream()
+                                    .map(ColumnSchema::name)
+                                    .collect(Collectors.toSet()))) {
                 entry = new Entry(
                         database.call(connection -> sampleTable(connection, table)),
                         incarnation,
@@ -76,6 +85,16 @@ final class StatisticsCache {
             statistics = Collections.unmodifiableMap(current);
         }
         return statistics;
+    }
+
+    /** A column without statistics gets no pre-aggregate, which its backfill would make wrong. */
+    private VersionedTable removeUnfilledColumns(TableSchema table) {
+        ColumnStates states = tables.getState().columnStates();
+        List<ColumnSchema> columns = table.columns().stream()
+                .filter(column ->
+                        states.getState(table.name(), column.name()).firstVersion() != ColumnStates.NO_VERSION)
+                .toList();
+        return new VersionedTable(new TableSchema(table.name(), columns, table.primaryKey(), table.siteColumn()));
     }
 
     private static TableStatistics sampleTable(Connection connection, VersionedTable table) throws SQLException {

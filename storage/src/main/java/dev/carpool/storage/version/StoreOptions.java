@@ -62,6 +62,18 @@ public record StoreOptions(
                 newClock);
     }
 
+    public StoreOptions withCatalog(Catalog newCatalog) {
+        return new StoreOptions(
+                logDirectory,
+                markerFile,
+                siteId,
+                newCatalog,
+                historyRetention,
+                maxClockSkew,
+                idempotencyKeyCount,
+                clock);
+    }
+
     /** Returns the tables that the site holds: the reference tables at site 0, and the site tables elsewhere. */
     public List<TableSchema> getTables() {
         return catalog.tables().stream()

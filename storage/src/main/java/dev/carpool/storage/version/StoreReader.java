@@ -39,6 +39,10 @@ public final class StoreReader implements AutoCloseable {
         return incarnation;
     }
 
+    public long getCatalogVersion() {
+        return tables.getCatalog().version();
+    }
+
     /** Returns the table's rows at a version. */
     public String getSnapshotSql(String table, long version) {
         checkReadable(version);

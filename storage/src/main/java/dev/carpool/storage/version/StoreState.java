@@ -1,5 +1,6 @@
 package dev.carpool.storage.version;
 
+import dev.carpool.core.catalog.ColumnStates;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -17,11 +18,13 @@ record StoreState(
         Progress progress,
         long closedBound,
         long oldestVersion,
-        @Nullable String fenceReason) {
-    static final int FORMAT_VERSION = 1;
+        @Nullable String fenceReason,
+        ColumnStates columnStates) {
+    /** Format 2 added the stored catalog, the column states and the digests of transactions. */
+    static final int FORMAT_VERSION = 2;
 
     /** The configuration that must not change while the store exists. */
-    record Identity(int siteId, boolean isReplica, String schemaDigest) {}
+    record Identity(int siteId, boolean isReplica) {}
 
     /**
      * One history of the site.
@@ -44,7 +47,14 @@ record StoreState(
     static StoreState createUnloaded(Identity identity) {
         Progress progress = new Progress(VersionedStore.IMPORT_VERSION, Map.of(), null);
         return new StoreState(
-                FORMAT_VERSION, identity, new Incarnation(0, false), progress, 0, VersionedStore.IMPORT_VERSION, null);
+                FORMAT_VERSION,
+                identity,
+                new Incarnation(0, false),
+                progress,
+                0,
+                VersionedStore.IMPORT_VERSION,
+                null,
+                ColumnStates.EMPTY);
     }
 
     boolean isLoaded() {
@@ -58,19 +68,47 @@ record StoreState(
     /** Returns the state of a history that starts at {@code version}, which is also its high-water mark. */
     StoreState withIncarnation(Incarnation newIncarnation, long version, @Nullable String sourcePosition) {
         Progress newProgress = new Progress(version, Map.of(), sourcePosition);
-        return new StoreState(formatVersion, identity, newIncarnation, newProgress, closedBound, version, null);
+        return new StoreState(
+                formatVersion, identity, newIncarnation, newProgress, closedBound, version, null, columnStates);
+    }
+
+    /** Keeps the history, but makes the hubs discard what they hold of it. */
+    StoreState withNextIncarnation() {
+        return new StoreState(
+                formatVersion,
+                identity,
+                new Incarnation(incarnation.number() + 1, true),
+                progress,
+                closedBound,
+                oldestVersion,
+                fenceReason,
+                columnStates);
+    }
+
+    StoreState withColumnStates(ColumnStates newStates) {
+        return new StoreState(
+                formatVersion, identity, incarnation, progress, closedBound, oldestVersion, fenceReason, newStates);
     }
 
     StoreState withProgress(Progress newProgress, long newClosedBound) {
         return new StoreState(
-                formatVersion, identity, incarnation, newProgress, newClosedBound, oldestVersion, fenceReason);
+                formatVersion,
+                identity,
+                incarnation,
+                newProgress,
+                newClosedBound,
+                oldestVersion,
+                fenceReason,
+                columnStates);
     }
 
     StoreState withOldestVersion(long version) {
-        return new StoreState(formatVersion, identity, incarnation, progress, closedBound, version, fenceReason);
+        return new StoreState(
+                formatVersion, identity, incarnation, progress, closedBound, version, fenceReason, columnStates);
     }
 
     StoreState withFenceReason(String reason) {
-        return new StoreState(formatVersion, identity, incarnation, progress, closedBound, oldestVersion, reason);
+        return new StoreState(
+                formatVersion, identity, incarnation, progress, closedBound, oldestVersion, reason, columnStates);
     }
 }

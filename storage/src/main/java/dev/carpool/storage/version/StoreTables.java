@@ -1,20 +1,20 @@
 package dev.carpool.storage.version;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Json;
 import dev.carpool.core.SqlText;
+import dev.carpool.core.catalog.CatalogSnapshot;
+import dev.carpool.core.catalog.ColumnSchema;
+import dev.carpool.core.catalog.ColumnStates;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.version.TableWriter.VersionedChange;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -25,6 +25,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.duckdb.DuckDBAppender;
 import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
@@ -39,18 +40,20 @@ final class StoreTables {
     private static final Logger LOGGER = LoggerFactory.getLogger(StoreTables.class);
 
     private final Database database;
-    private final Map<String, VersionedTable> tables = new LinkedHashMap<>();
-    private final Map<String, TableWriter> writers = new HashMap<>();
+    private final StoreOptions options;
     private final Map<String, AtomicLong> changeCounts = new ConcurrentHashMap<>();
     private volatile StoreState state;
+    private volatile Layout layout;
+    private @Nullable CatalogSnapshot savedCatalog;
+    private volatile Consumer<Change> changeObserver = _ -> {};
+
+    /** The site's tables under one catalog. */
+    private record Layout(
+            CatalogSnapshot catalog, Map<String, VersionedTable> tables, Map<String, TableWriter> writers) {}
 
     StoreTables(Database database, StoreOptions options, boolean isReplica) {
         this.database = database;
-        for (TableSchema schema : options.getTables()) {
-            VersionedTable table = new VersionedTable(schema);
-            tables.put(schema.name(), table);
-            writers.put(schema.name(), new TableWriter(table));
-        }
+        this.options = options;
         database.execute("""
                 BEGIN;
                 CREATE SCHEMA IF NOT EXISTS live;
@@ -60,11 +63,33 @@ final class StoreTables {
                 CREATE TABLE IF NOT EXISTS store.idempotency_keys (digest UUID, version BIGINT);
                 ALTER TABLE store.idempotency_keys ADD COLUMN IF NOT EXISTS changes_digest UUID;
                 COMMIT""");
-        StoreState.Identity identity = new StoreState.Identity(options.siteId(), isReplica, digestSchema(options));
-        state = database.query("SELECT json FROM store.state WHERE json IS NOT NULL", row -> row.getString(1)).stream()
-                .findFirst()
-                .map(json -> parseState(json, identity))
-                .orElseGet(() -> StoreState.createUnloaded(identity));
+        state = StoreState.createUnloaded(new StoreState.Identity(options.siteId(), isReplica));
+        layout = createLayout(options, options.catalog().getSnapshot());
+        database.query("SELECT json FROM store.state WHERE json IS NOT NULL", row -> row.getString(1))
+                .forEach(this::restoreState);
+    }
+
+    CatalogSnapshot getCatalog() {
+        return layout.catalog;
+    }
+
+    /** Alters the tables. No commit may be pending, and no reader open. */
+    void changeCatalog(CatalogSnapshot next, TableLoader loader) {
+        if (state.isLoaded()) {
+            write(
+                    next,
+                    connection -> new TableMigration(connection, state, loader)
+                            .migrate(
+                                    options.withCatalog(getCatalog()).getTables(),
+                                    options.withCatalog(next).getTables()));
+        }
+        layout = createLayout(options, next);
+        compactFiles();
+    }
+
+    /** The observer sees each change before it is applied. */
+    void setChangeObserver(Consumer<Change> observer) {
+        changeObserver = observer;
     }
 
     StoreState getState() {
@@ -72,11 +97,11 @@ final class StoreTables {
     }
 
     Collection<VersionedTable> getTables() {
-        return tables.values();
+        return layout.tables.values();
     }
 
     VersionedTable getTable(String name) {
-        VersionedTable table = tables.get(name);
+        VersionedTable table = layout.tables.get(name);
         if (table == null) {
             throw new CarpoolException(
                     ErrorCode.UNDEFINED_TABLE,
@@ -127,18 +152,31 @@ final class StoreTables {
         loader.checkInputs();
         write(connection -> {
             Database.execute(connection, "DELETE FROM store.idempotency_keys");
-            for (VersionedTable table : tables.values()) {
+            ColumnStates states = ColumnStates.EMPTY;
+            for (VersionedTable table : layout.tables.values()) {
                 table.createEmpty(connection);
                 loader.load(connection, table);
+                for (ColumnSchema column : loader.getMissingColumns(table.getSchema())) {
+                    boolean hasDefault = column.defaultValue() != null;
+                    states = states.withState(new ColumnStates.State(
+                            table.getSchema().name(),
+                            column.name(),
+                            hasDefault ? ColumnStates.Status.DEFAULTED : ColumnStates.Status.MISSING,
+                            hasDefault ? VersionedStore.IMPORT_VERSION : ColumnStates.NO_VERSION));
+                }
             }
-            return newState;
+            return newState.withColumnStates(states);
         });
-        writers.values().forEach(TableWriter::reset);
+        layout.writers.values().forEach(TableWriter::reset);
+        compactFiles();
+    }
+
+    private void compactFiles() {
         try {
             database.execute("CHECKPOINT");
             database.releaseCachedMemory();
         } catch (CarpoolException e) {
-            LOGGER.warn("The tables are loaded, but compacting them failed", e);
+            LOGGER.warn("The tables are written, but compacting them failed", e);
         }
     }
 
@@ -148,7 +186,7 @@ final class StoreTables {
 
     /** Returns the last version, at most {@code maxVersion}, that removed a row which is still in the history; or 0. */
     long findLastRemovalVersion(long maxVersion) {
-        return tables.values().stream()
+        return layout.tables.values().stream()
                 .mapToLong(table -> database.queryLong("SELECT max(%s) FROM %s WHERE %1$s <= %d"
                         .formatted(VersionedTable.REMOVED, table.getHistorySql(), maxVersion)))
                 .max()
@@ -158,7 +196,7 @@ final class StoreTables {
     /** Deletes the rows that no version from {@code oldestVersion} contains, and all but the latest keys. */
     void purge(long oldestVersion, int idempotencyKeyCount) {
         write(connection -> {
-            for (VersionedTable table : tables.values()) {
+            for (VersionedTable table : layout.tables.values()) {
                 Database.execute(
                         connection,
                         "DELETE FROM %s WHERE %s <= %d"
@@ -176,13 +214,14 @@ final class StoreTables {
         Map<String, List<VersionedChange>> changesByTable = new TreeMap<>();
         for (Commit commit : commits) {
             for (Change change : commit.changes()) {
+                changeObserver.accept(change);
                 changesByTable
                         .computeIfAbsent(change.table(), name -> new ArrayList<>())
                         .add(new VersionedChange(commit.version(), change));
             }
         }
         for (Map.Entry<String, List<VersionedChange>> entry : changesByTable.entrySet()) {
-            Objects.requireNonNull(writers.get(entry.getKey())).apply(connection, entry.getValue());
+            Objects.requireNonNull(layout.writers.get(entry.getKey())).apply(connection, entry.getValue());
             lastChangeVersions.put(entry.getKey(), entry.getValue().getLast().version());
             changeCounts
                     .computeIfAbsent(entry.getKey(), name -> new AtomicLong())
@@ -210,58 +249,70 @@ final class StoreTables {
     }
 
     /** Runs a transaction that also saves the state that {@code body} returns. */
-    private void write(Database.ConnectionFunction<StoreState> body) {
+    void write(Database.ConnectionFunction<StoreState> body) {
+        write(getCatalog(), body);
+    }
+
+    private void write(CatalogSnapshot catalog, Database.ConnectionFunction<StoreState> body) {
         try {
             state = database.callInTransaction(connection -> {
                 StoreState newState = body.apply(connection);
+                if (!catalog.equals(savedCatalog)) {
+                    StoredCatalog.save(connection, catalog);
+                }
                 Database.execute(connection, "UPDATE store.state SET json = " + SqlText.quoteLiteral(toJson(newState)));
                 return newState;
             });
+            savedCatalog = catalog;
         } catch (RuntimeException e) {
-            writers.values().forEach(TableWriter::reset);
+            layout.writers.values().forEach(TableWriter::reset);
             throw e;
         }
     }
 
-    private static StoreState parseState(String json, StoreState.Identity expectedIdentity) {
+    private static Layout createLayout(StoreOptions options, CatalogSnapshot catalog) {
+        Layout created = new Layout(catalog, new LinkedHashMap<>(), new HashMap<>());
+        for (TableSchema schema : options.withCatalog(catalog).getTables()) {
+            VersionedTable table = new VersionedTable(schema);
+            created.tables.put(schema.name(), table);
+            created.writers.put(schema.name(), new TableWriter(table));
+        }
+        return created;
+    }
+
+    /** A store of format 1 gets the current format with its next transaction. */
+    private void restoreState(String json) {
         try {
-            JsonNode tree = Json.MAPPER.readTree(json);
-            int formatVersion = tree.path("format_version").asInt();
-            if (formatVersion != StoreState.FORMAT_VERSION) {
+            ObjectNode fields = Json.MAPPER.readValue(json, ObjectNode.class);
+            int formatVersion = fields.path("format_version").asInt();
+            if (formatVersion < 1 || formatVersion > StoreState.FORMAT_VERSION) {
                 throw new CarpoolException(
                         ErrorCode.DATA_CORRUPTED,
-                        "The site's store has format %d, but this release reads format %d"
+                        "The site's store has format %d, but this release reads formats 1 to %d"
                                 .formatted(formatVersion, StoreState.FORMAT_VERSION));
             }
-            StoreState state = Json.MAPPER.treeToValue(tree, StoreState.class);
-            if (!state.identity().equals(expectedIdentity)) {
+            String format1Digest = fields.at("/identity/schema_digest").asText();
+            fields.withObjectProperty("identity").remove("schema_digest");
+            fields.put("format_version", StoreState.FORMAT_VERSION)
+                    .putIfAbsent("column_states", Json.MAPPER.valueToTree(ColumnStates.EMPTY));
+            StoreState stored = Json.MAPPER.treeToValue(fields, StoreState.class);
+            if (!stored.identity().equals(state.identity())) {
                 throw new CarpoolException(
                         ErrorCode.CONFIG_FILE_ERROR,
-                        "The data directory was created for another site id, source or schema: stored=%s, configured=%s"
-                                .formatted(state.identity(), expectedIdentity));
+                        "The data directory was created for another site id or source: stored=%s, configured=%s"
+                                .formatted(stored.identity(), state.identity()));
             }
-            return state;
+            state = stored;
+            if (stored.isLoaded()) {
+                layout = createLayout(
+                        options,
+                        formatVersion == 1
+                                ? StoredCatalog.readFormat1(database, options, format1Digest)
+                                : StoredCatalog.read(database, getCatalog()));
+            }
         } catch (JsonProcessingException e) {
             throw new CarpoolException(ErrorCode.DATA_CORRUPTED, "The site's store has invalid metadata: " + json, e);
         }
-    }
-
-    private static String digestSchema(StoreOptions options) {
-        List<List<Object>> description = options.getTables().stream()
-                .sorted(Comparator.comparing(TableSchema::name))
-                .map(table -> List.<Object>of(
-                        table.name(),
-                        table.primaryKey(),
-                        String.valueOf(table.siteColumn()),
-                        table.columns().stream()
-                                .map(column -> List.of(
-                                        column.name(),
-                                        column.type().getPostgresName(),
-                                        column.type().getDuckDbType(),
-                                        column.isNullable()))
-                                .toList()))
-                .toList();
-        return UUID.nameUUIDFromBytes(toJson(description).getBytes(UTF_8)).toString();
     }
 
     private static String toJson(Object value) {

@@ -1,6 +1,9 @@
 package dev.carpool.storage.version;
 
+import dev.carpool.core.catalog.ColumnSchema;
+import dev.carpool.core.catalog.TableSchema;
 import java.sql.SQLException;
+import java.util.List;
 import org.duckdb.DuckDBConnection;
 
 /** Supplies the initial rows of a site's tables. All calls of one load run in one transaction. */
@@ -10,6 +13,14 @@ public interface TableLoader {
 
     /** Runs before the first table is loaded, also at a site without tables. */
     default void checkInputs() {}
+
+    /** Returns the columns that {@link #load} left without values, or gave their default, until the source has them. */
+    default List<ColumnSchema> getMissingColumns(TableSchema table) {
+        return List.of();
+    }
+
+    /** Like {@link #load}, for a table that a schema change adds. */
+    default void loadAddedTable(DuckDBConnection connection, VersionedTable table) throws SQLException {}
 
     /** Fills an empty table with {@link VersionedTable#insertInitialRows}, or leaves it empty. */
     void load(DuckDBConnection connection, VersionedTable table) throws SQLException;

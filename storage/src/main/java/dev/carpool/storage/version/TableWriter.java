@@ -69,8 +69,8 @@ final class TableWriter {
     private void deleteRows(DuckDBConnection connection, String conditionSql, long version) throws SQLException {
         Database.execute(
                 connection,
-                "INSERT INTO %s SELECT *, %d FROM %s WHERE %s < %2$d AND (%s); DELETE FROM %3$s WHERE %5$s"
-                        .formatted(table.getHistorySql(), version, table.getLiveSql(), ADDED, conditionSql));
+                "INSERT INTO %s BY NAME SELECT *, %d AS %6$s FROM %s WHERE %s < %2$d AND (%s); DELETE FROM %3$s WHERE %5$s"
+                        .formatted(table.getHistorySql(), version, table.getLiveSql(), ADDED, conditionSql, REMOVED));
     }
 
     private void applyRowChanges(DuckDBConnection connection, List<VersionedChange> changes) throws SQLException {
@@ -104,19 +104,19 @@ final class TableWriter {
             String match = "s." + IS_FIRST + " AND " + lookupFilter.get() + " AND " + table.getKeyJoinSql("t", "s");
             Database.execute(
                     connection,
-                    "INSERT INTO %s SELECT t.*, s.%s FROM %s t, temp.images s WHERE %s AND t.%2$s < s.%2$s"
-                            .formatted(table.getHistorySql(), ADDED, table.getLiveSql(), match));
+                    "INSERT INTO %s BY NAME SELECT t.*, s.%s AS %5$s FROM %s t, temp.images s WHERE %s AND t.%2$s < s.%2$s"
+                            .formatted(table.getHistorySql(), ADDED, table.getLiveSql(), match, REMOVED));
             Database.execute(
                     connection, "DELETE FROM %s t USING temp.images s WHERE %s".formatted(table.getLiveSql(), match));
         }
         String columns = table.getColumnsSql() + ", " + ADDED;
         Database.execute(
                 connection,
-                "INSERT INTO %s SELECT %s, %s FROM temp.images WHERE %s = 0 AND %3$s > %s"
+                "INSERT INTO %s BY NAME SELECT %s, %s FROM temp.images WHERE %s = 0 AND %3$s > %s"
                         .formatted(table.getHistorySql(), columns, REMOVED, IS_DELETE, ADDED));
         Database.execute(
                 connection,
-                "INSERT INTO %s SELECT %s FROM temp.images WHERE %s = 0 AND %s IS NULL ORDER BY %s"
+                "INSERT INTO %s BY NAME SELECT %s FROM temp.images WHERE %s = 0 AND %s IS NULL ORDER BY %s"
                         .formatted(table.getLiveSql(), columns, IS_DELETE, REMOVED, SEQUENCE));
         Database.execute(connection, "DROP TABLE temp.images");
     }

@@ -4,11 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.catalog.CatalogSnapshot;
+import dev.carpool.core.catalog.ColumnStates;
 import dev.carpool.core.statistics.TableStatistics;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.version.StoreState.Incarnation;
 import io.micrometer.core.instrument.Metrics;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -47,6 +50,7 @@ public final class VersionedStore implements AutoCloseable {
     private final Database database;
     private final StoreOptions options;
     private final @Nullable SourceBarrier source;
+    private final TableLoader addedTableLoader;
     private final StoreTables tables;
     private final StoreMarker marker;
     private final CommitQueue queue;
@@ -63,7 +67,9 @@ public final class VersionedStore implements AutoCloseable {
     private volatile @Nullable String fenceReason;
     private long purgedCommitVersion;
 
-    private VersionedStore(Database database, StoreOptions options, @Nullable SourceBarrier source) {
+    private VersionedStore(
+            Database database, StoreOptions options, @Nullable SourceBarrier source, TableLoader addedTableLoader) {
+        this.addedTableLoader = addedTableLoader;
         this.database = database;
         this.options = options;
         this.source = source;
@@ -77,11 +83,12 @@ public final class VersionedStore implements AutoCloseable {
                 .or(() -> marker.getMark().findLostCommits(tables.getState()))
                 .orElse(tables.getState().isLoaded() ? null : "The tables are not loaded yet.");
         resetFromTables();
+        changeCatalog(options.catalog().getSnapshot());
     }
 
     /** Opens the store of the embedded source. {@code loader} fills a new store, unless commits would be lost. */
     public static VersionedStore open(Database database, StoreOptions options, TableLoader loader) {
-        VersionedStore store = new VersionedStore(database, options, null);
+        VersionedStore store = new VersionedStore(database, options, null, loader);
         StoreState state = store.tables.getState();
         StoreMarker.Mark mark = store.marker.getMark();
         // A store from before the marker's incarnation is replaced too, but only if it has no commits of its own.
@@ -98,7 +105,7 @@ public final class VersionedStore implements AutoCloseable {
 
     /** Opens the store of an external source. It is unavailable until {@link #replaceWithCopy} has run once. */
     public static VersionedStore openReplica(Database database, StoreOptions options, SourceBarrier source) {
-        return new VersionedStore(database, options, source);
+        return new VersionedStore(database, options, source, TableLoader.EMPTY);
     }
 
     /** Commits a transaction, and returns its version once it is durable. A known key returns its first version, or
@@ -178,6 +185,63 @@ public final class VersionedStore implements AutoCloseable {
         return readers.register(oldestVersion, () -> {
             checkAvailable();
             return new StoreReader(database, tables, readers, oldestVersion);
+        });
+    }
+
+    /** Returns the catalog that the tables have, to which every {@link Change} must conform. */
+    public CatalogSnapshot getCatalog() {
+        return tables.getCatalog();
+    }
+
+    /** Alters the tables if {@code catalog} is newer than theirs. The source must add no change meanwhile. */
+    public synchronized void changeCatalog(CatalogSnapshot catalog) {
+        if (catalog.version() > getCatalog().version()) {
+            readers.runExclusively(() -> runLocked(() -> {
+                flush();
+                tables.changeCatalog(catalog, addedTableLoader);
+            }));
+        }
+    }
+
+    public ColumnStates getColumnStates() {
+        return tables.getState().columnStates();
+    }
+
+    /** Throws if a table or column, given by table name, has been dropped or widened. */
+    public void checkCurrent(Map<String, ? extends Collection<String>> columnsByTable) {
+        CatalogSnapshot catalog = getCatalog();
+        columnsByTable.forEach((table, columns) -> {
+            List<String> outdated = columns.stream()
+                    .filter(column -> !catalog.isCurrent(table, column))
+                    .toList();
+            if (!catalog.isCurrent(table) || !outdated.isEmpty()) {
+                throw new CarpoolException(
+                        ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "catalog_version=%d lacks table \"%s\" or its columns %s"
+                                .formatted(catalog.version(), table, outdated));
+            }
+        });
+    }
+
+    /** Throws unless the site can serve some columns from a version on. */
+    public void checkReadable(Map<String, ? extends Collection<String>> columnsByTable, long version) {
+        checkCurrent(columnsByTable);
+        getColumnStates().checkReadable(getCatalog(), options.siteId(), columnsByTable, version);
+    }
+
+    public ColumnFiller createColumnFiller() {
+        return new ColumnFiller(tables, transaction -> {
+            long incarnation = getIncarnation();
+            runLocked(() -> {
+                checkAvailable();
+                flush();
+                tables.write(transaction);
+            });
+            if (getIncarnation() != incarnation) {
+                LOGGER.info("A column that was served has other values now: incarnation={}", getIncarnation());
+                incarnationListeners.forEach(Runnable::run);
+                publishMark();
+            }
         });
     }
 

@@ -2,16 +2,24 @@ package dev.carpool.transport.protocol;
 
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.Catalog;
+import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A source's confirmation that a version is closed, with the changes up to it.
  *
  * @param omittedAgeMs an upper bound on the age of the oldest commit that the version omits; 0 if there is none
  * @param baseVersion for a copy of the tables, the version at which its initial rows are inserted; otherwise 0
+ * @param layout null unless the tables are the reference tables
  * @param tables only the tables that changed
  */
-public record ChangeReport(long latestCommitVersion, long omittedAgeMs, long baseVersion, List<TableReport> tables) {
+public record ChangeReport(
+        long latestCommitVersion,
+        long omittedAgeMs,
+        long baseVersion,
+        @Nullable ReferenceLayout layout,
+        List<TableReport> tables) {
     /**
      * The changes of one table.
      *
@@ -24,9 +32,13 @@ public record ChangeReport(long latestCommitVersion, long omittedAgeMs, long bas
         WireWriter output = new WireWriter();
         output.writeSigned(latestCommitVersion - toVersion);
         output.writeUnsigned(omittedAgeMs);
-        output.writeUnsigned(baseVersion);
+        output.writeBoolean(layout != null);
+        if (layout != null) {
+            output.writeUnsigned(baseVersion);
+            layout.write(output);
+        }
         for (TableReport report : tables) {
-            output.writeElement(catalog.tables(), catalog.getTable(report.table()));
+            output.writeElement(catalog.getSnapshot().tableNames(), report.table());
             output.writeRanges(report.dates());
             output.writeList(report.chunks(), WireWriter::writeBytes);
         }
@@ -35,11 +47,22 @@ public record ChangeReport(long latestCommitVersion, long omittedAgeMs, long bas
 
     public static ChangeReport decode(byte[] payload, Catalog catalog, long toVersion) {
         WireReader input = new WireReader(payload);
-        return new ChangeReport(
-                input.readSigned() + toVersion,
-                input.readUnsigned(),
-                input.readUnsigned(),
-                input.readRemaining(in -> new TableReport(
-                        in.readElement(catalog.tables()).name(), in.readRanges(), in.readList(WireReader::readBytes))));
+        long latestCommitVersion = input.readSigned() + toVersion;
+        long omittedAgeMs = input.readUnsigned();
+        boolean hasLayout = input.readBoolean();
+        long baseVersion = hasLayout ? input.readUnsigned() : 0;
+        ReferenceLayout layout = hasLayout ? ReferenceLayout.read(input) : null;
+        List<String> names = catalog.getSnapshot().tableNames();
+        List<TableReport> tables = new ArrayList<>();
+        while (input.hasRemaining()) {
+            int index = input.readIndex(Integer.MAX_VALUE);
+            IntRanges dates = input.readRanges();
+            List<byte[]> chunks = input.readList(WireReader::readBytes);
+            // The sender may have a newer catalog. This node holds nothing of a table that it does not know.
+            if (index < names.size()) {
+                tables.add(new TableReport(names.get(index), dates, chunks));
+            }
+        }
+        return new ChangeReport(latestCommitVersion, omittedAgeMs, baseVersion, layout, tables);
     }
 }

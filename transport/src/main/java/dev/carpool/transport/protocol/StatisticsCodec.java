@@ -1,9 +1,6 @@
 package dev.carpool.transport.protocol;
 
 import dev.carpool.core.IntRanges;
-import dev.carpool.core.catalog.Catalog;
-import dev.carpool.core.catalog.ColumnSchema;
-import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.statistics.TableStatistics;
 import dev.carpool.core.statistics.TableStatistics.ColumnStatistics;
 import dev.carpool.core.statistics.TableStatistics.PairCounts;
@@ -12,20 +9,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
-/** Encodes a site's statistics by table name, with positions in the catalog instead of names. */
+/** Encodes a site's statistics by table name. */
 public final class StatisticsCodec {
     private static final double ENTROPY_SCALE = 256;
     private static final double FRACTION_SCALE = 10_000;
 
     private StatisticsCodec() {}
 
-    /** Each table's statistics must have an entry for every column. */
-    public static byte[] encode(Map<String, TableStatistics> statisticsByTable, Catalog catalog) {
+    public static byte[] encode(Map<String, TableStatistics> statisticsByTable) {
         WireWriter output = new WireWriter();
         statisticsByTable.forEach((tableName, statistics) -> {
-            TableSchema table = catalog.getTable(tableName);
-            List<String> names = getColumnNames(table);
-            output.writeElement(catalog.tables(), table);
+            List<String> names = List.copyOf(statistics.columns().keySet());
+            output.writeString(tableName);
+            output.writeList(names, WireWriter::writeString);
             output.writeUnsigned(statistics.rowCount());
             output.writeRanges(statistics.dates());
             for (String name : names) {
@@ -44,12 +40,12 @@ public final class StatisticsCodec {
         return output.toByteArray();
     }
 
-    public static Map<String, TableStatistics> decode(byte[] payload, Catalog catalog) {
+    public static Map<String, TableStatistics> decode(byte[] payload) {
         WireReader input = new WireReader(payload);
         Map<String, TableStatistics> statisticsByTable = new HashMap<>();
         while (input.hasRemaining()) {
-            TableSchema table = input.readElement(catalog.tables());
-            List<String> names = getColumnNames(table);
+            String tableName = input.readString();
+            List<String> names = input.readList(WireReader::readString);
             long rowCount = input.readUnsigned();
             IntRanges dates = input.readRanges();
             Map<String, ColumnStatistics> columns = new HashMap<>();
@@ -68,13 +64,9 @@ public final class StatisticsCodec {
                     input.readList(in -> in.readElement(names)),
                     input.readList(WireReader::readUnsigned));
             statisticsByTable.put(
-                    table.name(),
+                    tableName,
                     new TableStatistics(rowCount, dates, columns, determinant, determinedColumns, pairCounts));
         }
         return statisticsByTable;
-    }
-
-    private static List<String> getColumnNames(TableSchema table) {
-        return table.columns().stream().map(ColumnSchema::name).toList();
     }
 }

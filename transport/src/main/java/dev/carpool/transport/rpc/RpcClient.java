@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -105,20 +106,35 @@ public final class RpcClient implements RpcCaller, AutoCloseable {
     private <R> CompletableFuture<R> runConnected(
             RpcMethod<?, ?> method, CallOptions callOptions, Function<RpcConnection, CompletableFuture<R>> operation) {
 
-        if (firstAttempt.isDone()) {
-            return findConnection()
-                    .map(operation)
-                    .orElseGet(() -> CompletableFuture.failedFuture(createConnectionFailure()));
+        return callAfter(
+                firstAttempt,
+                method,
+                peer.name(),
+                callOptions.timeout(),
+                () -> findConnection()
+                        .map(operation)
+                        .orElseGet(() -> CompletableFuture.failedFuture(createConnectionFailure())));
+    }
+
+    /** Starts a call once a precondition has succeeded. The timeout includes the wait, and a cancellation reaches the call. */
+    public static <R> CompletableFuture<R> callAfter(
+            CompletableFuture<?> precondition,
+            RpcMethod<?, ?> method,
+            String peerName,
+            Duration timeout,
+            Supplier<CompletableFuture<R>> startCall) {
+        if (precondition.state() == Future.State.SUCCESS) {
+            return startCall.get();
         }
         CompletableFuture<R> result = new CompletableFuture<>();
-        CompletableFuture.delayedExecutor(
-                        callOptions.timeout().toMillis(), TimeUnit.MILLISECONDS, EventLoops.VIRTUAL_THREADS)
-                .execute(() -> result.completeExceptionally(
-                        new RpcTimeoutException(method.name(), peer.name(), callOptions.timeout())));
-        var _ = firstAttempt.thenRunAsync(
-                () -> {
-                    if (!result.isDone()) {
-                        CompletableFuture<R> call = runConnected(method, callOptions, operation);
+        CompletableFuture.delayedExecutor(timeout.toMillis(), TimeUnit.MILLISECONDS, EventLoops.VIRTUAL_THREADS)
+                .execute(() -> result.completeExceptionally(new RpcTimeoutException(method.name(), peerName, timeout)));
+        var _ = precondition.whenCompleteAsync(
+                (_, preconditionError) -> {
+                    if (preconditionError != null) {
+                        result.completeExceptionally(CarpoolException.from(preconditionError));
+                    } else if (!result.isDone()) {
+                        CompletableFuture<R> call = startCall.get();
                         var _ = result.whenComplete((_, _) -> call.cancel(false));
                         var _ = call.whenComplete((response, error) -> {
                             if (error == null) {

@@ -1,0 +1,66 @@
+package dev.carpool.coordinator.membership;
+
+import dev.carpool.coordinator.log.Command;
+import dev.carpool.coordinator.log.QueryLog;
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.catalog.CatalogSnapshot;
+import dev.carpool.core.catalog.LiveCatalog;
+import dev.carpool.core.catalog.SchemaChange;
+import dev.carpool.core.catalog.TableSchema;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Records the catalog in the query log, and keeps this coordinator's catalog equal to the logged one. */
+public final class CatalogService {
+    private final LiveCatalog catalog;
+    private final QueryLog log;
+    private CompletableFuture<?> initialCommit = CompletableFuture.completedFuture(true);
+
+    CatalogService(LiveCatalog catalog, QueryLog log) {
+        this.catalog = catalog;
+        this.log = log;
+    }
+
+    /** Returns the catalog with every change that was acknowledged before the call. This node then compiles with it. */
+    public CatalogSnapshot getCatalog() {
+        log.commit(new Command.Barrier());
+        return adoptLoggedCatalog()
+                .orElseThrow(() -> new CarpoolException(ErrorCode.CANNOT_CONNECT_NOW, "The cluster is starting"));
+    }
+
+    /**
+     * Commits the tables of a schema file. It throws OBJECT_NOT_IN_PREREQUISITE_STATE unless the catalog is at
+     * expectedVersion or already has these tables.
+     */
+    public CatalogSnapshot changeCatalog(long expectedVersion, List<TableSchema> declaredTables) {
+        CatalogSnapshot current = getCatalog();
+        CatalogSnapshot next = SchemaChange.derive(current, declaredTables).catalog();
+        if (current.version() == expectedVersion) {
+            log.commit(new Command.ChangeCatalog(next));
+        }
+        CatalogSnapshot result = getCatalog();
+        if (!result.equals(next)) {
+            throw new CarpoolException(
+                    ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "The schema has changed meanwhile: expected_version=%d, version=%d"
+                            .formatted(expectedVersion, result.version()));
+        }
+        return result;
+    }
+
+    /** The first leader of a log without a catalog commits its own. One thread calls this, once the log has caught up. */
+    void runStep(boolean isLeader) {
+        if (adoptLoggedCatalog().isEmpty() && isLeader && initialCommit.isDone()) {
+            initialCommit = log.append(new Command.ChangeCatalog(catalog.getSnapshot()));
+        }
+    }
+
+    /** The lock keeps a caller that has read an older version from replacing a newer one. */
+    private synchronized Optional<CatalogSnapshot> adoptLoggedCatalog() {
+        Optional<CatalogSnapshot> logged = log.getTable().findCatalog();
+        logged.ifPresent(catalog::replace);
+        return logged;
+    }
+}

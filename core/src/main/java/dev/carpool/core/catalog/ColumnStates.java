@@ -1,0 +1,98 @@
+package dev.carpool.core.catalog;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** The columns whose values a site did not get together with their rows. Every other column is readable at every version. */
+public record ColumnStates(List<State> states) {
+    public static final ColumnStates EMPTY = new ColumnStates(List.of());
+
+    /** The name under which the rows of a table have a state, from its addition until they are copied. */
+    public static final String ROWS = "$rows";
+
+    /** The first version of a column of which no hub can hold values. */
+    public static final long NO_VERSION = Long.MAX_VALUE;
+
+    /** Where a column's values come from. */
+    public enum Status {
+        /** The site is reading them from its source, or comparing them with it. */
+        PENDING,
+        /** The source lacks the column. */
+        MISSING,
+        /** The source lacks the column, and every row has the declared default. */
+        DEFAULTED,
+        FILLED
+    }
+
+    /** A column's status, and the first version at which its values are complete. */
+    public record State(String table, String column, Status status, long firstVersion) {
+        /** Returns the declared name, such as {@code sales.channel}. */
+        public String describe(Catalog catalog) {
+            Optional<TableSchema> schema = catalog.findTable(table);
+            String columnName = schema.flatMap(found -> found.findColumn(column))
+                    .map(ColumnSchema::declaredName)
+                    .orElse(column);
+            return schema.map(TableSchema::declaredName).orElse(table) + (column.equals(ROWS) ? "" : "." + columnName);
+        }
+
+        /** Throws unless the column can be read at a version. */
+        public void checkReadable(Catalog catalog, int siteId, long version) {
+            if (status == Status.MISSING && column.equals(ROWS)) {
+                throw new CarpoolException(
+                        ErrorCode.UNDEFINED_COLUMN,
+                        "site %d cannot read table %s from its database; carpool status shows the cause"
+                                .formatted(siteId, describe(catalog)));
+            }
+            if (status == Status.MISSING) {
+                throw new CarpoolException(
+                        ErrorCode.UNDEFINED_COLUMN,
+                        "column %s does not exist at site %d; add it to that site's database, or leave the site out of the query"
+                                .formatted(describe(catalog), siteId));
+            }
+            if (status == Status.PENDING) {
+                throw new CarpoolException(
+                        ErrorCode.CANNOT_CONNECT_NOW,
+                        "Site %d is reading %s from its database".formatted(siteId, describe(catalog)));
+            }
+            if (version < firstVersion) {
+                throw new CarpoolException(
+                        ErrorCode.SNAPSHOT_TOO_OLD,
+                        "Site %d has %s from version=%d, not at version=%d"
+                                .formatted(siteId, describe(catalog), firstVersion, version));
+            }
+        }
+    }
+
+    public State getState(String table, String column) {
+        return states.stream()
+                .filter(state -> state.table.equals(table) && state.column.equals(column))
+                .findFirst()
+                .orElseGet(() -> new State(table, column, Status.FILLED, 0));
+    }
+
+    public List<State> getStates(Status status) {
+        return states.stream().filter(state -> state.status == status).toList();
+    }
+
+    /** Throws unless some columns, given by table name, can be read at a version. */
+    public void checkReadable(
+            Catalog catalog, int siteId, Map<String, ? extends Collection<String>> columnsByTable, long version) {
+        for (State state : states) {
+            Collection<String> columns = columnsByTable.get(state.table);
+            if (columns != null && (state.column.equals(ROWS) || columns.contains(state.column))) {
+                state.checkReadable(catalog, siteId, version);
+            }
+        }
+    }
+
+    public ColumnStates withState(State newState) {
+        State old = getState(newState.table, newState.column);
+        return new ColumnStates(Stream.concat(states.stream().filter(state -> !state.equals(old)), Stream.of(newState))
+                .toList());
+    }
+}

@@ -1,0 +1,187 @@
+package dev.carpool.core.catalog;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Derives the next catalog from the tables of a schema file. Tables and columns correspond by their declared names. */
+public final class SchemaChange {
+    private final CatalogSnapshot current;
+    private final long version;
+    private final List<String> steps = new ArrayList<>();
+    private final List<String> problems = new ArrayList<>();
+
+    /**
+     * The outcome of a change.
+     *
+     * @param catalog the current catalog if nothing differs
+     * @param steps one line for each difference
+     */
+    public record Result(CatalogSnapshot catalog, List<String> steps) {}
+
+    private SchemaChange(CatalogSnapshot current) {
+        this.current = current;
+        this.version = current.version() + 1;
+    }
+
+    /** Throws FEATURE_NOT_SUPPORTED with every difference that cannot be applied. */
+    public static Result derive(CatalogSnapshot current, List<TableSchema> declaredTables) {
+        return new SchemaChange(current).deriveCatalog(declaredTables);
+    }
+
+    private Result deriveCatalog(List<TableSchema> declaredTables) {
+        List<TableSchema> tables = new ArrayList<>();
+        for (TableSchema declared : declaredTables) {
+            tables.add(current.findDeclaredTable(declared.name())
+                    .map(old -> alterTable(old, declared))
+                    .orElseGet(() -> addTable(declared)));
+        }
+        current.tables().stream()
+                .filter(old -> tables.stream().noneMatch(old::isSameTable))
+                .forEach(old -> steps.add("drop table " + old.declaredName()));
+        if (!problems.isEmpty()) {
+            throw new CarpoolException(
+                    ErrorCode.FEATURE_NOT_SUPPORTED,
+                    "The schema change is refused, and nothing was altered:\n" + String.join("\n", problems));
+        }
+        if (tables.equals(current.tables())) {
+            return new Result(current, List.of());
+        }
+        return new Result(
+                new CatalogSnapshot(
+                        version,
+                        tables,
+                        addDropped(current.droppedTables(), current.tables(), tables, TableSchema::name),
+                        current.tableNames(),
+                        Stream.concat(current.ancestors().stream(), Stream.of(current.computeId()))
+                                .toList()),
+                steps.isEmpty() ? List.of("reorder tables or columns") : steps);
+    }
+
+    private TableSchema addTable(TableSchema declared) {
+        steps.add("add table %s as %s".formatted(declared.name(), describeKind(declared.siteColumn())));
+        return new TableSchema(
+                createName(declared.name(), current.tableNames()),
+                declared.columns(),
+                declared.primaryKey(),
+                declared.siteColumn(),
+                declared.name(),
+                List.of(),
+                declared.namespace(),
+                version);
+    }
+
+    private TableSchema alterTable(TableSchema old, TableSchema declared) {
+        List<String> oldKey = old.primaryKey().stream()
+                .map(name -> old.getColumn(name).declaredName())
+                .toList();
+        String oldSiteColumn = old.siteColumn() == null
+                ? null
+                : old.getColumn(old.siteColumn()).declaredName();
+        if (!Objects.equals(oldSiteColumn, declared.siteColumn())) {
+            problems.add("table %s is %s, and cannot become %s"
+                    .formatted(declared.name(), describeKind(oldSiteColumn), describeKind(declared.siteColumn())));
+        } else if (!oldKey.equals(declared.primaryKey())) {
+            problems.add("the primary key of table %s cannot change from %s to %s"
+                    .formatted(declared.name(), oldKey, declared.primaryKey()));
+        }
+        if (!Objects.equals(old.namespace(), declared.namespace())) {
+            steps.add("read table %s from %s"
+                    .formatted(
+                            declared.name(),
+                            declared.namespace() == null ? "the search path" : "schema " + declared.namespace()));
+        }
+        List<ColumnSchema> columns = new ArrayList<>();
+        declared.columns().forEach(column -> columns.add(deriveColumn(old, column)));
+        old.columns().stream()
+                .filter(column -> columns.stream().noneMatch(column::isSameColumn))
+                .forEach(column -> steps.add("drop column %s.%s".formatted(declared.name(), column.declaredName())));
+
+        Function<String, String> getName =
+                declaredName -> columns.get(declared.columns().indexOf(declared.getColumn(declaredName)))
+                        .name();
+        Function<String, TableSchema> createTable = name -> new TableSchema(
+                name,
+                columns,
+                declared.primaryKey().stream().map(getName).toList(),
+                declared.siteColumn() == null ? null : getName.apply(declared.siteColumn()),
+                declared.name(),
+                addDropped(old.droppedColumns(), old.columns(), columns, ColumnSchema::name),
+                declared.namespace(),
+                old.addedVersion());
+        TableSchema table = createTable.apply(old.name());
+        boolean keepsName = table.primaryKey().equals(old.primaryKey())
+                && Objects.equals(table.siteColumn(), old.siteColumn())
+                && table.findDateColumn()
+                        .map(ColumnSchema::name)
+                        .equals(old.findDateColumn().map(ColumnSchema::name));
+        return keepsName ? table : createTable.apply(createName(declared.name(), current.tableNames()));
+    }
+
+    private ColumnSchema deriveColumn(TableSchema table, ColumnSchema declared) {
+        String label = table.declaredName() + "." + declared.name();
+        String newName = createName(
+                declared.name(),
+                Stream.concat(table.columns().stream(), table.droppedColumns().stream())
+                        .map(ColumnSchema::name)
+                        .toList());
+        Optional<ColumnSchema> existing = table.findDeclaredColumn(declared.name());
+        if (existing.isEmpty()) {
+            steps.add("add column %s %s".formatted(label, describeColumn(declared)));
+            return new ColumnSchema(
+                    newName,
+                    declared.type(),
+                    declared.isNullable(),
+                    declared.name(),
+                    declared.defaultValue(),
+                    version,
+                    declared.defaultValue());
+        }
+        ColumnSchema old = existing.get();
+        boolean keepsName = old.type().equals(declared.type()) && old.isNullable() == declared.isNullable();
+        String change = "column %s from %s to %s".formatted(label, describeColumn(old), describeColumn(declared));
+        if (!Widenings.isWidening(old.type(), declared.type()) || (old.isNullable() && !declared.isNullable())) {
+            problems.add("cannot change %s, which is not a widening".formatted(change));
+        } else if (!keepsName) {
+            steps.add("widen " + change);
+        }
+        if (!Objects.equals(old.defaultValue(), declared.defaultValue())) {
+            steps.add("change the default of column " + label);
+        }
+        return new ColumnSchema(
+                keepsName ? old.name() : newName,
+                declared.type(),
+                declared.isNullable(),
+                declared.name(),
+                declared.defaultValue(),
+                old.addedVersion(),
+                old.initialValue());
+    }
+
+    /** DuckDB's names ignore case. The version makes a suffix unique, since each name changes once in a version. */
+    private String createName(String declaredName, List<String> usedNames) {
+        return usedNames.stream().anyMatch(declaredName::equalsIgnoreCase)
+                ? createName(declaredName + "#" + version, usedNames)
+                : declaredName;
+    }
+
+    private static <T> List<T> addDropped(List<T> dropped, List<T> before, List<T> after, Function<T, String> getName) {
+        List<String> names = after.stream().map(getName).toList();
+        return Stream.concat(dropped.stream(), before.stream().filter(item -> !names.contains(getName.apply(item))))
+                .toList();
+    }
+
+    private static String describeKind(@Nullable String siteColumn) {
+        return siteColumn == null ? "a reference table" : "a site table with the site column " + siteColumn;
+    }
+
+    private static String describeColumn(ColumnSchema column) {
+        return Widenings.describeType(column.type()) + (column.isNullable() ? "" : " NOT NULL");
+    }
+}

@@ -1,0 +1,67 @@
+package dev.carpool.core.config;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.SYNC;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/**
+ * A part of the configuration that a node has received from its cluster. The file lies beside the bootstrap marker, and
+ * so survives a lost data directory.
+ */
+public final class NodeStateFile<T> {
+    private static final int FORMAT_VERSION = 1;
+
+    private final Path file;
+    private final Class<T> type;
+
+    public NodeStateFile(NodeConfig config, String name, Class<T> type) {
+        Path marker = config.bootstrapMarker().toAbsolutePath();
+        this.file = marker.resolveSibling(marker.getFileName() + "." + name + ".json");
+        this.type = type;
+    }
+
+    public Optional<T> read() {
+        if (!Files.exists(file)) {
+            return Optional.empty();
+        }
+        try {
+            ObjectNode fields = Json.MAPPER.readValue(file.toFile(), ObjectNode.class);
+            int formatVersion = fields.path("format_version").asInt();
+            if (formatVersion != FORMAT_VERSION) {
+                throw new IOException("format_version=%d, expected %d".formatted(formatVersion, FORMAT_VERSION));
+            }
+            return Optional.of(Json.MAPPER.treeToValue(fields.without("format_version"), type));
+        } catch (IOException e) {
+            throw new CarpoolException(
+                    ErrorCode.DATA_CORRUPTED,
+                    "Cannot read %s: %s. Delete it to start from node.json".formatted(file, e.getMessage()),
+                    e);
+        }
+    }
+
+    public void write(T content) throws IOException {
+        ObjectNode fields = Json.MAPPER.valueToTree(content);
+        // createTempFile sets mode 0600.
+        Path temporaryFile = Files.createTempFile(file.getParent(), null, null);
+        try {
+            Files.write(
+                    temporaryFile, Json.MAPPER.writeValueAsBytes(fields.put("format_version", FORMAT_VERSION)), SYNC);
+            Files.move(temporaryFile, file, ATOMIC_MOVE);
+        } finally {
+            Files.deleteIfExists(temporaryFile);
+        }
+    }
+
+    @Override
+    public String toString() {
+        return file.toString();
+    }
+}

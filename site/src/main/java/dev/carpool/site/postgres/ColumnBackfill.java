@@ -1,0 +1,196 @@
+package dev.carpool.site.postgres;
+
+import dev.carpool.core.SqlText;
+import dev.carpool.core.catalog.ColumnSchema;
+import dev.carpool.core.catalog.ColumnStates;
+import dev.carpool.core.catalog.ColumnStates.Status;
+import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.storage.Database;
+import dev.carpool.storage.value.RowParser;
+import dev.carpool.storage.value.ValueParser;
+import dev.carpool.storage.version.ColumnFiller;
+import dev.carpool.storage.version.InheritedKeys;
+import dev.carpool.storage.version.VersionedStore;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the columns that the site and its source have in common for the first time, while the stream continues. The
+ * stream carries their values for the rows that it writes, so the backfill only fills the other rows.
+ */
+final class ColumnBackfill {
+    private static final int MAX_BATCH_BYTES = 16 << 20;
+    private static final int VALUE_OVERHEAD_BYTES = 64;
+
+    private final VersionedStore store;
+    private final ColumnFiller filler;
+    private final Heartbeats heartbeats;
+    private final SourceCatalog catalog;
+    private final int siteId;
+
+    ColumnBackfill(VersionedStore store, Heartbeats heartbeats, SourceCatalog catalog, int siteId) {
+        this.store = store;
+        this.filler = store.createColumnFiller();
+        this.heartbeats = heartbeats;
+        this.catalog = catalog;
+        this.siteId = siteId;
+    }
+
+    /** Records which columns the source has. It runs before the stream, which writes placeholders for the others. */
+    void updateStatuses() {
+        for (SourceTable table : catalog.tables()) {
+            TableSchema schema = table.schema();
+            List<ColumnSchema> missingColumns = table.getMissingColumns();
+            for (ColumnSchema column : schema.columns()) {
+                Status status = getStatus(schema, column);
+                if (missingColumns.contains(column)) {
+                    updateMissingColumn(schema, column, status);
+                } else if (status != Status.FILLED) {
+                    filler.setStatus(schema.name(), column.name(), Status.PENDING);
+                }
+            }
+        }
+    }
+
+    boolean isPending(TableSchema table, ColumnSchema column) {
+        return getStatus(table, column) == Status.PENDING;
+    }
+
+    /** Without a key, a value cannot be assigned to its row. */
+    boolean needsCompleteRepair(SourceTable table) {
+        return table.schema().primaryKey().isEmpty()
+                && table.schema().columns().stream().anyMatch(column -> isPending(table.schema(), column));
+    }
+
+    boolean hasWork() {
+        return !store.getColumnStates().getStates(Status.PENDING).isEmpty();
+    }
+
+    /** Makes every pending table and column readable. It needs the session's stream to be running. */
+    void run(Connection source, String publication) throws SQLException {
+        // The first heartbeat follows the session's repair, which reads added tables and tables without a key.
+        awaitVersion();
+        for (ColumnStates.State state : store.getColumnStates().getStates(Status.PENDING)) {
+            if (state.column().equals(ColumnStates.ROWS)
+                    || catalog.findTable(table -> table.schema().name().equals(state.table()))
+                            .isEmpty()) {
+                filler.setStatus(state.table(), state.column(), Status.FILLED);
+            }
+        }
+        for (SourceTable table : catalog.tables()) {
+            TableSchema schema = table.schema();
+            List<ColumnSchema> columns = schema.columns().stream()
+                    .filter(column -> isPending(schema, column))
+                    .toList();
+            if (!columns.isEmpty() && !schema.primaryKey().isEmpty()) {
+                fillColumns(source, table, columns, publication);
+            }
+            columns.forEach(column -> filler.setStatus(schema.name(), column.name(), Status.FILLED));
+        }
+    }
+
+    /** A column that the table was created with may have been renamed, so its default must not replace its values. */
+    private void updateMissingColumn(TableSchema table, ColumnSchema column, Status status) {
+        boolean isLost = column.addedVersion() == 0 && (status == Status.FILLED || status == Status.MISSING);
+        if (column.defaultValue() == null || isLost) {
+            filler.setStatus(table.name(), column.name(), Status.MISSING);
+        } else if (status != Status.DEFAULTED) {
+            filler.setStatus(table.name(), column.name(), Status.PENDING);
+            filler.fillConstant(
+                    table, column, new RowParser(table, siteId, ValueParser.LOSSLESS).getOmittedValue(column));
+            filler.setStatus(table.name(), column.name(), Status.DEFAULTED);
+        }
+    }
+
+    private void fillColumns(Connection source, SourceTable table, List<ColumnSchema> columns, String publication)
+            throws SQLException {
+        InheritedKeys inheritedKeys = filler.trackInheritedKeys(table.schema(), columns);
+        try {
+            runPass(source, table, columns, "true", publication);
+            for (var keys = inheritedKeys.takeKeys(); !keys.isEmpty(); keys = inheritedKeys.takeKeys()) {
+                runPass(source, table, columns, getKeysSql(table, keys), publication);
+            }
+        } finally {
+            filler.stopTracking();
+        }
+    }
+
+    /**
+     * The snapshot is taken after maxVersion, and the stream passes it before any row is filled. So a row that still has
+     * a version up to maxVersion is the same row as in the snapshot.
+     */
+    private void runPass(
+            Connection source, SourceTable table, List<ColumnSchema> columns, String conditionSql, String publication)
+            throws SQLException {
+        TableSchema schema = table.schema();
+        long maxVersion = awaitVersion();
+        source.setAutoCommit(false);
+        // A table that was rewritten after the snapshot looks empty, so the lock comes first.
+        Database.execute(
+                source,
+                "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; LOCK TABLE %s IN ACCESS SHARE MODE"
+                        .formatted(table.getSqlName()));
+        SourceCatalog.read(
+                        source,
+                        catalog.tables().stream().map(SourceTable::schema).toList(),
+                        publication)
+                .requireSameAs(catalog);
+        awaitVersion();
+
+        TableSchema projection = new TableSchema(
+                schema.declaredName(),
+                Stream.concat(schema.primaryKey().stream().map(schema::getColumn), columns.stream())
+                        .toList(),
+                schema.primaryKey(),
+                schema.siteColumn());
+        List<List<@Nullable String>> batch = new ArrayList<>();
+        long[] batchBytes = {0};
+        new TableReader(source, siteId, _ -> {})
+                .readRows(new SourceTable(projection, table.relation()), conditionSql, row -> {
+                    batch.add(row);
+                    row.forEach(value -> batchBytes[0] += VALUE_OVERHEAD_BYTES + (value == null ? 0 : value.length()));
+                    if (batchBytes[0] >= MAX_BATCH_BYTES) {
+                        filler.fillRows(schema, columns, batch, maxVersion);
+                        batch.clear();
+                        batchBytes[0] = 0;
+                    }
+                });
+        source.setAutoCommit(true);
+        filler.fillRows(schema, columns, batch, maxVersion);
+    }
+
+    /** Returns a condition that selects at least the rows with the given keys. */
+    private static String getKeysSql(SourceTable table, Set<List<@Nullable String>> keys) {
+        List<ColumnSchema> keyColumns = table.schema().primaryKey().stream()
+                .map(table.schema()::getColumn)
+                .toList();
+        return IntStream.range(0, keyColumns.size())
+                .filter(index -> table.findColumn(keyColumns.get(index)).isPresent())
+                .mapToObj(index -> " AND %s IN (%s)"
+                        .formatted(
+                                SqlText.quoteIdentifier(keyColumns.get(index).declaredName()),
+                                keys.stream()
+                                        .map(key -> SqlText.quoteLiteral(Objects.requireNonNull(key.get(index))))
+                                        .distinct()
+                                        .collect(Collectors.joining(", "))))
+                .collect(Collectors.joining("", "true", ""));
+    }
+
+    private long awaitVersion() {
+        heartbeats.awaitCommits();
+        store.flush();
+        return store.getLatestCommitVersion();
+    }
+
+    private Status getStatus(TableSchema table, ColumnSchema column) {
+        return store.getColumnStates().getState(table.name(), column.name()).status();
+    }
+}

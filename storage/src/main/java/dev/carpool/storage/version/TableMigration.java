@@ -1,0 +1,153 @@
+package dev.carpool.storage.version;
+
+import static dev.carpool.core.SqlText.quoteIdentifier;
+
+import dev.carpool.core.SqlText;
+import dev.carpool.core.catalog.ColumnSchema;
+import dev.carpool.core.catalog.ColumnStates;
+import dev.carpool.core.catalog.ColumnStates.State;
+import dev.carpool.core.catalog.ColumnStates.Status;
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.storage.Database;
+import dev.carpool.storage.value.ValueParser;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.duckdb.DuckDBConnection;
+
+/**
+ * Alters the store's tables from one catalog to any later one, in the caller's transaction. What a replica must
+ * read from its source becomes {@link Status#PENDING}.
+ */
+final class TableMigration {
+    private final DuckDBConnection connection;
+    private final TableLoader loader;
+    private final StoreState oldState;
+    private final boolean isReplica;
+    private final List<State> columnStates = new ArrayList<>();
+    private final Map<String, Long> lastChangeVersions = new TreeMap<>();
+
+    TableMigration(DuckDBConnection connection, StoreState oldState, TableLoader loader) {
+        this.loader = loader;
+        this.connection = connection;
+        this.oldState = oldState;
+        this.isReplica = oldState.identity().isReplica();
+    }
+
+    /** Returns the state of the altered store. */
+    StoreState migrate(List<TableSchema> oldTables, List<TableSchema> newTables) throws SQLException {
+        for (TableSchema old : oldTables) {
+            if (newTables.stream().noneMatch(old::isSameTable)) {
+                executeOnBoth("DROP", old, "");
+            }
+        }
+        for (TableSchema table : newTables) {
+            Optional<TableSchema> old =
+                    oldTables.stream().filter(table::isSameTable).findFirst();
+            if (old.isPresent()) {
+                alterTable(old.get(), table);
+            } else {
+                VersionedTable added = new VersionedTable(table);
+                added.createEmpty(connection);
+                loader.loadAddedTable(connection, added);
+                if (isReplica) {
+                    columnStates.add(
+                            new State(table.name(), ColumnStates.ROWS, Status.PENDING, ColumnStates.NO_VERSION));
+                }
+            }
+        }
+        columnStates.removeIf(state -> state.equals(ColumnStates.EMPTY.getState(state.table(), state.column())));
+        StoreState.Progress progress = oldState.progress();
+        return oldState.withColumnStates(new ColumnStates(columnStates))
+                .withProgress(
+                        new StoreState.Progress(
+                                progress.commitVersion(), lastChangeVersions, progress.sourcePosition()),
+                        oldState.closedBound());
+    }
+
+    private void alterTable(TableSchema old, TableSchema table) throws SQLException {
+        for (ColumnSchema column : old.columns()) {
+            if (table.columns().stream().noneMatch(column::isSameColumn)) {
+                executeOnBoth("ALTER", old, "DROP COLUMN " + quoteIdentifier(column.name()));
+            }
+        }
+        for (ColumnSchema column : table.columns()) {
+            Optional<ColumnSchema> oldColumn =
+                    old.columns().stream().filter(column::isSameColumn).findFirst();
+            State state = oldColumn.isPresent() ? alterColumn(old, oldColumn.get(), column) : addColumn(old, column);
+            columnStates.add(new State(table.name(), column.name(), state.status(), state.firstVersion()));
+        }
+        if (!table.name().equals(old.name())) {
+            executeOnBoth("ALTER", old, "RENAME TO " + quoteIdentifier(table.name()));
+        }
+        State rows = oldState.columnStates().getState(old.name(), ColumnStates.ROWS);
+        columnStates.add(new State(table.name(), ColumnStates.ROWS, rows.status(), rows.firstVersion()));
+        lastChangeVersions.put(table.name(), oldState.getLastChangeVersion(old.name()));
+    }
+
+    private State addColumn(TableSchema table, ColumnSchema column) throws SQLException {
+        Optional<String> value = Optional.ofNullable(isReplica ? column.defaultValue() : column.initialValue())
+                .map(ColumnSchema.DefaultValue::text)
+                .map(text -> ValueParser.LOSSLESS.parse(text, column.type()));
+        executeOnBoth(
+                "ALTER",
+                table,
+                "ADD COLUMN %s DEFAULT %s"
+                        .formatted(
+                                VersionedTable.getDefinitionSql(column),
+                                value.map(SqlText::quoteLiteral).orElse("NULL")));
+        boolean isFilled = !isReplica && (value.isPresent() || column.isNullable());
+        return new State(
+                table.name(),
+                column.name(),
+                isFilled ? Status.FILLED : isReplica ? Status.PENDING : Status.MISSING,
+                isFilled ? 0 : ColumnStates.NO_VERSION);
+    }
+
+    private State alterColumn(TableSchema table, ColumnSchema old, ColumnSchema column) throws SQLException {
+        String oldSql = quoteIdentifier(old.name());
+        if (!old.type().getDuckDbType().equals(column.type().getDuckDbType())) {
+            // Only a new column can have another compression. ALTER TYPE fills it in bulk, unlike UPDATE.
+            executeOnBoth("ALTER", table, "ADD COLUMN " + VersionedTable.getDefinitionSql(column));
+            executeOnBoth(
+                    "ALTER",
+                    table,
+                    "ALTER COLUMN %s TYPE %s USING CAST(%s AS %2$s)"
+                            .formatted(
+                                    quoteIdentifier(column.name()),
+                                    column.type().getDuckDbType(),
+                                    getConversionSql(oldSql, old.type(), column.type())));
+            executeOnBoth("ALTER", table, "DROP COLUMN " + oldSql);
+        } else if (!old.name().equals(column.name())) {
+            executeOnBoth("ALTER", table, "RENAME COLUMN %s TO %s".formatted(oldSql, quoteIdentifier(column.name())));
+        }
+        State state = oldState.columnStates().getState(table.name(), old.name());
+        boolean hasOtherDefault = isReplica
+                && state.status() == Status.DEFAULTED
+                && !Objects.equals(old.defaultValue(), column.defaultValue());
+        return hasOtherDefault ? new State(state.table(), state.column(), Status.PENDING, state.firstVersion()) : state;
+    }
+
+    /** A replica receives a real as text, so 0.1 must become the double 0.1, as in the rows that are still to come. */
+    private String getConversionSql(String valueSql, SqlType from, SqlType to) {
+        String textSql = "CAST(" + valueSql + " AS VARCHAR)";
+        if (to.scale() == SqlType.VARIABLE_SCALE) {
+            // DuckDB omits the leading zero of a decimal without integer digits.
+            return "regexp_replace(%s, '^(-?)\\.', '\\10.')".formatted(textSql);
+        }
+        return isReplica && from.kind() == SqlType.Kind.REAL ? textSql : valueSql;
+    }
+
+    /** Runs a statement on the live table and on its history. */
+    private void executeOnBoth(String verb, TableSchema schema, String actionSql) throws SQLException {
+        VersionedTable table = new VersionedTable(schema);
+        for (String tableSql : List.of(table.getLiveSql(), table.getHistorySql())) {
+            Database.execute(connection, verb + " TABLE " + tableSql + " " + actionSql);
+        }
+    }
+}

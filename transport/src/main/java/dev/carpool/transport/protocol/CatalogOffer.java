@@ -1,0 +1,53 @@
+package dev.carpool.transport.protocol;
+
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.CatalogSnapshot;
+import dev.carpool.core.catalog.LiveCatalog;
+import dev.carpool.transport.rpc.MethodId;
+import dev.carpool.transport.rpc.Priority;
+import dev.carpool.transport.rpc.RpcCaller;
+import dev.carpool.transport.rpc.RpcHandlers;
+import dev.carpool.transport.rpc.RpcMethod;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Precedes the requests on a connection to a hub or a site, and is repeated after a schema change. So the callee knows
+ * every name that the caller can use, with the same meaning.
+ *
+ * @param catalog null unless the callee has replied with an older version
+ */
+public record CatalogOffer(CatalogSnapshot.Id id, @Nullable CatalogSnapshot catalog) {
+    private static final RpcMethod<CatalogOffer, Reply> METHOD =
+            new RpcMethod<>(MethodId.OFFER_CATALOG, CatalogOffer.class, Reply.class, Priority.CONTROL);
+
+    /** The callee's catalog version. */
+    public record Reply(long version) {}
+
+    /** Completes once the peer has {@code catalog} or a descendant. Fails if the peer's catalog is unrelated. */
+    public static CompletableFuture<Reply> send(RpcCaller peer, CatalogSnapshot catalog, Duration timeout) {
+        CatalogSnapshot.Id id = catalog.computeId();
+        return peer.call(METHOD, new CatalogOffer(id, null), timeout)
+                .thenCompose(reply -> reply.version() >= id.version()
+                        ? CompletableFuture.completedFuture(reply)
+                        : peer.call(METHOD, new CatalogOffer(id, catalog), timeout));
+    }
+
+    /** Makes a node check and adopt the catalogs that it is offered. */
+    public static void register(RpcHandlers handlers, Catalog nodeCatalog) {
+        LiveCatalog live = LiveCatalog.from(nodeCatalog);
+        handlers.register(METHOD, (offer, call) -> {
+            CatalogSnapshot own = live.getSnapshot();
+            long version = offer.id().version();
+            if (own.version() >= version) {
+                live.checkRelated(own.descendsFrom(offer.id()), call.getPeerName(), version);
+            } else if (offer.catalog() != null) {
+                live.checkRelated(offer.catalog().descendsFrom(own.computeId()), call.getPeerName(), version);
+                live.update(offer.catalog());
+                return new Reply(version);
+            }
+            return new Reply(own.version());
+        });
+    }
+}
