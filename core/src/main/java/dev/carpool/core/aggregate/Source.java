@@ -3,6 +3,7 @@ package dev.carpool.core.aggregate;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.carpool.core.SqlText;
 import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
 import java.util.Collections;
 import java.util.List;
@@ -50,6 +51,13 @@ public sealed interface Source {
         }
     }
 
+    /**
+     * A site-local query as {@code SELECT outputs FROM cells WHERE conjuncts}, over one site's cells of a definition.
+     *
+     * @param definition reads a {@link Table}
+     */
+    record Grouping(AggregateDefinition definition, List<Expression> conjuncts, List<Expression> outputs) {}
+
     /** A site table. Its columns keep their names, except that the site column is {@link Cells#SITE}. */
     record Table(String name) implements Source {}
 
@@ -62,16 +70,27 @@ public sealed interface Source {
      * @param inputs the columns that {@code sql} reads, by table name
      * @param datedInput null if the dates of a slice do not apply
      * @param maxRowCount the most rows that sql returns at one site, for estimates; Long.MAX_VALUE if it has no limit
+     * @param grouping an equivalent of {@code sql}, if there is one. It is not sent to sites.
      */
     record Derived(
             String sql,
             List<Column> columns,
             Map<String, List<String>> inputs,
             @Nullable DatedInput datedInput,
-            long maxRowCount)
+            long maxRowCount,
+            @Nullable Grouping grouping)
             implements Source {
         public Derived(String sql, List<Column> columns, Map<String, List<String>> inputs) {
             this(sql, columns, inputs, null, Long.MAX_VALUE);
+        }
+
+        public Derived(
+                String sql,
+                List<Column> columns,
+                Map<String, List<String>> inputs,
+                @Nullable DatedInput datedInput,
+                long maxRowCount) {
+            this(sql, columns, inputs, datedInput, maxRowCount, null);
         }
 
         public Derived {

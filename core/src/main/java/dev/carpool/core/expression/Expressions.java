@@ -59,6 +59,12 @@ public final class Expressions {
         return expression.streamNodes().filter(Column.class::isInstance).map(Column.class::cast);
     }
 
+    public static Expression replaceColumns(Expression expression, Function<Column, Expression> replacement) {
+        return expression instanceof Column column
+                ? replacement.apply(column)
+                : expression.mapChildren(child -> replaceColumns(child, replacement));
+    }
+
     public static Stream<Lookup> streamLookups(Expression expression) {
         return expression.streamNodes().filter(Lookup.class::isInstance).map(Lookup.class::cast);
     }

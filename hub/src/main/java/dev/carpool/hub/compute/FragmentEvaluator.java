@@ -1,43 +1,62 @@
 package dev.carpool.hub.compute;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.SharingMode;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Cells;
 import dev.carpool.core.aggregate.Rollup;
+import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.config.Settings;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.hub.link.ReferenceStore.ReferenceSnapshot;
 import dev.carpool.hub.memory.MemoryPool;
 import dev.carpool.storage.Database;
+import dev.carpool.storage.columnar.Aggregation;
+import dev.carpool.storage.columnar.AggregationPlan;
+import dev.carpool.storage.columnar.ColumnAggregator;
+import dev.carpool.storage.columnar.UnsupportedAggregationException;
 import dev.carpool.storage.segment.ColumnBatches;
 import dev.carpool.storage.segment.PatchedRows;
 import dev.carpool.storage.segment.RowIndex;
 import dev.carpool.storage.segment.Segment;
-import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.ColumnVector;
-import dev.carpool.transport.codec.Compression;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CancellationException;
-import java.util.concurrent.CompletableFuture;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.ToLongBiFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Computes the cells of fragments from column segments and from retained cells. It is thread-safe. */
 public final class FragmentEvaluator implements AutoCloseable {
-    private final Supplier<Catalog> catalog;
+    private static final Logger LOG = LoggerFactory.getLogger(FragmentEvaluator.class);
+
+    private final Catalog catalog;
     private final Database database;
     private final WorkerPool workers;
     private final MemoryPool memory;
+    private final ComputeCaches caches;
+    private final ColumnAggregator aggregator;
+    private final long maxAggregationBytes;
+    private final long maxResultMib;
 
     /** {@code tables} has every site table that the fragment reads. A looked-up table needs its primary key columns. */
-    public record RowInput(int siteId, Map<String, SiteRows> tables) {}
+    public record RowInput(int siteId, Map<String, SiteRows> tables) {
+        SiteRows getRows(String table) {
+            return Objects.requireNonNull(tables.get(table), () -> "The input lacks table=" + table);
+        }
+    }
 
     /** One site's cells of the request's cover. */
     public record CellInput(int siteId, SiteRows cells) {}
@@ -57,10 +76,24 @@ public final class FragmentEvaluator implements AutoCloseable {
 
     public FragmentEvaluator(
             Supplier<Catalog> catalog, Database database, WorkerPool workers, MemoryPool memory, Settings settings) {
-        this.catalog = catalog;
+        this.catalog = catalog.get();
         this.database = database;
         this.workers = workers;
         this.memory = memory;
+        caches = new ComputeCaches(memory, settings.getSharingMode() == SharingMode.FULL);
+        maxAggregationBytes = memory.getCapacityBytes() / 4 / workers.getWorkerCount();
+        maxResultMib = settings.getLong("hub.max_fragment_mib", 512);
+        aggregator = new ColumnAggregator(
+                database,
+                this.catalog,
+                new ColumnAggregator.CacheFactory() {
+                    @Override
+                    public <K, V> Cache<K, V> createCache(
+                            Caffeine<Object, Object> builder, ToLongBiFunction<K, V> weigher) {
+                        return memory.createCache(1, builder, weigher);
+                    }
+                },
+                maxAggregationBytes);
     }
 
     /**
@@ -68,28 +101,12 @@ public final class FragmentEvaluator implements AutoCloseable {
      * call it on a virtual thread. It throws CancellationException once isCancelled is true.
      */
     public List<byte[]> evaluate(Request request, BooleanSupplier isCancelled) {
-        SqlEvaluator sql = new SqlEvaluator(database, catalog.get(), request.references());
-        List<CompletableFuture<List<byte[]>>> parts = new ArrayList<>();
-        try (var _ = memory.reserve(MemoryPool.Purpose.SCAN, 1 << 20)) {
-            for (RowInput input : request.rows()) {
-                parts.add(submit(
-                        input.tables().values().stream()
-                                .mapToLong(FragmentEvaluator::countRows)
-                                .sum(),
-                        isCancelled,
-                        output -> sql.aggregateRows(request.fragment(), input, output)));
-            }
-            for (CellInput input : request.cells()) {
-                Rollup rollup = Rollup.fromCells(request.cover(), request.fragment(), sql.catalog())
-                        .orElseThrow();
-                parts.add(submit(
-                        countRows(input.cells()),
-                        isCancelled,
-                        output -> sql.aggregateCells(request.cover(), rollup, input, output)));
-            }
-            return parts.stream()
-                    .flatMap(part -> WorkerPool.await(part).stream())
-                    .toList();
+        try {
+            return evaluateInJava(request, new RequestTasks(workers, isCancelled, maxResultMib));
+        } catch (UnsupportedAggregationException e) {
+            LOG.debug("A fragment runs in DuckDB: {}", e.getMessage());
+            return evaluateInSql(
+                    request, request.rows(), request.cells(), new RequestTasks(workers, isCancelled, maxResultMib));
         }
     }
 
@@ -100,16 +117,13 @@ public final class FragmentEvaluator implements AutoCloseable {
             Segment changes,
             IntRanges dates,
             @Nullable ReferenceSnapshot references) {
-        List<ColumnBatch> cells = new ArrayList<>();
-        new SqlEvaluator(database, catalog.get(), references)
-                .aggregateSegments(
-                        Rollup.fromRows(definition, Segment.WEIGHT),
-                        siteId,
-                        List.of(changes),
-                        changes.getColumns(),
-                        dates,
-                        cells::add);
-        return cells;
+        ComputeContext context = new ComputeContext(catalog, aggregator, caches, references);
+        return aggregateSegments(
+                context,
+                () -> new ScanSource.TableRows(context, (Source.Table) definition.source()).findChangesPlan(definition),
+                Rollup.fromRows(definition, Segment.WEIGHT),
+                siteId,
+                new SiteRows(List.of(changes), null, dates));
     }
 
     /**
@@ -119,11 +133,13 @@ public final class FragmentEvaluator implements AutoCloseable {
     public List<ColumnBatch> mergeCells(AggregateDefinition definition, List<Segment> segments) {
         List<Column> columns = Cells.getColumns(definition);
         if (definition.isAdditive()) {
-            List<ColumnBatch> cells = new ArrayList<>();
-            new SqlEvaluator(database, catalog.get(), null)
-                    .aggregateSegments(
-                            Rollup.fromOwnCells(definition), 0, segments, columns, IntRanges.ALL, cells::add);
-            return cells;
+            ComputeContext context = new ComputeContext(catalog, aggregator, caches, null);
+            return aggregateSegments(
+                    context,
+                    new ScanSource.CoverCells(context, definition, null)::planMerge,
+                    Rollup.fromOwnCells(definition),
+                    0,
+                    new SiteRows(segments, null, IntRanges.ALL));
         }
         List<String> names = columns.stream().map(Column::name).toList();
         ColumnBatch newestFirst = ColumnBatches.concatenate(segments.reversed().stream()
@@ -150,22 +166,107 @@ public final class FragmentEvaluator implements AutoCloseable {
                 .forEach(batch -> output.accept(batch.supplier().get()));
     }
 
-    private static long countRows(SiteRows rows) {
-        return rows.segments().stream().mapToLong(Segment::getRowCount).sum();
-    }
-
-    private CompletableFuture<List<byte[]>> submit(
-            long rowCount, BooleanSupplier isCancelled, Consumer<Consumer<ColumnBatch>> work) {
-        return workers.submit(rowCount, () -> {
-            if (isCancelled.getAsBoolean()) {
-                throw new CancellationException("The fragment was cancelled");
-            }
-            List<byte[]> chunks = new ArrayList<>();
-            work.accept(batch -> chunks.add(ChunkCodec.encode(batch, Compression.FAST)));
-            return chunks;
-        });
-    }
-
     @Override
-    public void close() {}
+    public void close() {
+        caches.clear();
+    }
+
+    private List<byte[]> evaluateInJava(Request request, RequestTasks tasks) {
+        ComputeContext context = new ComputeContext(catalog, aggregator, caches, request.references());
+        AggregateDefinition fragment = request.fragment();
+        ColumnarEvaluation evaluation = new ColumnarEvaluation(tasks, memory, maxAggregationBytes);
+        if (!request.cells().isEmpty()) {
+            FragmentScan scan = new FragmentScan(new ScanSource.CoverCells(context, request.cover()), fragment);
+            request.cells().forEach(input -> evaluation.addSite(scan, input.siteId(), input.cells()));
+        }
+        List<byte[]> chunks = new ArrayList<>();
+        if (!request.rows().isEmpty()) {
+            switch (fragment.source()) {
+                case Source.Table table ->
+                    addRows(evaluation, new FragmentScan(new ScanSource.TableRows(context, table), fragment), request);
+                case Source.Derived derived -> chunks.addAll(evaluateDerived(request, derived, context, tasks));
+            }
+        }
+        chunks.addAll(evaluation.run(tasks::encodeChunk));
+        return chunks;
+    }
+
+    private List<byte[]> evaluateDerived(
+            Request request, Source.Derived derived, ComputeContext context, RequestTasks tasks) {
+        Source.Grouping grouping = derived.grouping();
+        if (grouping == null) {
+            return evaluateInSql(request, request.rows(), List.of(), tasks);
+        }
+        GroupedRows source = new GroupedRows(context, grouping.definition());
+        GroupedRows.RewrittenFragment rewritten =
+                source.rewriteFragment(request.fragment(), derived.columns(), grouping);
+        ColumnarEvaluation evaluation = new ColumnarEvaluation(tasks, memory, maxAggregationBytes);
+        addRows(evaluation, new FragmentScan(source, rewritten.definition()), request);
+        List<byte[]> chunks =
+                new ArrayList<>(evaluation.run(cells -> tasks.encodeChunk(rewritten.restoreColumnOrder(cells))));
+        List<RowInput> skipped = request.rows().stream()
+                .filter(input -> evaluation.getSkippedSiteIds().contains(input.siteId()))
+                .toList();
+        chunks.addAll(evaluateInSql(request, skipped, List.of(), tasks));
+        return chunks;
+    }
+
+    private static void addRows(ColumnarEvaluation evaluation, FragmentScan scan, Request request) {
+        String table = ((Source.Table) scan.fragment.source()).name();
+        request.rows().forEach(input -> evaluation.addSite(scan, input.siteId(), input.getRows(table)));
+    }
+
+    private List<byte[]> evaluateInSql(
+            Request request, List<RowInput> rows, List<CellInput> cells, RequestTasks tasks) {
+        SqlEvaluator sql = new SqlEvaluator(database, catalog, request.references());
+        List<Consumer<Consumer<ColumnBatch>>> statements = new ArrayList<>();
+        rows.forEach(input -> statements.add(output -> sql.aggregateRows(request.fragment(), input, output)));
+        if (!cells.isEmpty()) {
+            Rollup rollup = Rollup.fromCells(request.cover(), request.fragment(), catalog)
+                    .orElseThrow();
+            cells.forEach(
+                    input -> statements.add(output -> sql.aggregateCells(request.cover(), rollup, input, output)));
+        }
+        long rowCount = Stream.concat(
+                        rows.stream().flatMap(input -> input.tables().values().stream()),
+                        cells.stream().map(CellInput::cells))
+                .mapToLong(SiteRows::countRows)
+                .sum();
+        return tasks
+                .runStage(statements, rowCount, statement -> {
+                    List<byte[]> chunks = new ArrayList<>();
+                    statement.accept(batch -> chunks.add(tasks.encodeChunk(batch)));
+                    return chunks;
+                })
+                .stream()
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    /** Aggregates segments that are read once, so it caches nothing. */
+    private List<ColumnBatch> aggregateSegments(
+            ComputeContext context, Supplier<AggregationPlan> planner, Rollup rollup, int siteId, SiteRows input) {
+        try {
+            AggregationPlan plan = planner.get();
+            Aggregation aggregation = plan.start();
+            for (Segment segment : input.segments()) {
+                for (ColumnBatch batch :
+                        PatchedRows.readRows(segment, plan.getLayout().getNames(), input.dates())) {
+                    aggregation.add(plan.getLayout().createBlock(siteId, batch), IntRanges.ALL);
+                }
+            }
+            return aggregation.finish();
+        } catch (UnsupportedAggregationException e) {
+            List<ColumnBatch> cells = new ArrayList<>();
+            new SqlEvaluator(database, catalog, context.references())
+                    .aggregateSegments(
+                            rollup,
+                            siteId,
+                            input.segments(),
+                            input.segments().getFirst().getColumns(),
+                            input.dates(),
+                            cells::add);
+            return cells;
+        }
+    }
 }

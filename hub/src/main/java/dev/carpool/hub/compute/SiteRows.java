@@ -3,6 +3,7 @@ package dev.carpool.hub.compute;
 import dev.carpool.core.IntRanges;
 import dev.carpool.storage.segment.Segment;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,4 +14,13 @@ import org.jspecify.annotations.Nullable;
  *     segments; for cells, signed cells of an additive definition. Its rows on other dates may hold any values.
  * @param dates ignored for a segment without a date column
  */
-public record SiteRows(List<Segment> segments, @Nullable Segment changes, IntRanges dates) {}
+public record SiteRows(List<Segment> segments, @Nullable Segment changes, IntRanges dates) {
+    /** Counts the rows of the segments on the dates. */
+    long countRows() {
+        return segments.stream()
+                .flatMapToInt(segment -> IntStream.range(0, segment.getBlockCount())
+                        .map(block -> segment.getDateRuns(block).countRows(dates)))
+                .asLongStream()
+                .sum();
+    }
+}

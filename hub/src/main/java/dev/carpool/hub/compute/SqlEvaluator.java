@@ -22,7 +22,6 @@ import dev.carpool.storage.columnar.LookupTables;
 import dev.carpool.storage.segment.PatchedRows;
 import dev.carpool.storage.segment.Segment;
 import dev.carpool.transport.codec.ColumnBatch;
-import io.micrometer.core.instrument.Metrics;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -111,8 +110,7 @@ record SqlEvaluator(
     }
 
     private static String openTable(OpenScans scans, TableSchema table, Set<String> names, RowInput input) {
-        SiteRows rows =
-                Objects.requireNonNull(input.tables().get(table.name()), () -> "The input lacks table=" + table.name());
+        SiteRows rows = input.getRows(table.name());
         String siteName = Objects.requireNonNull(table.siteColumn());
         String dateName = table.findDateColumn().map(ColumnSchema::name).orElse(null);
         List<Column> columns = Stream.concat(names.stream(), Stream.ofNullable(dateName))
@@ -136,7 +134,7 @@ record SqlEvaluator(
 
     private void exportCells(
             Rollup rollup, String inputSql, Map<String, String> siteTables, Consumer<ColumnBatch> output) {
-        Metrics.counter("carpool.compute.sql.scans").increment();
+        ComputeMetrics.SQL_SCANS.increment();
         AggregateDefinition target = rollup.target();
         StringBuilder sql = new StringBuilder("FROM (%s) WHERE row_count <> 0"
                 .formatted(rollup.toSql(inputSql, catalog, table -> getTableSql(siteTables, table))));

@@ -118,6 +118,10 @@ public final class WorkerPool implements AutoCloseable {
         return results.stream().map(CompletableFuture::join).toList();
     }
 
+    public int getWorkerCount() {
+        return executor.getCorePoolSize();
+    }
+
     /** Returns how many more tasks would start at once. */
     public int getIdleCount() {
         return Math.max(

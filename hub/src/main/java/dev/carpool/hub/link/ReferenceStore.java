@@ -20,10 +20,5 @@ public interface ReferenceStore {
 
         /** Throws if site 0 lacks one of the columns at this version. The relations have placeholders for their values. */
         default void checkReadable(Map<String, ? extends Collection<String>> columnsByTable) {}
-
-        /** Returns the incarnation of site 0 that the tables belong to. */
-        default long getIncarnation() {
-            return 0;
-        }
     }
 }

@@ -28,7 +28,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -108,6 +107,8 @@ class FragmentEvaluatorTest {
             "SELECT day, sum(amount)" + JOINS + " WHERE supplier = 1 GROUP BY 1",
             "SELECT category, count(DISTINCT customer), count(DISTINCT (site_id, receipt))" + JOINS + " GROUP BY 1",
             "SELECT site_id, count(DISTINCT customer), count(DISTINCT receipt), min(amount) FROM sales GROUP BY 1",
+            "SELECT day, min(product), count(DISTINCT (site_id, product)) FROM sales GROUP BY 1",
+            "SELECT day, max(amount), count(DISTINCT (site_id, receipt)) FROM sales GROUP BY 1",
             "SELECT count(*) FROM stock",
             "SELECT category, sum(on_hand * list_price), max(on_hand) FROM stock JOIN products USING (product) GROUP BY 1",
             "SELECT product, sum(amount) FROM sales JOIN stock USING (site_id, product) WHERE on_hand <= 0 GROUP BY 1",
@@ -125,6 +126,9 @@ class FragmentEvaluatorTest {
     private final WorkerPool workers = new WorkerPool(2);
     private final FragmentEvaluator evaluator = new FragmentEvaluator(
             () -> sites.catalog, sites.database, workers, new MemoryPool(256 << 20), Settings.EMPTY);
+
+    private final AggregateDefinition wideCover = compile(COVER).findFirst().orElseThrow();
+    private final Map<Object, Segment> cellSegments = new HashMap<>();
 
     private record Read(String sql, AggregateDefinition fragment, IntRanges siteIds, IntRanges dates) {}
 
@@ -148,61 +152,21 @@ class FragmentEvaluatorTest {
             for (Read repeated : reads) {
                 Read read = random.nextInt(4) == 0 ? createRead(repeated.sql(), repeated.fragment()) : repeated;
                 Snapshot snapshot = random.nextInt(5) == 0 ? choose(snapshots) : snapshots.getLast();
-                List<RowInput> rows = read.siteIds().stream()
-                        .mapToObj(siteId -> getRows(snapshot, siteId, read.dates()))
-                        .toList();
-                assertMatchesSql(
-                        read,
-                        snapshot,
-                        new Request(read.fragment(), rows, read.fragment(), List.of(), snapshot.version(), snapshot));
+                assertMatchesSql(read, snapshot, createRequest(read, snapshot));
             }
         }
     }
 
     @Test
-    void cellsWithSignedChangesMatchSql() {
-        AggregateDefinition wideCover = compile(COVER).findFirst().orElseThrow();
-        Snapshot snapshot = sites.advance();
-        Stream.concat(
-                        Stream.of(
-                                "SELECT day, min(product), count(DISTINCT (site_id, product)) FROM sales GROUP BY 1",
-                                "SELECT day, max(amount), count(DISTINCT (site_id, receipt)) FROM sales GROUP BY 1"),
-                        QUERIES.stream().limit(6))
-                .forEach(sql -> compile(sql).forEach(fragment -> {
-                    boolean isCovered =
-                            Rollup.fromCells(wideCover, fragment, sites.catalog).isPresent();
-                    AggregateDefinition cover = isCovered ? wideCover : fragment;
-                    Read read = new Read(
-                            sql,
-                            fragment,
-                            IntRanges.range(1, 4),
-                            findDateKey(cover) == null ? IntRanges.ALL : chooseDates());
-                    List<CellInput> cells = IntStream.of(1, 2)
-                            .mapToObj(siteId -> getCells(snapshot, siteId, cover, read.dates()))
-                            .toList();
-                    assertMatchesSql(
-                            read,
-                            snapshot,
-                            new Request(
-                                    fragment,
-                                    List.of(getRows(snapshot, 3, read.dates())),
-                                    cover,
-                                    cells,
-                                    snapshot.version(),
-                                    snapshot));
-                }));
-    }
-
-    @Test
     void mergedCellsEqualTheCurrentCells() {
         Snapshot snapshot = sites.advance();
-        AggregateDefinition sums = compile(COVER).findFirst().orElseThrow();
-        SiteRows cells = getCells(snapshot, 1, sums, IntRanges.ALL).cells();
+
+        SiteRows cells = getCells(snapshot, 1, wideCover, IntRanges.ALL).cells();
         assertThat(readRows(
-                        sums,
-                        evaluator.mergeCells(sums, List.of(cells.segments().getFirst(), cells.changes())),
+                        wideCover,
+                        evaluator.mergeCells(wideCover, List.of(cells.segments().getFirst(), cells.changes())),
                         "FROM %s"))
-                .isEqualTo(readRows(sites.getCellsSql(sums, 1, IntRanges.ALL, snapshot, "")));
+                .isEqualTo(readRows(sites.getCellsSql(wideCover, 1, IntRanges.ALL, snapshot, "")));
 
         AggregateDefinition maxima = compile("SELECT channel, max(product) FROM sales GROUP BY 1")
                 .findFirst()
@@ -214,6 +178,26 @@ class FragmentEvaluatorTest {
                 .toList();
         assertThat(readRows(maxima, evaluator.mergeCells(maxima, segments), "FROM %s"))
                 .containsExactly("[b, 2, 6]", "[c, 1, 1]", "[null, 1, 2]");
+    }
+
+    /** Site 2 has cells instead of rows, if the wide cover or the fragment itself can serve the dates. */
+    private Request createRequest(Read read, Snapshot snapshot) {
+        AggregateDefinition fragment = read.fragment();
+        AggregateDefinition cover =
+                Rollup.fromCells(wideCover, fragment, sites.catalog).isPresent() ? wideCover : fragment;
+        boolean hasCells = read.siteIds().contains(2)
+                && (findDateKey(cover) != null || read.dates().equals(IntRanges.ALL));
+        List<RowInput> rows = read.siteIds().stream()
+                .filter(siteId -> siteId != 2 || !hasCells)
+                .mapToObj(siteId -> getRows(snapshot, siteId, read.dates()))
+                .toList();
+        return new Request(
+                fragment,
+                rows,
+                cover,
+                hasCells ? List.of(getCells(snapshot, 2, cover, read.dates())) : List.of(),
+                snapshot.version(),
+                snapshot);
     }
 
     private void assertMatchesSql(Read read, Snapshot snapshot, Request request) {
@@ -254,13 +238,16 @@ class FragmentEvaluatorTest {
 
     private CellInput getCells(Snapshot snapshot, int siteId, AggregateDefinition cover, IntRanges dates) {
         List<Column> columns = Cells.getColumns(cover);
-        Segment base = sites.readSegment(
-                sites.getCellsSql(cover, siteId, IntRanges.ALL, snapshot, cover.isAdditive() ? "held_" : ""),
-                columns,
-                findDateKey(cover));
+        boolean isWide = cover.equals(wideCover);
+        Segment base = cellSegments.computeIfAbsent(
+                isWide ? snapshot.rows().get(new SiteTable(siteId, "sales")).segments() : new Object(),
+                _ -> sites.readSegment(
+                        sites.getCellsSql(cover, siteId, IntRanges.ALL, snapshot, isWide ? "held_" : ""),
+                        columns,
+                        findDateKey(cover)));
         Segment changedRows =
                 snapshot.rows().get(new SiteTable(siteId, "sales")).changes();
-        Segment changes = cover.isAdditive() && changedRows != null
+        Segment changes = isWide && changedRows != null
                 ? Segment.of(
                         columns,
                         findDateKey(cover),
@@ -270,8 +257,10 @@ class FragmentEvaluatorTest {
     }
 
     private String findDateKey(AggregateDefinition cover) {
-        int index = cover.keys()
-                .indexOf(cover.source().findDateColumn(sites.catalog).orElseThrow());
+        int index = cover.source()
+                .findDateColumn(sites.catalog)
+                .map(cover.keys()::indexOf)
+                .orElse(-1);
         return index < 0 ? null : Cells.getKeyColumn(cover, index).name();
     }
 

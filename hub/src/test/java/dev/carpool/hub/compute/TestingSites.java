@@ -8,6 +8,7 @@ import dev.carpool.core.aggregate.DateRanges;
 import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.config.Settings;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.hub.link.Freshness;
@@ -108,7 +109,7 @@ final class TestingSites implements AutoCloseable {
                 DELETE FROM sales WHERE hash(receipt, %1$d) %% 150 = 0 OR hash(receipt, product, %1$d) %% 500 = 0;
                 UPDATE sales SET amount = amount - 7.5 WHERE hash(receipt, product, %1$d) %% 500 = 1;
                 UPDATE sales SET customer = 3, product = 2 WHERE hash(receipt, product, %1$d) %% 900 = 2;
-                UPDATE sales SET day = day + 10 WHERE hash(receipt, product, %1$d) %% 4000 = 3;
+                UPDATE sales SET day = day + 10 WHERE hash(receipt, product, %1$d) %% 1500 = 3 AND site_id > 1;
                 UPDATE stock SET on_hand = 3 - on_hand WHERE hash(site_id, product, %1$d) %% 40 = 0""".formatted(random.nextInt()));
         int product = random.nextInt(40);
         switch (random.nextInt(6)) {
@@ -176,7 +177,10 @@ final class TestingSites implements AutoCloseable {
     }
 
     Segment readSegment(String sql, List<Column> columns, String dateName) {
-        SegmentWriter writer = new SegmentWriter(columns, dateName);
+        return readSegment(sql, columns, new SegmentWriter(columns, dateName));
+    }
+
+    private Segment readSegment(String sql, List<Column> columns, SegmentWriter writer) {
         database.run(connection -> ChunkIo.exportBatches(
                 connection, sql, columns.stream().map(Column::type).toList(), writer::add));
         return writer.finish();
@@ -191,24 +195,31 @@ final class TestingSites implements AutoCloseable {
     private void insertReceipts(int count, int firstDay, int dayCount) {
         database.execute("""
                 INSERT INTO sales
-                SELECT site_id, receipt // 4, day, day + to_minutes(CAST(h %% 1400 AS INTEGER)),
+                SELECT site_id, receipt // 4 + site_id %% 2 * 1000 * (day - DATE '2024-01-01'), day,
+                     day + to_minutes(CAST(h %% 1400 AS INTEGER)),
                     CASE WHEN h %% 3 > 0 THEN (h %% 83) * 1000000007 END, nullif('ch' || h %% 4, 'ch3'), product,
                     CASE WHEN product %% 5 = 0 THEN product + week(day) END, quantity, quantity * (product + 1) * 1.25,
                     CASE WHEN g %% 7 > 0 THEN g %% 3 END, (g %% 5) / 4,
                     CASE WHEN g %% 997 = 0 THEN 100000000000000000000 ELSE g %% 9 * 10000000000000000 END
                 FROM (
-                    SELECT *, 1 + receipt %% 4 AS site_id, hash(receipt, %1$d) AS h, hash(h + line) AS g, g %% 40 AS product,
+                    SELECT *, 1 + receipt %% 4 AS site_id, hash(receipt, %1$d) AS h, hash(h + line) AS g, g %% 40 * (g // 40 %% 2) + g // 80 %% 2 AS product,
                         CASE WHEN g %% 31 = 0 THEN -1 WHEN g %% 11 = 0 THEN g %% 1000 / 1000 ELSE 1 END AS quantity,
-                        DATE '1970-01-01' + CAST(%4$d + CASE WHEN site_id %% 2 = 1 THEN (receipt - %2$d) * %5$d // %3$d ELSE h %% %5$d END AS INTEGER) AS day
+                        DATE '1970-01-01' + CAST(%4$d + h // 9 %% %5$d AS INTEGER) AS day
                     FROM range(%2$d, %2$d + %3$d) r(receipt), range(9) l(line) WHERE line <= h %% 9)""".formatted(random.nextInt(), receiptCount, count, FIRST_DATE + firstDay, dayCount));
         receiptCount += count;
     }
 
     private Segment readRange(SiteTable key, int index) {
+        TableSchema table = catalog.getTable(key.table());
+        TableSchema clustered = new TableSchema(
+                table.name(),
+                table.columns(),
+                List.of(getColumns(key).getFirst().name()),
+                table.siteColumn());
         return readSegment(
                 "SELECT * EXCLUDE (site_id) FROM %s WHERE %s".formatted(key.table(), getRangeSql(key, index)),
                 getColumns(key),
-                getDateName(key));
+                new SegmentWriter(getColumns(key), key.siteId() < SITE_COUNT ? clustered : table));
     }
 
     private Segment readChanges(SiteTable key) {

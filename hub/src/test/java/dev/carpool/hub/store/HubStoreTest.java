@@ -404,7 +404,10 @@ class HubStoreTest {
                 Files.newDirectoryStream(directory.resolve("retained/site-2"), "*.segments")) {
             for (Path file : files) {
                 byte[] bytes = Files.readAllBytes(file);
-                bytes[bytes.length - 1] ^= 1;
+                // The last page may be the date column's, which scans do not read.
+                for (int index = bytes.length - 200; index < bytes.length; index++) {
+                    bytes[index] ^= 1;
+                }
                 Files.write(file, bytes);
             }
         }

@@ -3,8 +3,10 @@ package dev.carpool.sql.decompose;
 import dev.carpool.core.aggregate.Cells;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.core.expression.Expressions;
 import dev.carpool.sql.plan.Relation;
 import dev.carpool.sql.plan.Relation.Filter;
 import dev.carpool.sql.plan.Relation.Join;
@@ -73,9 +75,10 @@ record SourceBinding(
         long maxRowCount = SelectBlock.of(relation).base() instanceof Relation.Sort sort && sort.limit() >= 0
                 ? sort.limit()
                 : Long.MAX_VALUE;
+        Source.Grouping grouping = GroupingFinder.find(pruned, catalog);
         if (slicing == null) {
             return new SourceBinding(
-                    new Source.Derived(sql, sourceColumns, writer.getStoredColumns(), null, maxRowCount),
+                    new Source.Derived(sql, sourceColumns, writer.getStoredColumns(), null, maxRowCount, grouping),
                     columns,
                     siteConjuncts,
                     null);
@@ -85,22 +88,30 @@ record SourceBinding(
                 table, slicing.input().transactionKey(), SummedColumns.find(pruned, catalog.getTable(table)));
         dateOutput.forEach(_ -> sourceColumns.add(slicing.dateColumn()));
         return new SourceBinding(
-                new Source.Derived(sql, sourceColumns, writer.getStoredColumns(), datedInput, maxRowCount),
+                new Source.Derived(sql, sourceColumns, writer.getStoredColumns(), datedInput, maxRowCount, grouping),
                 columns,
                 Predicates.concat(siteConjuncts, slicing.conjuncts()),
                 slicing.dateColumn());
     }
 
+    /** Rewrites an expression over the output of a scan as one over the columns of {@link Source.Table}. */
+    static Expression toStoredColumns(Expression expression, Scan scan, Catalog catalog) {
+        String siteName = catalog.getTable(scan.name()).siteColumn();
+        return Expressions.replaceColumns(expression, column -> {
+            String name = scan.columns().get(scan.getOutput().indexOf(column)).storedName();
+            return name.equals(siteName) ? toSiteValue(column) : new Column(name, column.type());
+        });
+    }
+
+    /** Casts a value that is known to fit a type. */
+    static Expression castWithoutFailure(Expression value, SqlType type) {
+        return value.type().equals(type)
+                ? value
+                : new Expression.Call("cast", "CAST({0} AS " + type.getDuckDbType() + ")", List.of(value), type, false);
+    }
+
     private static Expression toSiteValue(Column siteColumn) {
-        // The cast cannot fail, since the value comes from a column of that type.
-        return siteColumn.type().equals(Cells.SITE.type())
-                ? Cells.SITE
-                : new Expression.Call(
-                        "cast",
-                        "CAST({0} AS " + siteColumn.type().getDuckDbType() + ")",
-                        List.of(Cells.SITE),
-                        siteColumn.type(),
-                        false);
+        return castWithoutFailure(Cells.SITE, siteColumn.type());
     }
 
     /** Returns the conjuncts on the site id without which a site contributes no row. */

@@ -2,221 +2,228 @@ package dev.carpool.storage.columnar;
 
 import dev.carpool.core.aggregate.Measure;
 import dev.carpool.storage.columnar.AggregationPlan.Term;
-import dev.carpool.transport.codec.ColumnVector;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
 
 /**
- * The value of each term in each group, in one array, group by group. A minimum is held as the maximum of the negated
- * values, so {@link PackedColumn#NULL}, the least integer and its own negation, is the identity of both.
+ * The terms of all groups in one array, with those of a group adjacent so that a row touches one cache line. Zero is the
+ * initial state of every term: an extreme is held as its distance from {@link PackedColumn#NULL}, and a minimum is negated.
  */
 final class Accumulators {
-    /** Additions to one group depend on each other, so one loop serves several terms to overlap their latencies. */
-    private static final int FUSED_TERM_COUNT = 4;
+    private static final int MAX_FUSED_SUMS = 4;
 
     private final List<Term> terms;
-    private final int termCount;
+    private final int[] sumTerms;
+    private final int stride;
 
-    /** The position of each term within a group: sums first, then extremes. */
-    private final int[] offsets;
+    /** For each sum, a bound on the absolute value of every partial sum. */
+    private final double[] sumBounds;
 
-    private final int[] termsByOffset;
-    private final int sumCount;
-    private final @Nullable DistinctSet[] distinctSets;
+    /** For each distinct count of a clustered column, the offset of the value that its group counted last. */
+    private final int[] lastValueOffsets;
+
+    /** For each other distinct count, the tuples of a site, the arguments and a group's position. */
+    private final Map<Integer, TupleIndex> distinctSets = new HashMap<>();
+
     private long[] values = {};
 
-    Accumulators(List<Term> terms) {
+    /** {@code isClustered} tells whether the equal values of a column are adjacent among the rows of each group. */
+    Accumulators(List<Term> terms, Predicate<String> isClustered) {
         this.terms = terms;
-        this.termCount = terms.size();
-        this.offsets = new int[termCount];
-        this.termsByOffset = new int[termCount];
-        this.distinctSets = new DistinctSet[termCount];
-        int nextSum = 0;
-        int nextExtreme = termCount - 1;
-        for (int index = 0; index < termCount; index++) {
-            offsets[index] = terms.get(index).isExtreme() ? nextExtreme-- : nextSum++;
-            termsByOffset[offsets[index]] = index;
-            if (terms.get(index).kind() == Measure.Kind.COUNT_DISTINCT) {
-                distinctSets[index] = new DistinctSet();
+        sumBounds = new double[terms.size()];
+        lastValueOffsets = new int[terms.size()];
+        int[] sums = new int[terms.size()];
+        int sumCount = 0;
+        int valueCount = terms.size();
+        for (int index = 0; index < terms.size(); index++) {
+            Term term = terms.get(index);
+            if (term.kind() == Measure.Kind.SUM) {
+                sums[sumCount++] = index;
+            } else if (term.countedName() != null && isClustered.test(term.countedName())) {
+                lastValueOffsets[index] = valueCount++;
+            } else if (term.kind() == Measure.Kind.COUNT_DISTINCT) {
+                distinctSets.put(index, new TupleIndex(term.arguments().size() + 1));
             }
         }
-        this.sumCount = nextSum;
+        sumTerms = Arrays.copyOf(sums, sumCount);
+        stride = valueCount;
+    }
+
+    /** Returns the number of values of one group. A group's position is its number times this. */
+    int getStride() {
+        return stride;
+    }
+
+    /** Returns whether the groups must keep their numbers. */
+    boolean hasDistinctSets() {
+        return !distinctSets.isEmpty();
     }
 
     long getByteCount() {
         long byteCount = (long) Long.BYTES * values.length;
-        for (DistinctSet set : distinctSets) {
-            byteCount += set == null ? 0 : set.getByteCount();
+        for (TupleIndex set : distinctSets.values()) {
+            byteCount += set.getByteCount();
         }
         return byteCount;
     }
 
+    void reserve(int groupCount) {
+        int valueCount = Math.multiplyExact(groupCount, stride);
+        if (valueCount > values.length) {
+            values = Arrays.copyOf(values, Math.max(valueCount, values.length / stride * 3 / 2 * stride));
+        }
+    }
+
+    /** Removes all groups, and returns their values for {@link #restoreValues}. */
+    long[] removeValues() {
+        long[] removed = values;
+        values = new long[0];
+        return removed;
+    }
+
+    void restoreValues(long[] oldValues, int[] oldGroups, long[] newPositions) {
+        for (int index = 0; index < oldGroups.length; index++) {
+            System.arraycopy(oldValues, oldGroups[index] * stride, values, (int) newPositions[index], stride);
+        }
+    }
+
+    /** Returns whether no argument and no sum can overflow when rowCount rows of the cursor's block are added. */
+    boolean addBounds(ScanCursor cursor, int rowCount) {
+        boolean isSafe = true;
+        for (int index = 0; index < terms.size(); index++) {
+            for (RowFunction argument : terms.get(index).arguments()) {
+                sumBounds[index] += argument.getMagnitude(cursor) * rowCount;
+            }
+            isSafe &= sumBounds[index]
+                    < (terms.get(index).kind() == Measure.Kind.SUM ? RowFunction.MAX_MAGNITUDE : Double.MAX_VALUE);
+        }
+        return isSafe;
+    }
+
     /**
-     * Adds the selected rows to their groups in the cursor. Throws ArithmeticException if a sum overflows.
+     * Adds the cursor's rows.
      *
-     * @param isOneGroup whether all rows have the same group
+     * @param onlyPosition the position of every row whose position is not 0; otherwise 0
      */
-    void addRows(ScanCursor cursor, int groupCount, boolean isOneGroup) {
-        reserve(groupCount);
-        int count = cursor.selection.count;
-        int[] groups = cursor.groups;
-        long[] first = cursor.borrowVector();
-        long[] second = cursor.borrowVector();
-        long[] third = cursor.borrowVector();
-        long[] fourth = cursor.borrowVector();
-        int offset = 0;
-        for (; !isOneGroup && offset + FUSED_TERM_COUNT <= sumCount; offset += FUSED_TERM_COUNT) {
-            evaluate(cursor, offset, first);
-            evaluate(cursor, offset + 1, second);
-            evaluate(cursor, offset + 2, third);
-            evaluate(cursor, offset + 3, fourth);
-            addFour(groups, count, offset, first, second, third, fourth);
-        }
-        for (; !isOneGroup && offset + 2 <= sumCount; offset += 2) {
-            evaluate(cursor, offset, first);
-            evaluate(cursor, offset + 1, second);
-            addTwo(groups, count, offset, first, second);
-        }
-        for (; offset < termCount; offset++) {
-            evaluate(cursor, offset, first);
-            if (offset >= sumCount) {
-                maximize(groups, count, offset, first);
-            } else if (isOneGroup) {
-                addToGroup(groups[0] * termCount + offset, count, first);
-            } else {
-                addOne(groups, count, offset, first);
+    void addRows(ScanCursor cursor, int siteId, long[] positions, int onlyPosition) {
+        long[] vector = ScanCursor.borrowVector();
+        for (int index = 0; index < terms.size(); index++) {
+            Term term = terms.get(index);
+            if (term.kind() == Measure.Kind.COUNT_DISTINCT && lastValueOffsets[index] == 0) {
+                addToDistinctSet(cursor, siteId, index, positions);
+            } else if (term.kind() != Measure.Kind.SUM || onlyPosition > 0) {
+                term.arguments().getFirst().evaluate(cursor, vector);
+                switch (term.kind()) {
+                    case SUM, COUNT -> values[onlyPosition + index] += sumAccepted(vector, positions, cursor.count);
+                    case MIN -> addExtremes(values, index, positions, vector, -1, cursor.count);
+                    case MAX -> addExtremes(values, index, positions, vector, 1, cursor.count);
+                    case COUNT_DISTINCT ->
+                        countChanges(values, index, lastValueOffsets[index], positions, vector, cursor.count);
+                }
             }
         }
-        cursor.returnVector(fourth);
-        cursor.returnVector(third);
-        cursor.returnVector(second);
-        cursor.returnVector(first);
-    }
-
-    /** Returns whether every sum and count of a group is 0. */
-    boolean isEmpty(int group) {
-        for (int offset = 0; offset < sumCount; offset++) {
-            if (values[group * termCount + offset] != 0) {
-                return false;
-            }
-        }
-        return true;
-    }
-
-    ColumnVector getValues(int termIndex, int[] groups) {
-        Term term = terms.get(termIndex);
-        long sign = term.kind() == Measure.Kind.MIN ? -1 : 1;
-        long[] output = new long[groups.length];
-        for (int index = 0; index < groups.length; index++) {
-            output[index] = sign * values[groups[index] * termCount + offsets[termIndex]];
-        }
-        return term.isExtreme() ? ColumnBlock.toVector(output) : ColumnVector.Longs.of(output);
-    }
-
-    private void reserve(int groupCount) {
-        int oldLength = values.length;
-        if (Math.multiplyExact(groupCount, termCount) > oldLength) {
-            values = Arrays.copyOf(values, Math.addExact(groupCount * termCount, oldLength));
-            for (int start = oldLength; start < values.length && sumCount < termCount; start += termCount) {
-                Arrays.fill(values, start + sumCount, start + termCount, PackedColumn.NULL);
-            }
+        ScanCursor.returnVector(vector);
+        for (int first = 0; onlyPosition == 0 && first < sumTerms.length; first += MAX_FUSED_SUMS) {
+            addSums(cursor, positions, first, Math.min(MAX_FUSED_SUMS, sumTerms.length - first));
         }
     }
 
-    /** Writes each row's contribution to a term, which is the identity where the row is filtered out or NULL. */
-    private void evaluate(ScanCursor cursor, int offset, long[] output) {
-        Term term = terms.get(termsByOffset[offset]);
-        RowFunction filter = term.filter();
-        int count = cursor.selection.count;
-        DistinctSet distinctSet = distinctSets[termsByOffset[offset]];
-        if (distinctSet != null) {
-            (filter != null ? filter : new RowFunction.Constant(1)).evaluate(cursor, output);
-            distinctSet.markNewTuples(cursor, term.arguments(), output);
-            return;
-        }
-        long identity = term.isExtreme() ? PackedColumn.NULL : 0;
-        if (term.arguments().getFirst().evaluate(cursor, output) && identity == 0) {
-            PackedColumn.replace(output, count, PackedColumn.NULL, 0);
-        }
-        if (term.kind() == Measure.Kind.MIN) {
-            for (int index = 0; index < count; index++) {
-                output[index] = -output[index];
+    /** Returns the ascending numbers of the groups, other than 0, that are not in their initial state. */
+    int[] findNonEmptyGroups() {
+        int[] groups = new int[values.length / stride];
+        int count = 0;
+        for (int group = 1; group < groups.length; group++) {
+            long bits = 0;
+            for (int offset = 0; offset < stride; offset++) {
+                bits |= values[group * stride + offset];
             }
+            groups[count] = group;
+            count += (int) Flags.isNonZero(bits);
         }
-        if (filter != null) {
-            long[] flags = cursor.borrowVector();
-            filter.evaluate(cursor, flags);
-            for (int index = 0; index < count; index++) {
-                output[index] = (output[index] & -flags[index]) | (identity & (flags[index] - 1));
-            }
-            cursor.returnVector(flags);
+        return Arrays.copyOf(groups, count);
+    }
+
+    /** Returns one term of some groups. Counts and sums are multiplied by sign. */
+    long[] readTerm(int termIndex, int[] groups, int sign) {
+        Measure.Kind kind = terms.get(termIndex).kind();
+        long origin = (kind == Measure.Kind.MIN || kind == Measure.Kind.MAX) ? PackedColumn.NULL : 0;
+        long factor = origin == 0 ? sign : kind == Measure.Kind.MIN ? -1 : 1;
+        long[] result = new long[groups.length];
+        for (int row = 0; row < result.length; row++) {
+            result[row] = (values[groups[row] * stride + termIndex] + origin) * factor;
+        }
+        return result;
+    }
+
+    private void addSums(ScanCursor cursor, long[] positions, int first, int sumCount) {
+        long[][] vectors = new long[sumCount][];
+        for (int index = 0; index < sumCount; index++) {
+            vectors[index] = ScanCursor.borrowVector();
+            terms.get(sumTerms[first + index]).arguments().getFirst().evaluate(cursor, vectors[index]);
+        }
+        ScatteredSums.add(
+                values, positions, cursor.count, vectors, Arrays.copyOfRange(sumTerms, first, first + sumCount));
+        for (long[] vector : vectors) {
+            ScanCursor.returnVector(vector);
         }
     }
 
-    /** Sums with vector instructions, which cannot detect an overflow, and repeats the work if one was possible. */
-    private void addToGroup(int position, int count, long[] input) {
+    private void addToDistinctSet(ScanCursor cursor, int siteId, int termIndex, long[] positions) {
+        List<RowFunction> arguments = terms.get(termIndex).arguments();
+        long[][] vectors = new long[arguments.size() + 1][];
+        vectors[0] = positions;
+        for (int index = 1; index < vectors.length; index++) {
+            vectors[index] = ScanCursor.borrowVector();
+            arguments.get(index - 1).evaluate(cursor, vectors[index]);
+        }
+        TupleIndex set = Objects.requireNonNull(distinctSets.get(termIndex));
+        int firstNewTuple = set.size();
+        long[] indexes = ScanCursor.borrowVector();
+        set.addAll(siteId, vectors, cursor.count, indexes);
+        for (int tuple = firstNewTuple; tuple < set.size(); tuple++) {
+            long isCounted = 1;
+            for (int index = 1; index < vectors.length; index++) {
+                isCounted &= Flags.isNotNull(set.getValue(tuple, index));
+            }
+            values[(int) set.getValue(tuple, 0) + termIndex] += isCounted;
+        }
+        vectors[0] = indexes;
+        for (long[] vector : vectors) {
+            ScanCursor.returnVector(vector);
+        }
+    }
+
+    private static long sumAccepted(long[] vector, long[] positions, int count) {
         long sum = 0;
-        long magnitudeBits = 0;
-        for (int index = 0; index < count; index++) {
-            sum += input[index];
-            magnitudeBits |= input[index] ^ (input[index] >> 63);
+        for (int row = 0; row < count; row++) {
+            sum += vector[row] & (-positions[row] >> 63);
         }
-        if (magnitudeBits >= Long.MAX_VALUE / RowSelection.MAX_ROWS) {
-            sum = Arrays.stream(input, 0, count).reduce(0, Math::addExact);
-        }
-        values[position] = Math.addExact(values[position], sum);
+        return sum;
     }
 
-    private void addOne(int[] groups, int count, int offset, long[] input) {
-        long[] sums = values;
-        for (int index = 0; index < count; index++) {
-            int position = groups[index] * termCount + offset;
-            sums[position] = Math.addExact(sums[position], input[index]);
-        }
-    }
-
-    private void addTwo(int[] groups, int count, int offset, long[] first, long[] second) {
-        long[] sums = values;
-        for (int index = 0; index < count; index++) {
-            int position = groups[index] * termCount + offset;
-            sums[position] = Math.addExact(sums[position], first[index]);
-            sums[position + 1] = Math.addExact(sums[position + 1], second[index]);
+    /** NULL is its own negation, and less than every number. */
+    private static void addExtremes(long[] values, int offset, long[] positions, long[] vector, long sign, int count) {
+        for (int row = 0; row < count; row++) {
+            int position = (int) positions[row] + offset;
+            long candidate = vector[row] * sign;
+            if (candidate > values[position] + PackedColumn.NULL) {
+                values[position] = candidate - PackedColumn.NULL;
+            }
         }
     }
 
-    /** Reads the groups of several rows before it stores, since a load may have to wait for earlier stores' addresses. */
-    private void addFour(
-            int[] groups, int count, int offset, long[] first, long[] second, long[] third, long[] fourth) {
-        long[] sums = values;
-        int index = 0;
-        for (; index + 4 <= count; index += 4) {
-            int position0 = groups[index] * termCount + offset;
-            int position1 = groups[index + 1] * termCount + offset;
-            int position2 = groups[index + 2] * termCount + offset;
-            int position3 = groups[index + 3] * termCount + offset;
-            addRow(sums, position0, first[index], second[index], third[index], fourth[index]);
-            addRow(sums, position1, first[index + 1], second[index + 1], third[index + 1], fourth[index + 1]);
-            addRow(sums, position2, first[index + 2], second[index + 2], third[index + 2], fourth[index + 2]);
-            addRow(sums, position3, first[index + 3], second[index + 3], third[index + 3], fourth[index + 3]);
-        }
-        for (; index < count; index++) {
-            addRow(sums, groups[index] * termCount + offset, first[index], second[index], third[index], fourth[index]);
-        }
-    }
-
-    private static void addRow(long[] sums, int position, long first, long second, long third, long fourth) {
-        sums[position] = Math.addExact(sums[position], first);
-        sums[position + 1] = Math.addExact(sums[position + 1], second);
-        sums[position + 2] = Math.addExact(sums[position + 2], third);
-        sums[position + 3] = Math.addExact(sums[position + 3], fourth);
-    }
-
-    private void maximize(int[] groups, int count, int offset, long[] input) {
-        long[] maxima = values;
-        for (int index = 0; index < count; index++) {
-            int position = groups[index] * termCount + offset;
-            maxima[position] = Math.max(maxima[position], input[index]);
+    /** A NULL leaves the last value as it is, since a filter can reject some rows in the middle of a cluster. */
+    private static void countChanges(
+            long[] values, int offset, int lastValueOffset, long[] positions, long[] vector, int count) {
+        for (int row = 0; row < count; row++) {
+            long value = vector[row] - PackedColumn.NULL;
+            int position = (int) (positions[row] & -Flags.isNonZero(value));
+            values[position + offset] += Flags.isNonZero(values[position + lastValueOffset] ^ value);
+            values[position + lastValueOffset] = value;
         }
     }
 }

@@ -1,95 +1,98 @@
 package dev.carpool.storage.columnar;
 
 import dev.carpool.core.IntRanges;
-import dev.carpool.core.aggregate.Cells;
 import dev.carpool.storage.columnar.AggregationPlan.KeyPart;
-import dev.carpool.storage.columnar.AggregationPlan.KeySource;
 import dev.carpool.transport.codec.ColumnBatch;
-import dev.carpool.transport.codec.ColumnVector;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.function.Predicate;
 
 /**
  * One run of a plan, for one thread at a time. Dictionaries may grow between blocks. After an {@link
- * UnsupportedAggregationException}, its state is undefined.
+ * UnsupportedAggregationException}, its state is undefined. Its results have the columns of {@link Cells}, and omit a cell
+ * whose counts and sums are all 0.
  */
 public final class Aggregation {
     private static final int BATCH_ROWS = 131_072;
 
-    /** From this average length, scanning each run of one date by itself costs less than reading the date column. */
-    private static final int MIN_RUN_ROWS = 128;
-
-    private static final int MIN_INSPECTED_ROWS = 512;
-
-    /** Listing a column's distinct codes takes a pass, which a block that is rarely read would not repay. */
-    private static final int MAX_UNINSPECTED_SCANS = 8;
-
     private final AggregationPlan plan;
-    private final GroupIndex groups;
+    private final List<KeyPart> parts;
     private final Accumulators accumulators;
+    private final GroupTable groups;
+    private final ScanCursor cursor;
+    private final PartScan[] partScans;
 
-    // The state of each key part for the current block.
-    private final PackedColumn[] columns;
-    private final int[][] entries;
-    private final int[] tupleCounts;
-    private final boolean[] isVariable;
-    private final boolean[] isFiltering;
+    /** The parts that vary by row, with the most selective filter first. */
+    private final List<PartScan> variableParts = new ArrayList<>();
 
-    /** The tuple of every accepted row, or -1 if that varies or is unknown. */
-    private final int[] onlyTuples;
+    private int siteId = -1;
 
-    private long rowCount;
+    /** The state of a key part. */
+    private static final class PartScan {
+        final int index;
+        final KeyPart part;
+        int[] entries = {};
+        boolean isFiltering;
+        boolean isGrouping;
 
-    Aggregation(AggregationPlan plan) {
-        int partCount = plan.parts.size();
+        /**
+         * The share of the recent rows that passed. A filter that passes most rows only marks the others as rejected, so
+         * that the selection stays a range, which is read with vector instructions.
+         */
+        double passRate;
+
+        boolean isNarrowing;
+
+        PartScan(int index, KeyPart part) {
+            this.index = index;
+            this.part = part;
+        }
+
+        void recordPassRate(int passedCount, int rowCount) {
+            passRate = (passRate + (double) passedCount / rowCount) / 2;
+        }
+    }
+
+    Aggregation(AggregationPlan plan, Predicate<String> isClustered) {
         this.plan = plan;
-        this.groups = new GroupIndex(partCount);
-        this.accumulators = new Accumulators(plan.terms);
-        this.columns = new PackedColumn[partCount];
-        this.entries = new int[partCount][];
-        this.tupleCounts = new int[partCount];
-        this.isVariable = new boolean[partCount];
-        this.isFiltering = new boolean[partCount];
-        this.onlyTuples = new int[partCount];
+        parts = plan.steps.parts();
+        accumulators = new Accumulators(plan.steps.terms(), isClustered);
+        groups = new GroupTable(plan.steps, accumulators, accumulators.hasDistinctSets() ? 0 : plan.maxBytes / 8);
+        cursor = new ScanCursor(plan.steps.inputs().size(), plan.tables);
+        partScans = new PartScan[parts.size()];
+        for (int index = 0; index < partScans.length; index++) {
+            partScans[index] = new PartScan(index, parts.get(index));
+            if (!parts.get(index).isConstant()) {
+                variableParts.add(partScans[index]);
+            }
+        }
     }
 
     /** Adds a block's rows with one of the dates. DuckDB evaluates expressions on the values that are new to them. */
-    public void add(ColumnBlock block, IntRanges dates) {
-        if (!block.layout.equals(plan.layout)) {
-            throw new IllegalArgumentException("The block has another layout than the plan");
-        }
-        int blockRowCount = block.countRows(dates);
-        if (blockRowCount == 0) {
+    public void add(Block block, IntRanges dates) {
+        DateRuns runs = block.getDateRuns();
+        int rowCount = runs.countRows(dates);
+        if (rowCount == 0) {
             return;
         }
-        rowCount += blockRowCount;
-        boolean isReread = block.countScan() > MAX_UNINSPECTED_SCANS;
-        for (int part = 0; part < columns.length; part++) {
-            KeyPart keyPart = plan.parts.get(part);
-            columns[part] = block.getCodes(keyPart.columnIndex());
-            entries[part] = keyPart.map().getEntries(plan.tables);
-            tupleCounts[part] = keyPart.map().getTupleCount();
-            isFiltering[part] = keyPart.map().isFiltering();
-            onlyTuples[part] = tupleCounts[part] == 1 ? 0 : -1;
-            if (isReread && blockRowCount >= MIN_INSPECTED_ROWS && !inspectCodes(part, block, blockRowCount)) {
-                return;
+        int dateInput = bindColumns(block);
+        prepareParts(rowCount);
+        long[] dateCodes = dateInput < 0 ? new long[0] : cursor.columns[dateInput].getStoredValues();
+        int run = 0;
+        while (run < runs.getRunCount()) {
+            int firstRun = run++;
+            if (runs.isSelected(firstRun, dates)) {
+                if (dateInput >= 0) {
+                    cursor.constants[dateInput] = dateCodes[firstRun];
+                }
+                while (dateInput < 0 && run < runs.getRunCount() && runs.isSelected(run, dates)) {
+                    run++;
+                }
+                scanRows(runs.getStart(firstRun), runs.getStart(run));
             }
         }
-        groups.reserve(tupleCounts, rowCount);
-        ScanCursor cursor = ScanCursor.open(block, plan.tables);
-        try {
-            scanBlock(cursor, block, dates);
-        } catch (ArithmeticException e) {
-            throw new UnsupportedAggregationException("A number exceeds 64 bits: " + e.getMessage());
-        } finally {
-            cursor.release();
-        }
-        if (getByteCount() > plan.maxBytes) {
-            throw new UnsupportedAggregationException("The groups exceed the memory limit: groupCount=%d, maxBytes=%d"
-                    .formatted(groups.size(), plan.maxBytes));
-        }
+        verifySize(getByteCount());
     }
 
     /** Estimates the heap that the groups occupy. */
@@ -97,158 +100,175 @@ public final class Aggregation {
         return groups.getByteCount() + accumulators.getByteCount();
     }
 
-    /**
-     * Returns the cells so far, with the columns of {@link Cells}, in the order of their first rows. It omits a cell whose
-     * counts and sums are all 0.
-     */
+    /** Returns the cells so far. */
     public List<ColumnBatch> finish() {
-        int[] cells = IntStream.range(0, groups.size())
-                .filter(group -> !accumulators.isEmpty(group))
-                .toArray();
+        int[] cells = accumulators.findNonEmptyGroups();
         List<ColumnBatch> batches = new ArrayList<>();
         for (int start = 0; start < cells.length; start += BATCH_ROWS) {
-            batches.add(toBatch(Arrays.copyOfRange(cells, start, Math.min(cells.length, start + BATCH_ROWS))));
+            batches.add(toBlock(Arrays.copyOfRange(cells, start, Math.min(cells.length, start + BATCH_ROWS)), 1, -1)
+                    .toBatch());
         }
         return batches;
     }
 
-    /**
-     * Tests a part on the block's distinct codes, which often shows that it rejects no row or yields one tuple. Returns
-     * false if it rejects every row.
-     */
-    private boolean inspectCodes(int part, ColumnBlock block, int scannedRowCount) {
-        if (columns[part].isConstant() || (!isFiltering[part] && onlyTuples[part] >= 0)) {
-            return true;
-        }
-        int[] codes = columns[part].getDistinctCodes(block.getRowCount());
-        if (codes.length == 0 || codes.length > scannedRowCount / 2) {
-            return true;
-        }
-        int[] tuples = entries[part];
-        int signs = 0;
-        int maximum = -1;
-        int minimum = Integer.MAX_VALUE;
-        for (int code : codes) {
-            signs |= tuples[code];
-            maximum = Math.max(maximum, tuples[code]);
-            minimum = Math.min(minimum, tuples[code] & Integer.MAX_VALUE);
-        }
-        isFiltering[part] = signs < 0;
-        onlyTuples[part] = minimum == maximum ? maximum : -1;
-        return maximum >= 0;
+    /** Returns the cells of one site as a block, with the counts and sums multiplied by sign. */
+    public ColumnBlock finishBlock(int sign) {
+        return toBlock(accumulators.findNonEmptyGroups(), sign, plan.findDateKey());
     }
 
-    private void scanBlock(ScanCursor cursor, ColumnBlock block, IntRanges dates) {
-        if (plan.layout.dateIndex < 0) {
-            scanRows(cursor, 0, block.getRowCount(), false);
-            return;
-        }
-        DateRuns runs = block.runs;
-        boolean readsDate = false;
-        for (KeyPart part : plan.parts) {
-            readsDate |= part.columnIndex() == plan.layout.dateIndex;
-        }
-        for (int range = 0; range < dates.getRangeCount(); range++) {
-            int startRun = runs.findStartRun(dates, range);
-            int endRun = runs.findEndRun(dates, range);
-            if (readsDate && runs.starts[endRun] - runs.starts[startRun] >= MIN_RUN_ROWS * (endRun - startRun)) {
-                for (int run = startRun; run < endRun; run++) {
-                    scanRows(cursor, runs.starts[run], runs.starts[run + 1], true);
-                }
-            } else if (startRun < endRun) {
-                scanRows(cursor, runs.starts[startRun], runs.starts[endRun], false);
+    /** Returns the cells of any sites as a block without a date column. */
+    public ColumnBlock finishUndatedBlock() {
+        return toBlock(accumulators.findNonEmptyGroups(), 1, -1);
+    }
+
+    /** Returns the index of the input that is the date column, or -1. That input has one code for each run. */
+    private int bindColumns(Block block) {
+        int dateInput = -1;
+        for (int index = 0; index < cursor.columns.length; index++) {
+            ColumnForm form = plan.steps.inputs().get(index);
+            ValueDictionary dictionary = form.dictionary();
+            if (dictionary == null || !plan.layout.isConstant(form.name())) {
+                verifySize(dictionary == null ? 0 : dictionary.getByteCount());
+                cursor.columns[index] = block.getColumn(form);
+            } else if (form.name().equals(plan.layout.dateName)) {
+                dateInput = index;
+                cursor.columns[index] = block.getDateRuns().getCodes(dictionary);
+            } else if (siteId != block.getSiteId()) {
+                long[] codes = {block.getSiteId()};
+                dictionary.encodeNumbers(codes);
+                cursor.constants[index] = codes[0];
+                cursor.columns[index] = PackedColumn.pack(codes, dictionary, null);
             }
         }
+        siteId = block.getSiteId();
+        return dateInput;
     }
 
-    /** Resolves the parts that are constant in these rows once, and scans the rows in vectors. */
-    private void scanRows(ScanCursor cursor, int start, int end, boolean hasOneDate) {
-        long constantKey = 0;
-        for (int part = 0; part < columns.length; part++) {
-            isVariable[part] = !columns[part].isConstant()
-                    && !(hasOneDate && plan.parts.get(part).columnIndex() == plan.layout.dateIndex);
-            if (!isVariable[part]) {
-                int tuple = entries[part][(int) columns[part].get(start)];
+    private void prepareParts(int rowCount) {
+        boolean isSafe = accumulators.addBounds(cursor, rowCount);
+        for (RowFunction key : plan.steps.numberKeys()) {
+            isSafe &= Double.isFinite(key.getMagnitude(cursor));
+        }
+        for (PartScan scan : partScans) {
+            double maxCode = scan.part.codes().getMagnitude(cursor);
+            isSafe &= Double.isFinite(maxCode);
+            scan.entries = scan.part.map().getEntries(isSafe ? (int) maxCode + 1 : 0, plan.tables);
+            scan.isFiltering = scan.part.map().isFiltering();
+            scan.isGrouping = scan.part.map().getTupleCount() > 1;
+        }
+        if (!isSafe) {
+            throw new UnsupportedAggregationException("A number can exceed 64 bits");
+        }
+        variableParts.sort((first, second) -> Double.compare(first.passRate, second.passRate));
+        groups.reserve(rowCount);
+    }
+
+    /** Resolves the site and the date once, and scans the rows in vectors. */
+    private void scanRows(int start, int end) {
+        long constantTuples = 0;
+        for (PartScan scan : partScans) {
+            if (scan.part.isConstant()) {
+                int tuple = scan.entries[(int) cursor.constants[scan.part.constantInput()]];
                 if (tuple < 0) {
                     return;
                 }
-                constantKey |= (long) tuple << groups.getShift(part);
-            } else if (onlyTuples[part] >= 0) {
-                constantKey |= (long) onlyTuples[part] << groups.getShift(part);
+                constantTuples = GroupTable.addConstantTuple(constantTuples, tuple);
             }
         }
-        long[] codes = cursor.borrowVector();
-        long[] keys = cursor.borrowVector();
-        for (int row = start; row < end; row += RowSelection.MAX_ROWS) {
-            cursor.selection.selectRange(row, Math.min(RowSelection.MAX_ROWS, end - row));
-            filterRows(cursor, codes);
-            if (cursor.selection.count > 0) {
-                boolean isOneGroup = findGroups(cursor, constantKey, codes, keys);
-                accumulators.addRows(cursor, groups.size(), isOneGroup);
+        long[] codes = ScanCursor.borrowVector();
+        long[] keys = ScanCursor.borrowVector();
+        long constantKey = -1;
+        if (plan.steps.numberKeys().isEmpty()) {
+            groups.startKeys(constantTuples, new long[0][], 1, keys);
+            constantKey = keys[0];
+        }
+        for (int row = start; row < end; row += ScanCursor.VECTOR_SIZE) {
+            cursor.selectRange(row, Math.min(ScanCursor.VECTOR_SIZE, end - row));
+            narrowSelection(codes);
+            if (cursor.count > 0) {
+                addSelection(constantTuples, constantKey, codes, keys);
             }
         }
-        cursor.returnVector(keys);
-        cursor.returnVector(codes);
+        ScanCursor.returnVector(keys);
+        ScanCursor.returnVector(codes);
     }
 
-    private void filterRows(ScanCursor cursor, long[] codes) {
-        RowSelection selection = cursor.selection;
-        for (int part = 0; part < columns.length; part++) {
-            if (isVariable[part] && isFiltering[part]) {
-                columns[part].read(selection, codes);
-                selection.retainMapped(codes, entries[part]);
+    private void narrowSelection(long[] codes) {
+        for (PartScan scan : variableParts) {
+            int rowCount = cursor.count;
+            scan.isNarrowing = scan.isFiltering && scan.passRate < 0.5;
+            if (scan.isNarrowing && rowCount > 0) {
+                scan.part.codes().evaluate(cursor, codes);
+                cursor.retainRows(codes, scan.entries);
+                scan.recordPassRate(cursor.count, rowCount);
             }
-        }
-        if (plan.condition != null && selection.count > 0) {
-            plan.condition.evaluate(cursor, codes);
-            selection.retainFlagged(codes);
         }
     }
 
-    /** Writes the group of each selected row to the cursor. Returns whether no key varies among the rows. */
-    private boolean findGroups(ScanCursor cursor, long constantKey, long[] codes, long[] keys) {
-        int count = cursor.selection.count;
-        boolean isOneGroup = true;
-        for (int part = 0; part < columns.length; part++) {
-            if (isVariable[part] && onlyTuples[part] < 0) {
-                if (isOneGroup) {
-                    Arrays.fill(keys, 0, count, constantKey);
-                    isOneGroup = false;
-                }
-                columns[part].read(cursor.selection, codes);
-                addTuples(codes, count, entries[part], groups.getShift(part), keys);
-            }
-        }
-        if (isOneGroup) {
-            keys[0] = constantKey;
-            groups.findGroups(keys, 1, cursor.groups);
-            Arrays.fill(cursor.groups, 1, count, cursor.groups[0]);
+    /** {@code constantKey} is the outer part of every key, or -1 if the plan has number keys. */
+    private void addSelection(long constantTuples, long constantKey, long[] codes, long[] keys) {
+        int count = cursor.count;
+        if (constantKey < 0) {
+            startNumberKeys(constantTuples, keys);
         } else {
-            groups.findGroups(keys, count, cursor.groups);
+            Arrays.fill(keys, 0, count, constantKey);
         }
-        return isOneGroup;
-    }
-
-    private static void addTuples(long[] codes, int count, int[] tuples, int shift, long[] keys) {
-        for (int index = 0; index < count; index++) {
-            keys[index] |= (long) tuples[(int) codes[index]] << shift;
-        }
-    }
-
-    private ColumnBatch toBatch(int[] cells) {
-        List<ColumnVector> vectors = new ArrayList<>();
-        long[] codes = new long[cells.length];
-        for (KeySource key : plan.keys) {
-            TupleMap map = plan.parts.get(key.partIndex()).map();
-            int[] keyCodes = map.getKeyCodes(key.keyIndex());
-            for (int index = 0; index < cells.length; index++) {
-                codes[index] = keyCodes[groups.getTuple(cells[index], key.partIndex())];
+        boolean isOneGroup = constantKey >= 0;
+        for (PartScan scan : variableParts) {
+            if (scan.isGrouping || (scan.isFiltering && !scan.isNarrowing)) {
+                scan.part.codes().evaluate(cursor, codes);
+                int rejectedCount = addTuples(codes, count, scan.entries, groups.getWeight(scan.index), keys);
+                if (!scan.isNarrowing) {
+                    scan.recordPassRate(count - rejectedCount, count);
+                }
+                isOneGroup &= !scan.isGrouping;
             }
-            vectors.add(map.getKeyValues(key.keyIndex()).decode(codes));
         }
-        for (int termIndex = 0; termIndex < plan.terms.size(); termIndex++) {
-            vectors.add(accumulators.getValues(termIndex, cells));
+        groups.findGroups(keys, count);
+        codes[0] = isOneGroup ? constantKey : -1;
+        groups.findGroups(codes, 1);
+        accumulators.addRows(cursor, siteId, keys, (int) codes[0]);
+    }
+
+    private void startNumberKeys(long constantTuples, long[] keys) {
+        long[][] vectors = new long[plan.steps.numberKeys().size()][];
+        for (int index = 0; index < vectors.length; index++) {
+            vectors[index] = ScanCursor.borrowVector();
+            plan.steps.numberKeys().get(index).evaluate(cursor, vectors[index]);
         }
-        return new ColumnBatch(cells.length, vectors);
+        groups.startKeys(constantTuples, vectors, cursor.count, keys);
+        for (long[] vector : vectors) {
+            ScanCursor.returnVector(vector);
+        }
+    }
+
+    /** Adds one digit to each key, and sets the sign bit of a rejected row's key. Returns the number of those rows. */
+    private static int addTuples(long[] codes, int count, int[] entries, long weight, long[] keys) {
+        for (int index = 0; index < count; index++) {
+            codes[index] = entries[(int) codes[index]];
+        }
+        long rejectedCount = 0;
+        for (int index = 0; index < count; index++) {
+            long tuple = codes[index];
+            keys[index] = (keys[index] + (tuple & Integer.MAX_VALUE) * weight) | (tuple & Long.MIN_VALUE);
+            rejectedCount += tuple >>> 63;
+        }
+        return (int) rejectedCount;
+    }
+
+    private void verifySize(long byteCount) {
+        if (byteCount > plan.maxBytes) {
+            throw new UnsupportedAggregationException(
+                    "Groups or a dictionary exceed the memory limit: byteCount=%d, maxBytes=%d"
+                            .formatted(byteCount, plan.maxBytes));
+        }
+    }
+
+    private ColumnBlock toBlock(int[] cells, int sign, int dateIndex) {
+        List<long[]> columns = groups.readKeys(plan.steps.keys(), cells);
+        for (int termIndex = 0; termIndex < plan.steps.terms().size(); termIndex++) {
+            columns.add(accumulators.readTerm(termIndex, cells, sign));
+        }
+        return ColumnBlock.pack(siteId, cells.length, plan.outputNames, columns, plan::findOutputDictionary, dateIndex);
     }
 }

@@ -1,63 +1,146 @@
 package dev.carpool.storage.columnar;
 
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.Cells;
 import dev.carpool.core.aggregate.Measure;
+import dev.carpool.core.aggregate.Rollup;
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.expression.Expression.Column;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A roll-up compiled for one layout and one snapshot of the looked-up tables. It is thread-safe and reusable. */
 public final class AggregationPlan {
+    final Rollup rollup;
     final BlockLayout layout;
     final @Nullable LookupTables tables;
-    final List<KeyPart> parts;
-    final List<KeySource> keys;
-
-    /** The conjuncts that read several columns; null if there are none. */
-    final @Nullable RowFunction condition;
-
-    /** The row count, then the measures. */
-    final List<Term> terms;
-
+    final Steps steps;
     final long maxBytes;
+    final List<String> outputNames;
 
-    /** The conjuncts and grouping keys over one column. */
-    record KeyPart(int columnIndex, TupleMap map) {}
+    /**
+     * @param inputs the columns that the functions read
+     * @param numberKeys the keys that are hashed as numbers, without a dictionary
+     * @param keys one for each key of the roll-up
+     * @param terms the row count, then the measures
+     */
+    record Steps(
+            List<ColumnForm> inputs,
+            List<KeyPart> parts,
+            List<RowFunction> numberKeys,
+            List<KeySource> keys,
+            List<Term> terms) {}
 
-    /** The position of an output key among the keys of a part. */
+    /**
+     * The conjuncts and grouping keys over one coded operand.
+     *
+     * @param constantInput the index of the input if the operand is the site or the date; otherwise -1
+     */
+    record KeyPart(RowFunction codes, int constantInput, TupleMap map) {
+        boolean isConstant() {
+            return constantInput >= 0;
+        }
+    }
+
+    /** The position of an output key among the keys of a part or, if partIndex is -1, among the number keys. */
     record KeySource(int partIndex, int keyIndex) {}
 
     /**
-     * One accumulator. Every count is a SUM.
+     * One accumulator. Every count is a SUM, whose argument is never NULL. The other kinds skip a row with a NULL argument.
      *
      * @param arguments several only for COUNT_DISTINCT
+     * @param countedName the column of a COUNT_DISTINCT whose only argument is a column of numbers
      */
     record Term(
             Measure.Kind kind,
             List<RowFunction> arguments,
-            @Nullable RowFunction filter) {
-        boolean isExtreme() {
-            return kind == Measure.Kind.MIN || kind == Measure.Kind.MAX;
-        }
-    }
+            @Nullable String countedName) {}
 
-    AggregationPlan(
-            BlockLayout layout,
-            @Nullable LookupTables tables,
-            List<KeyPart> parts,
-            List<KeySource> keys,
-            @Nullable RowFunction condition,
-            List<Term> terms,
-            long maxBytes) {
+    AggregationPlan(Rollup rollup, BlockLayout layout, @Nullable LookupTables tables, Steps steps, long maxBytes) {
+        this.rollup = rollup;
         this.layout = layout;
         this.tables = tables;
-        this.parts = parts;
-        this.keys = keys;
-        this.condition = condition;
-        this.terms = terms;
+        this.steps = steps;
         this.maxBytes = maxBytes;
+        outputNames =
+                Cells.getColumns(rollup.target()).stream().map(Column::name).toList();
     }
 
     /** Starts an aggregation without rows. */
     public Aggregation start() {
-        return new Aggregation(this);
+        return new Aggregation(this, _ -> false);
+    }
+
+    /** Aggregates one block. It counts the distinct values of a clustered column without a hash table. */
+    public Aggregation aggregateBlock(Block block, IntRanges dates) {
+        Aggregation aggregation = new Aggregation(this, name -> {
+            ValueRanges values = block.getValueRanges(name);
+            List<ValueRanges.Range> ranges = new ArrayList<>();
+            values.collectRanges(dates, ranges);
+            return values.isClustered() && (findDateKey() >= 0 || ValueRanges.areDisjoint(ranges));
+        });
+        aggregation.add(block, dates);
+        return aggregation;
+    }
+
+    public boolean countsDistinctValues() {
+        return steps.terms().stream().anyMatch(term -> term.kind() == Measure.Kind.COUNT_DISTINCT);
+    }
+
+    public Rollup getRollup() {
+        return rollup;
+    }
+
+    public BlockLayout getLayout() {
+        return layout;
+    }
+
+    /** Returns the layout of {@link Aggregation#finishBlock}. */
+    public BlockLayout getOutputLayout() {
+        return getOutputLayout(findDateKey());
+    }
+
+    /** Returns the layout of {@link Aggregation#finishUndatedBlock}. */
+    public BlockLayout getUndatedOutputLayout() {
+        return getOutputLayout(-1);
+    }
+
+    /** Returns the index of the key that is the layout's date column, or -1. */
+    int findDateKey() {
+        return layout.dateName == null ? -1 : rollup.keys().indexOf(new Column(layout.dateName, SqlType.DATE));
+    }
+
+    /** Returns null for an output column of numbers. */
+    @Nullable
+    ValueDictionary findOutputDictionary(int columnIndex) {
+        KeySource key = columnIndex < steps.keys().size() ? steps.keys().get(columnIndex) : null;
+        return (key == null || key.partIndex() < 0)
+                ? null
+                : steps.parts().get(key.partIndex()).map().getKeyValues(key.keyIndex());
+    }
+
+    private BlockLayout getOutputLayout(int dateIndex) {
+        Set<String> codedNames = new HashSet<>();
+        Map<String, ValueDictionary> dictionaries = new HashMap<>();
+        dictionaries.put(Cells.SITE.name(), layout.getDictionary(Cells.SITE.name()));
+        for (int index = 0; index < steps.keys().size(); index++) {
+            ValueDictionary dictionary = findOutputDictionary(index);
+            if (dictionary != null) {
+                codedNames.add(outputNames.get(index));
+                dictionaries.put(outputNames.get(index), dictionary);
+            } else if (rollup.keys().get(index) instanceof Column column) {
+                dictionaries.put(outputNames.get(index), layout.getDictionary(column.name()));
+            }
+        }
+        return new BlockLayout(
+                Cells.getColumns(rollup.target()),
+                codedNames,
+                dateIndex < 0 ? null : outputNames.get(dateIndex),
+                column -> dictionaries.computeIfAbsent(column.name(), _ -> new ValueDictionary(column.type())));
     }
 }

@@ -5,70 +5,83 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.aggregate.Cells;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.transport.codec.ColumnBatch;
+import dev.carpool.transport.codec.ColumnVector;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The columns and dictionaries that a set of {@link ColumnBlock}s share. Column 0 is {@link Cells#SITE}. */
+/** The columns that a scan finds in a set of blocks besides {@link Cells#SITE}, and their dictionaries. */
 public final class BlockLayout {
-    static final int SITE_INDEX = 0;
+    final List<String> names;
+    final @Nullable String dateName;
 
-    /** The index of the date column, or -1. */
-    final int dateIndex;
-
-    private final List<Column> columns;
-    private final List<String> names;
-    private final List<ValueDictionary> dictionaries;
-    private final Set<String> keyNames;
+    private final Map<String, ValueDictionary> dictionaries = new HashMap<>();
+    private final Set<String> codedNames;
 
     /**
-     * @param batchColumns the columns of the batches, without the site
-     * @param keyNames the columns to store as dictionary codes: those that rows are grouped or filtered by. The
-     *     others are stored as numbers, and are coded in addition when an aggregation first needs that.
+     * @param keyNames the columns to read as dictionary codes: those that rows are grouped or filtered by, unless they are
+     *     nearly unique. The others are read as numbers, and as codes only where DuckDB must evaluate an expression.
      * @param dateName a date column without NULLs, by which scans skip rows; null if there is none
-     * @param dictionaries returns the dictionary of a column, or of {@link Cells#SITE}. Layouts that share a dictionary
-     *     share the evaluation of expressions over it.
+     * @param dictionaryFactory returns the dictionary of a column, or of {@link Cells#SITE}. Layouts that share a
+     *     dictionary share the evaluation of expressions over it.
      */
     public BlockLayout(
-            List<Column> batchColumns,
+            List<Column> columns,
             Set<String> keyNames,
             @Nullable String dateName,
-            Function<Column, ValueDictionary> dictionaries) {
-        this.columns =
-                Stream.concat(Stream.of(Cells.SITE), batchColumns.stream()).toList();
+            Function<Column, ValueDictionary> dictionaryFactory) {
         this.names = columns.stream().map(Column::name).toList();
-        this.dictionaries = columns.stream().map(dictionaries).toList();
-        this.keyNames = Set.copyOf(keyNames);
-        this.dateIndex = dateName == null ? -1 : getIndex(dateName);
+        this.dateName = dateName;
+        codedNames = new HashSet<>(keyNames);
+        dictionaries.put(Cells.SITE.name(), dictionaryFactory.apply(Cells.SITE));
+        for (Column column : columns) {
+            dictionaries.put(column.name(), dictionaryFactory.apply(column));
+            if (!ValueDictionary.isOrderedInteger(column.type())) {
+                codedNames.add(column.name());
+            }
+        }
     }
 
     /** Creates a layout with dictionaries of its own. */
-    public BlockLayout(List<Column> batchColumns, Set<String> keyNames, @Nullable String dateName) {
-        this(batchColumns, keyNames, dateName, column -> new ValueDictionary(column.type()));
+    public BlockLayout(List<Column> columns, Set<String> keyNames, @Nullable String dateName) {
+        this(columns, keyNames, dateName, column -> new ValueDictionary(column.type()));
     }
 
-    /** Returns the site column, then the columns of the batches. */
-    public List<Column> getColumns() {
-        return columns;
-    }
-
-    /** Returns the dictionary of each column. */
-    public List<ValueDictionary> getDictionaries() {
-        return dictionaries;
+    public List<String> getNames() {
+        return names;
     }
 
     /** Packs the rows of one site. Throws DATA_CORRUPTED if the batch has other columns than this layout. */
     public ColumnBlock createBlock(int siteId, ColumnBatch batch) {
-        if (batch.columns().size() != columns.size() - 1) {
+        if (batch.columns().size() != names.size()) {
             throw new CarpoolException(
                     ErrorCode.DATA_CORRUPTED,
                     "Batch does not match its layout: columnCount=%d, expectedColumnCount=%d"
-                            .formatted(batch.columns().size(), columns.size() - 1));
+                            .formatted(batch.columns().size(), names.size()));
         }
-        return ColumnBlock.pack(this, siteId, batch);
+        List<long[]> values = new ArrayList<>();
+        @Nullable ValueDictionary[] used = new ValueDictionary[names.size()];
+        for (int index = 0; index < names.size(); index++) {
+            ColumnVector vector = batch.columns().get(index);
+            ValueDictionary dictionary = getDictionary(names.get(index));
+            long[] numbers = isCoded(names.get(index)) ? null : PackedColumn.toNumbers(vector);
+            used[index] = numbers == null ? dictionary : null;
+            values.add(numbers == null ? dictionary.encode(vector) : numbers);
+        }
+        return ColumnBlock.pack(
+                siteId,
+                batch.rowCount(),
+                names,
+                values,
+                index -> used[index],
+                dateName == null ? -1 : names.indexOf(dateName));
     }
 
     /** Reads a block that {@link ColumnBlock#toBytes} wrote with this instance, whose dictionaries it refers to. */
@@ -76,22 +89,29 @@ public final class BlockLayout {
         return ColumnBlock.read(this, input);
     }
 
-    int getIndex(String name) {
-        int index = names.indexOf(name);
-        if (index < 0) {
-            throw new IllegalArgumentException("Unknown column: name=%s, columns=%s".formatted(name, names));
-        }
-        return index;
+    /** Returns the representation in which scans read a column by default. */
+    public ColumnForm getForm(String name) {
+        return new ColumnForm(name, null, isCoded(name) ? getDictionary(name) : null);
     }
 
-    ValueDictionary getDictionary(int columnIndex) {
-        return dictionaries.get(columnIndex);
+    /** Returns a representation that also exists for decimals beyond 64 bits. */
+    public ColumnForm getIdentityForm(Column column) {
+        return column.type().precision() > FunctionCompiler.MAX_LONG_DIGITS
+                ? new ColumnForm(column.name(), null, getDictionary(column.name()))
+                : getForm(column.name());
     }
 
-    boolean isKey(int columnIndex) {
-        return columnIndex == SITE_INDEX
-                || columnIndex == dateIndex
-                || keyNames.contains(names.get(columnIndex))
-                || !ValueDictionary.isOrderedInteger(columns.get(columnIndex).type());
+    ValueDictionary getDictionary(String name) {
+        return Objects.requireNonNull(
+                dictionaries.get(name), () -> "Unknown column: name=%s, columns=%s".formatted(name, names));
+    }
+
+    boolean isCoded(String name) {
+        return isConstant(name) || codedNames.contains(name);
+    }
+
+    /** Returns whether a column has one value in each run of a block's {@link DateRuns}. */
+    boolean isConstant(String name) {
+        return name.equals(dateName) || name.equals(Cells.SITE.name());
     }
 }

@@ -14,24 +14,29 @@ abstract class CodeMap {
     }
 
     /**
-     * Returns a shared array with an entry for each code that the input has now.
+     * Returns a shared array with an entry for each code below codeCount, which is at most the size of the input.
      *
      * @param tables a snapshot in which the looked-up columns have the version that this map was created for
      */
-    final int[] getEntries(@Nullable LookupTables tables) {
-        if (size < input.size()) {
-            extend(tables);
+    final int[] getEntries(int codeCount, @Nullable LookupTables tables) {
+        if (size < codeCount) {
+            extend(codeCount, tables);
         }
         return entries;
+    }
+
+    /** Returns the number of codes whose entries have been computed. */
+    final int size() {
+        return size;
     }
 
     /** Returns the entries of the codes from start, inclusive, to end. Calls do not overlap. */
     abstract int[] computeEntries(int start, int end, @Nullable LookupTables tables);
 
-    private synchronized void extend(@Nullable LookupTables tables) {
+    private synchronized void extend(int codeCount, @Nullable LookupTables tables) {
         int start = size;
         int end = input.size();
-        if (start < end) {
+        if (start < codeCount) {
             int[] added = computeEntries(start, end, tables);
             int[] target = end <= entries.length ? entries : Arrays.copyOf(entries, end + start / 2);
             System.arraycopy(added, 0, target, start, added.length);

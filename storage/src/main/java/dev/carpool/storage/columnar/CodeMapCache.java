@@ -3,15 +3,18 @@ package dev.carpool.storage.columnar;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expression.Lookup;
 import dev.carpool.core.expression.Expressions;
 import dev.carpool.storage.Database;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +27,10 @@ final class CodeMapCache {
     private static final String ARGUMENT_NAME = "$argument";
     private static final int ENTRY_OVERHEAD_BYTES = 2048;
     private static final int MAX_UNCHARGED_VALUES = 100_000;
-    private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(30);
+    private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(90);
+
+    /** The dictionary of {@link RowFunction.UnaryOperator#BOOLEAN_CODE}. */
+    final ValueDictionary booleans = new ValueDictionary(SqlType.BOOLEAN);
 
     private final Database database;
     private final Catalog catalog;
@@ -32,20 +38,57 @@ final class CodeMapCache {
 
     /** Dictionaries compare by identity. In expressions, the column with the input's values has ARGUMENT_NAME. */
     private record Key(
-            Class<?> type, ValueDictionary input, List<Expression> conjuncts, List<Expression> keys, long version) {}
+            Class<?> type, ValueDictionary input, List<Expression> conjuncts, List<Expression> keys, Version version) {}
+
+    /** The last change of the columns that expressions look up. */
+    private record Version(long incarnation, long changeVersion) {
+        static final Version NONE = new Version(0, 0);
+    }
 
     /** {@code byteCount} is the estimate from when the entry was last weighed. */
     private record Entry(Object value, int byteCount) {}
 
-    CodeMapCache(Database database, Catalog catalog, long maxBytes) {
+    CodeMapCache(Database database, Catalog catalog, ColumnAggregator.CacheFactory cacheFactory) {
         this.database = database;
         this.catalog = catalog;
-        this.cache = Caffeine.newBuilder()
-                .maximumWeight(maxBytes)
-                .weigher((Key _, Entry entry) -> entry.byteCount())
-                .expireAfterAccess(IDLE_TIMEOUT)
-                .executor(Runnable::run)
-                .build();
+        this.cache = cacheFactory.createCache(
+                Caffeine.newBuilder().expireAfterAccess(IDLE_TIMEOUT).executor(Runnable::run),
+                (Key _, Entry entry) -> entry.byteCount());
+        booleans.encodeNumbers(new long[] {0, 1, PackedColumn.NULL});
+    }
+
+    /** Returns the dictionary that all columns with one name and type share. After an eviction it is a new one. */
+    ValueDictionary getDictionary(Column column) {
+        return getOutput(booleans, column);
+    }
+
+    /**
+     * Returns the codes for which an expression over one column may differ between two snapshots. It evaluates nothing at
+     * the earlier one: a code that has not been evaluated there counts as changed.
+     */
+    BitSet findChangedCodes(
+            Column column, ValueDictionary input, Expression expression, LookupTables earlier, LookupTables later) {
+        int codeCount = input.size();
+        long[] laterCodes = LongStream.range(0, codeCount).toArray();
+        long[] earlierCodes = laterCodes.clone();
+        CodedExpression laterMaps = getCodedExpression(column, input, expression, later);
+        CodedExpression earlierMaps = getCodedExpression(column, input, expression, earlier);
+        laterMaps.mapCodes(laterCodes, codeCount, codeCount, later);
+        for (ExpressionMap map : earlierMaps.maps()) {
+            int size = map.size();
+            int[] entries = map.getEntries(size, earlier);
+            for (int code = 0; code < codeCount; code++) {
+                earlierCodes[code] = earlierCodes[code] < size ? entries[(int) earlierCodes[code]] : Integer.MAX_VALUE;
+            }
+        }
+        boolean isComparable = earlierMaps.values().equals(laterMaps.values());
+        BitSet changed = new BitSet();
+        for (int code = 0; code < codeCount; code++) {
+            if (!isComparable || earlierCodes[code] != laterCodes[code]) {
+                changed.set(code);
+            }
+        }
+        return changed;
     }
 
     /** Returns the map of conjuncts and keys that read no other column than {@code column}. */
@@ -102,7 +145,7 @@ final class CodeMapCache {
     /** All versions of a function share their results' dictionary, so that the maps over it stay valid. */
     private ValueDictionary getOutput(ValueDictionary input, Expression function) {
         return getOrCreate(
-                new Key(ValueDictionary.class, input, List.of(), List.of(function), 0),
+                new Key(ValueDictionary.class, input, List.of(), List.of(function), Version.NONE),
                 ValueDictionary.class,
                 () -> new ValueDictionary(function.type()));
     }
@@ -148,13 +191,16 @@ final class CodeMapCache {
         return new Column(ARGUMENT_NAME, operand.type());
     }
 
-    private static long getVersion(Stream<Expression> expressions, @Nullable LookupTables tables) {
+    private static Version getVersion(Stream<Expression> expressions, @Nullable LookupTables tables) {
         return expressions
                 .flatMap(Expressions::streamLookups)
                 .mapToLong(
                         lookup -> Objects.requireNonNull(tables).getLastChangeVersion(lookup.table(), lookup.column()))
                 .max()
-                .orElse(0);
+                .stream()
+                .mapToObj(version -> new Version(Objects.requireNonNull(tables).getIncarnation(), version))
+                .findFirst()
+                .orElse(Version.NONE);
     }
 
     /** An entry may be all that keeps its input alive, so it is charged for a large input, and for any text. */

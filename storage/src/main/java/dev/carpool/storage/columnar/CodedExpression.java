@@ -9,23 +9,24 @@ import org.jspecify.annotations.Nullable;
  * @param values the dictionary of the result
  */
 record CodedExpression(List<ExpressionMap> maps, ValueDictionary values) {
-    /** Replaces the first count codes of the column by those of the result. */
-    void mapCodes(long[] codes, int count, @Nullable LookupTables tables) {
+    /** Replaces the first count codes of the column, which are below codeCount, by those of the result. */
+    void mapCodes(long[] codes, int count, int codeCount, @Nullable LookupTables tables) {
+        int inputCount = codeCount;
         for (ExpressionMap map : maps) {
-            int[] entries = map.getEntries(tables);
+            int[] entries = map.getEntries(inputCount, tables);
             for (int index = 0; index < count; index++) {
                 codes[index] = entries[(int) codes[index]];
             }
+            inputCount = map.getOutputCount();
         }
     }
 
-    /** Replaces the first count codes of the column by 1 where this condition is true, and by 0 elsewhere. */
-    void mapToFlags(long[] codes, int count, @Nullable LookupTables tables) {
-        mapCodes(codes, count, tables);
+    /** Like {@link #mapCodes}, but writes the result's numbers. */
+    void mapToNumbers(long[] codes, int count, int codeCount, @Nullable LookupTables tables) {
+        mapCodes(codes, count, codeCount, tables);
         long[] numbers = values.getNumbers();
         for (int index = 0; index < count; index++) {
-            // True is 1, false is 0, and NULL is even.
-            codes[index] = numbers[(int) codes[index]] & 1;
+            codes[index] = numbers[(int) codes[index]];
         }
     }
 }

@@ -1,8 +1,19 @@
 package dev.carpool.storage.columnar;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.core.expression.Expression.Lookup;
+import dev.carpool.core.expression.Expressions;
 import dev.carpool.storage.Database;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.ToLongBiFunction;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,17 +22,78 @@ import org.jspecify.annotations.Nullable;
  * docs/columnar-engine.md describes what it supports.
  */
 public final class ColumnAggregator {
+    private static final int MAX_KEY_VALUE_COUNT = 1 << 18;
+
     private final CodeMapCache maps;
     private final long maxAggregationBytes;
 
+    /** Creates a cache with a limit on the total of its entries' heap bytes. */
+    public interface CacheFactory {
+        <K, V> Cache<K, V> createCache(Caffeine<Object, Object> builder, ToLongBiFunction<K, V> weigher);
+    }
+
     /**
      * @param database has the looked-up tables, and the functions that expressions call
-     * @param cacheBytes the limit on the estimated size of the cached code maps
-     * @param maxAggregationBytes the size above which an aggregation is left to SQL, which can spill
+     * @param cacheFactory creates the cache of the code maps
+     * @param maxAggregationBytes the size of the groups or of a dictionary above which an aggregation is left to SQL, which can spill
      */
-    public ColumnAggregator(Database database, Catalog catalog, long cacheBytes, long maxAggregationBytes) {
-        this.maps = new CodeMapCache(database, catalog, cacheBytes);
+    public ColumnAggregator(Database database, Catalog catalog, CacheFactory cacheFactory, long maxAggregationBytes) {
+        this.maps = new CodeMapCache(database, catalog, cacheFactory);
         this.maxAggregationBytes = maxAggregationBytes;
+    }
+
+    /** Creates an aggregator whose cached code maps occupy at most cacheBytes. */
+    public ColumnAggregator(Database database, Catalog catalog, long cacheBytes, long maxAggregationBytes) {
+        this(
+                database,
+                catalog,
+                new CacheFactory() {
+                    @Override
+                    public <K, V> Cache<K, V> createCache(
+                            Caffeine<Object, Object> builder, ToLongBiFunction<K, V> weigher) {
+                        return builder.maximumWeight(cacheBytes)
+                                .<K, V>weigher((key, value) -> (int) weigher.applyAsLong(key, value))
+                                .build();
+                    }
+                },
+                maxAggregationBytes);
+    }
+
+    /**
+     * Returns a layout whose dictionaries are shared by name and type. It codes an integer column once an expression has
+     * needed its codes, while it has few values.
+     */
+    public BlockLayout createLayout(
+            List<Column> columns, @Nullable String dateName, UnaryOperator<Column> dictionaryKey) {
+        Set<String> keyNames = new HashSet<>();
+        for (Column column : columns) {
+            int valueCount = column.type().isInteger()
+                    ? maps.getDictionary(dictionaryKey.apply(column)).size()
+                    : 0;
+            if (valueCount > 0 && valueCount <= MAX_KEY_VALUE_COUNT) {
+                keyNames.add(column.name());
+            }
+        }
+        return new BlockLayout(columns, keyNames, dateName, column -> maps.getDictionary(dictionaryKey.apply(column)));
+    }
+
+    /**
+     * Returns the codes of a lookup's column for which its result may differ between two snapshots. The earlier snapshot
+     * need not be readable.
+     *
+     * @throws UnsupportedAggregationException unless the lookup reads one column that varies within a date
+     */
+    public ChangedCodes findChangedCodes(Lookup lookup, BlockLayout layout, LookupTables earlier, LookupTables later) {
+        Column column = PlanCompiler.findOnlyColumn(lookup);
+        if (column == null || layout.isConstant(column.name()) || column.type().kind() == SqlType.Kind.TIMESTAMP) {
+            throw new UnsupportedAggregationException("Not a lookup by one coded column: " + Expressions.toSql(lookup));
+        }
+        ValueDictionary dictionary = layout.getDictionary(column.name());
+        int codeCount = dictionary.size();
+        return new ChangedCodes(
+                new ColumnForm(column.name(), null, dictionary),
+                maps.findChangedCodes(column, dictionary, lookup, earlier, later),
+                codeCount);
     }
 
     /**

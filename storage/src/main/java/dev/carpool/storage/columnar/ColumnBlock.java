@@ -2,290 +2,189 @@ package dev.carpool.storage.columnar;
 
 import dev.carpool.core.IntRanges;
 import dev.carpool.transport.codec.ColumnBatch;
-import dev.carpool.transport.codec.ColumnVector;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Immutable rows of one site, as packed columns, sorted by date if the layout has one. It is thread-safe. */
-public final class ColumnBlock {
-    private static final int OVERHEAD_BYTES = 160;
+/** A block whose columns are all on the heap. */
+public final class ColumnBlock implements Block, Sized {
+    private static final int OVERHEAD_BYTES = 256;
+    private static final long HASH_MULTIPLIER = 0xC2B2AE3D27D4EB4FL;
 
-    final BlockLayout layout;
-    final DateRuns runs;
     private final int siteId;
-    private final int rowCount;
+    private final DateRuns dateRuns;
+    private final List<String> names;
+    private final List<PackedColumn> columns;
 
-    /** The values of each column; null where only codes are stored. */
-    private final @Nullable PackedColumn[] numbers;
+    /** The columns that scans have needed in another representation. The map is replaced, never modified. */
+    private volatile Map<ColumnForm, PackedColumn> conversions = Map.of();
 
-    /** The dictionary codes of each column; null until they are needed. The array is replaced, never modified. */
-    private volatile @Nullable PackedColumn[] codes;
-
-    /** Approximate, since threads may lose each other's increments. */
-    private int scanCount;
-
-    private ColumnBlock(
-            BlockLayout layout,
-            int siteId,
-            int rowCount,
-            DateRuns runs,
-            @Nullable PackedColumn[] numbers,
-            @Nullable PackedColumn[] codes) {
-        this.layout = layout;
+    ColumnBlock(int siteId, DateRuns dateRuns, List<String> names, List<PackedColumn> columns) {
         this.siteId = siteId;
-        this.rowCount = rowCount;
-        this.runs = runs;
-        this.numbers = numbers;
-        this.codes = codes;
+        this.dateRuns = dateRuns;
+        this.names = names;
+        this.columns = columns;
     }
 
-    static ColumnBlock pack(BlockLayout layout, int siteId, ColumnBatch batch) {
+    /**
+     * Sorts and packs integers, and may modify their arrays.
+     *
+     * @param dictionaries returns the dictionary of the column with an index, or null for a column of numbers
+     * @param dateIndex the index of the date column, or -1
+     */
+    static ColumnBlock pack(
+            int siteId,
+            int rowCount,
+            List<String> names,
+            List<long[]> values,
+            IntFunction<@Nullable ValueDictionary> dictionaries,
+            int dateIndex) {
+        DateRuns dateRuns = DateRuns.createUndated(rowCount);
         int[] sortedRows = null;
-        DateRuns runs = layout.dateIndex < 0
-                ? DateRuns.NONE
-                : DateRuns.findSorted(batch.columns().get(layout.dateIndex - 1));
-        if (runs == null) {
-            sortedRows = new int[batch.rowCount()];
-            runs = DateRuns.sort(batch.columns().get(layout.dateIndex - 1), sortedRows);
-        }
-        @Nullable PackedColumn[] numbers = new PackedColumn[layout.getColumns().size()];
-        @Nullable PackedColumn[] codes = new PackedColumn[numbers.length];
-        codes[BlockLayout.SITE_INDEX] = PackedColumn.createConstant(
-                layout.getDictionary(BlockLayout.SITE_INDEX).encode(ColumnVector.Longs.of(siteId))[0]);
-        for (int index = 1; index < numbers.length; index++) {
-            ColumnVector vector = batch.columns().get(index - 1);
-            long[] values = layout.isKey(index) ? null : toNumbers(vector, sortedRows);
-            if (values != null) {
-                numbers[index] = PackedColumn.pack(values);
-            } else if (index == layout.dateIndex) {
-                codes[index] = PackedColumn.pack(runs.encodeDates(layout.getDictionary(index)));
-            } else {
-                codes[index] =
-                        PackedColumn.pack(reorder(layout.getDictionary(index).encode(vector), sortedRows));
+        if (dateIndex >= 0) {
+            ValueDictionary dictionary = dictionaries.apply(dateIndex);
+            long[] dates = values.get(dateIndex).clone();
+            if (dictionary != null) {
+                long[] numbers = dictionary.getNumbers();
+                Arrays.setAll(dates, row -> numbers[(int) dates[row]]);
             }
+            sortedRows = RowOrder.isSorted(dates, 0, rowCount)
+                    ? null
+                    : RowOrder.sortRows(IntStream.range(0, rowCount).toArray(), dates);
+            dateRuns = DateRuns.of(sortedRows == null ? dates : RowOrder.selectValues(dates, sortedRows));
         }
-        return new ColumnBlock(layout, siteId, batch.rowCount(), runs, numbers, codes);
+        PackedColumn[] columns = new PackedColumn[names.size()];
+        for (int index = 0; index < columns.length; index++) {
+            long[] column = values.get(index);
+            columns[index] = PackedColumn.pack(
+                    sortedRows == null ? column : RowOrder.selectValues(column, sortedRows),
+                    dictionaries.apply(index),
+                    null);
+        }
+        return new ColumnBlock(siteId, dateRuns, names, List.of(columns));
     }
 
     static ColumnBlock read(BlockLayout layout, ByteBuffer bytes) {
         ByteBuffer input = bytes.order(ByteOrder.nativeOrder());
         int siteId = input.getInt();
-        int rowCount = input.getInt();
         int[] dates = new int[input.getInt()];
         int[] starts = new int[dates.length + 1];
         for (int run = 0; run < dates.length; run++) {
             dates[run] = input.getInt();
             starts[run + 1] = input.getInt();
         }
-        @Nullable PackedColumn[] numbers = new PackedColumn[layout.getColumns().size()];
-        @Nullable PackedColumn[] codes = new PackedColumn[numbers.length];
-        for (int index = 0; index < numbers.length; index++) {
-            (input.get() != 0 ? numbers : codes)[index] = PackedColumn.read(input, rowCount);
-        }
-        return new ColumnBlock(layout, siteId, rowCount, new DateRuns(dates, starts), numbers, codes);
+        DateRuns dateRuns = new DateRuns(layout.dateName == null ? new int[0] : dates, starts);
+        return new ColumnBlock(
+                siteId,
+                dateRuns,
+                layout.names,
+                layout.names.stream()
+                        .map(name -> PackedColumn.read(input, dateRuns.getRowCount(), layout.getDictionary(name)))
+                        .toList());
     }
 
     /** Returns bytes for {@link BlockLayout#readBlock} in this process, between the position and the limit. */
     public ByteBuffer toBytes() {
         ByteBuffer output = ByteBuffer.allocate(Math.toIntExact(getByteCount())).order(ByteOrder.nativeOrder());
-        output.putInt(siteId).putInt(rowCount).putInt(runs.dates.length);
-        for (int run = 0; run < runs.dates.length; run++) {
-            output.putInt(runs.dates[run]).putInt(runs.starts[run + 1]);
+        output.putInt(siteId).putInt(dateRuns.getRunCount());
+        for (int run = 0; run < dateRuns.getRunCount(); run++) {
+            output.putInt(dateRuns.getDate(run)).putInt(dateRuns.getStart(run + 1));
         }
-        for (int index = 0; index < numbers.length; index++) {
-            PackedColumn column = numbers[index];
-            output.put((byte) (column != null ? 1 : 0));
-            (column != null ? column : getCodes(index)).write(output, rowCount);
-        }
+        columns.forEach(column -> column.write(output));
         return output.flip();
     }
 
-    /** Divides the block into blocks of consecutive dates, of which all but the last have at least minRowCount rows. */
-    public List<ColumnBlock> splitByDate(int minRowCount) {
-        if (layout.dateIndex < 0) {
-            return List.of(this);
-        }
-        List<ColumnBlock> parts = new ArrayList<>();
-        int startRun = 0;
-        for (int endRun = 1; endRun <= runs.dates.length; endRun++) {
-            int start = runs.starts[startRun];
-            int end = runs.starts[endRun];
-            if (end - start >= minRowCount || end == rowCount) {
-                DateRuns partRuns = new DateRuns(
-                        Arrays.copyOfRange(runs.dates, startRun, endRun),
-                        Arrays.stream(runs.starts, startRun, endRun + 1)
-                                .map(row -> row - start)
-                                .toArray());
-                parts.add(new ColumnBlock(
-                        layout,
-                        siteId,
-                        end - start,
-                        partRuns,
-                        copyRange(numbers, start, end),
-                        copyRange(codes, start, end)));
-                startRun = endRun;
-            }
-        }
-        return parts;
-    }
-
+    @Override
     public int getSiteId() {
         return siteId;
     }
 
-    public int getRowCount() {
-        return rowCount;
+    @Override
+    public DateRuns getDateRuns() {
+        return dateRuns;
     }
 
-    /** Returns the number of rows with one of the dates. Without a date column, any date selects every row. */
-    public int countRows(IntRanges dates) {
-        if (layout.dateIndex < 0) {
-            return dates.isEmpty() ? 0 : rowCount;
-        }
-        int count = 0;
-        for (int range = 0; range < dates.getRangeCount(); range++) {
-            count += runs.starts[runs.findEndRun(dates, range)] - runs.starts[runs.findStartRun(dates, range)];
-        }
-        return count;
-    }
-
-    /** Estimates the heap that the block occupies, without the dictionaries. */
-    public long getByteCount() {
-        long byteCount = OVERHEAD_BYTES + 2L * Integer.BYTES * runs.dates.length;
-        for (@Nullable PackedColumn[] columns : List.of(numbers, codes)) {
-            for (PackedColumn column : columns) {
-                byteCount += column == null ? 0 : column.getByteCount(rowCount);
-            }
-        }
-        return byteCount;
-    }
-
-    /** Returns the dates of the rows; all dates if the layout has no date column. */
-    public IntRanges getDates() {
-        // The greatest bound of a range is an open end, so the day before it stands for infinity too.
-        return layout.dateIndex < 0
-                ? IntRanges.ALL
-                : IntRanges.from(Arrays.stream(runs.dates).map(date -> Math.min(date, Integer.MAX_VALUE - 1)));
-    }
-
-    /** Returns the rows with one of the dates, without the site column. */
-    public ColumnBatch toBatch(IntRanges dates) {
-        return toBatch(selectRows(dates));
-    }
-
-    /** Returns a selection of any size with the rows that have one of the dates. */
-    RowSelection selectRows(IntRanges dates) {
-        RowSelection selection = new RowSelection(countRows(dates));
-        if (selection.rows.length == rowCount) {
-            selection.selectRange(0, rowCount);
-            return selection;
-        }
-        for (int range = 0; range < dates.getRangeCount(); range++) {
-            int end = runs.starts[runs.findEndRun(dates, range)];
-            for (int row = runs.starts[runs.findStartRun(dates, range)]; row < end; row++) {
-                selection.rows[selection.count++] = row;
-            }
-        }
-        return selection;
-    }
-
-    ColumnBatch toBatch(RowSelection selection) {
-        List<ColumnVector> vectors = new ArrayList<>();
-        for (int index = 1; index < numbers.length; index++) {
-            long[] values = new long[selection.count];
-            PackedColumn column = numbers[index];
-            (column != null ? column : getCodes(index)).read(selection, values);
-            vectors.add(
-                    column != null
-                            ? toVector(values)
-                            : layout.getDictionary(index).decode(values));
-        }
-        return new ColumnBatch(selection.count, vectors);
-    }
-
-    /** Records a scan, and returns the number of scans so far, up to 255. */
-    int countScan() {
-        return scanCount < 255 ? ++scanCount : scanCount;
-    }
-
-    /** Returns the values of a column, or null if only its codes are stored. */
-    @Nullable
-    PackedColumn findNumbers(int columnIndex) {
-        return numbers[columnIndex];
-    }
-
-    /** Returns the dictionary codes of a column. The first call for a column of numbers extends its dictionary. */
-    PackedColumn getCodes(int columnIndex) {
-        PackedColumn column = codes[columnIndex];
-        return column != null ? column : addCodes(columnIndex);
-    }
-
-    /** Converts numbers with {@link PackedColumn#NULL} to a vector, which takes over the array. */
-    static ColumnVector toVector(long[] values) {
-        BitSet nulls = new BitSet();
-        for (int row = 0; row < values.length; row++) {
-            if (values[row] == PackedColumn.NULL) {
-                nulls.set(row);
-                values[row] = 0;
-            }
-        }
-        return new ColumnVector.Longs(values, nulls);
-    }
-
-    private synchronized PackedColumn addCodes(int columnIndex) {
-        PackedColumn column = codes[columnIndex];
+    @Override
+    public PackedColumn getColumn(ColumnForm form) {
+        PackedColumn stored = columns.get(names.indexOf(form.name()));
+        PackedColumn column = conversions.isEmpty() ? null : conversions.get(form);
         if (column == null) {
-            long[] values = Objects.requireNonNull(numbers[columnIndex]).toArray(rowCount);
-            column = PackedColumn.pack(layout.getDictionary(columnIndex).encode(toVector(values)));
-            @Nullable PackedColumn[] newCodes = codes.clone();
-            newCodes[columnIndex] = column;
-            codes = newCodes;
+            column = form.convert(stored);
+            if (!column.equals(stored)) {
+                // A concurrent conversion may be lost, which only repeats it.
+                Map<ColumnForm, PackedColumn> extended = new HashMap<>(conversions);
+                extended.put(form, column);
+                conversions = extended;
+            }
         }
         return column;
     }
 
-    /** Returns null if a value is text, or equals {@link PackedColumn#NULL}. */
-    private static long @Nullable [] toNumbers(ColumnVector vector, int @Nullable [] sortedRows) {
-        if (!(vector instanceof ColumnVector.Longs longs)) {
-            return null;
+    @Override
+    public long getByteCount() {
+        long byteCount = OVERHEAD_BYTES + 3L * Integer.BYTES * dateRuns.getRunCount();
+        for (PackedColumn column : columns) {
+            byteCount += column.getByteCount();
         }
-        long[] values = new long[longs.size()];
-        boolean hasNullValue = false;
-        for (int row = 0; row < values.length; row++) {
-            values[row] = longs.get(sortedRows == null ? row : sortedRows[row]);
-            hasNullValue |= values[row] == PackedColumn.NULL;
-        }
-        if (longs.findNextNull(0) >= 0) {
-            Arrays.setAll(
-                    values,
-                    row -> longs.isNull(sortedRows == null ? row : sortedRows[row]) ? PackedColumn.NULL : values[row]);
-        }
-        return hasNullValue ? null : values;
+        return byteCount;
     }
 
-    private static @Nullable PackedColumn[] copyRange(@Nullable PackedColumn[] columns, int start, int end) {
-        @Nullable PackedColumn[] copies = new PackedColumn[columns.length];
-        for (int index = 0; index < columns.length; index++) {
-            PackedColumn column = columns[index];
-            copies[index] = column == null ? null : column.copyRange(start, end);
-        }
-        return copies;
+    /** Returns the dates of the rows; all dates without a date column. */
+    public IntRanges getDates() {
+        return IntStream.range(0, dateRuns.getRunCount())
+                .mapToObj(dateRuns::getSpan)
+                .reduce(IntRanges.EMPTY, IntRanges::union);
     }
 
-    private static long[] reorder(long[] values, int @Nullable [] sortedRows) {
-        if (sortedRows == null) {
-            return values;
+    /** Returns the number of distinct values of a column in about a thousand evenly spaced rows. */
+    public int countSampledValues(int columnIndex) {
+        return (int) IntStream.iterate(0, row -> row < getRowCount(), row -> row + 1 + getRowCount() / 1000)
+                .mapToLong(columns.get(columnIndex)::get)
+                .distinct()
+                .count();
+    }
+
+    /** Divides an undated block by the hash of a column's values, which does not depend on their representation. */
+    public List<ColumnBlock> partition(int columnIndex, int partitionCount) {
+        PackedColumn key = columns.get(columnIndex);
+        long[] partitions = key.getStoredValues();
+        if (key.dictionary != null) {
+            key.dictionary.replaceWithHashes(partitions);
         }
-        long[] sorted = new long[values.length];
-        for (int row = 0; row < sorted.length; row++) {
-            sorted[row] = values[sortedRows[row]];
+        int[] sizes = new int[partitionCount];
+        for (int row = 0; row < partitions.length; row++) {
+            partitions[row] =
+                    (((partitions[row] * HASH_MULTIPLIER) >>> Integer.SIZE) * partitionCount) >>> Integer.SIZE;
+            sizes[(int) partitions[row]]++;
         }
-        return sorted;
+        int[][] rows = Arrays.stream(sizes).mapToObj(int[]::new).toArray(int[][]::new);
+        for (int row = partitions.length - 1; row >= 0; row--) {
+            rows[(int) partitions[row]][--sizes[(int) partitions[row]]] = row;
+        }
+        return Arrays.stream(rows).map(this::selectRows).toList();
+    }
+
+    private ColumnBlock selectRows(int[] rows) {
+        long[] values = new long[rows.length];
+        List<PackedColumn> selected = new ArrayList<>();
+        for (PackedColumn column : columns) {
+            column.readRows(rows, rows.length, values);
+            selected.add(PackedColumn.pack(values, column.dictionary, null));
+        }
+        return new ColumnBlock(siteId, DateRuns.createUndated(rows.length), names, selected);
+    }
+
+    /** Returns the rows, without the site column. */
+    public ColumnBatch toBatch() {
+        return new ColumnBatch(
+                getRowCount(),
+                columns.stream().map(column -> column.toVector(getRowCount())).toList());
     }
 }

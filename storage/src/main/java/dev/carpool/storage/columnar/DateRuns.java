@@ -1,102 +1,112 @@
 package dev.carpool.storage.columnar;
 
 import dev.carpool.core.IntRanges;
-import dev.carpool.transport.codec.ColumnVector;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The runs of equal dates in rows that are sorted by date. */
-final class DateRuns {
-    static final DateRuns NONE = new DateRuns(new int[0], new int[] {0});
-
-    /** Ascending days since 1970-01-01. */
-    final int[] dates;
+/** The runs of equal dates in rows that are sorted by date. Rows without a date column are one run, which any date selects. */
+public final class DateRuns {
+    /** Ascending days since 1970-01-01; empty without a date column. */
+    private final int[] dates;
 
     /** The first row of each run, then the row count. */
-    final int[] starts;
+    private final int[] starts;
 
-    DateRuns(int[] dates, int[] starts) {
+    private final IntRanges span;
+    private volatile @Nullable PackedColumn codes;
+
+    public DateRuns(int[] dates, int[] starts) {
         this.dates = dates;
         this.starts = starts;
+        span = !isDated()
+                ? IntRanges.ALL
+                : dates.length == 0
+                        ? IntRanges.EMPTY
+                        : IntRanges.range(getFiniteDate(0), getFiniteDate(dates.length - 1) + 1);
     }
 
-    /** Returns the runs of dates that are in ascending order and not NULL, and otherwise null. */
-    static @Nullable DateRuns findSorted(ColumnVector vector) {
-        if (!(vector instanceof ColumnVector.Longs days) || days.findNextNull(0) >= 0) {
-            return null;
-        }
-        IntStream.Builder dates = IntStream.builder();
+    public static DateRuns createUndated(int rowCount) {
+        return new DateRuns(new int[0], new int[] {0, rowCount});
+    }
+
+    /** Returns the runs of ascending dates. */
+    public static DateRuns of(long[] sortedDates) {
         IntStream.Builder starts = IntStream.builder();
-        long previous = Long.MIN_VALUE;
-        for (int row = 0; row < days.size(); row++) {
-            long day = days.get(row);
-            if (day < previous) {
-                return null;
-            }
-            if (day > previous) {
-                dates.add(Math.toIntExact(day));
+        IntStream.Builder dates = IntStream.builder();
+        for (int row = 0; row < sortedDates.length; row++) {
+            if (row == 0 || sortedDates[row] != sortedDates[row - 1]) {
                 starts.add(row);
-                previous = day;
+                dates.add(Math.toIntExact(sortedDates[row]));
             }
         }
         return new DateRuns(
-                dates.build().toArray(), starts.add(days.size()).build().toArray());
+                dates.build().toArray(), starts.add(sortedDates.length).build().toArray());
     }
 
-    /** Sorts by counting, which keeps the order within a date. It fills sortedRows with the input row of each row. */
-    static DateRuns sort(ColumnVector vector, int[] sortedRows) {
-        if (!(vector instanceof ColumnVector.Longs days) || days.findNextNull(0) >= 0) {
-            throw new IllegalArgumentException("The date column of a block must hold dates without NULLs");
-        }
-        LongIndex index = new LongIndex();
-        int[] dateIndexes = new int[days.size()];
-        for (int row = 0; row < dateIndexes.length; row++) {
-            dateIndexes[row] = index.add(days.get(row));
-        }
-        int[] nextRows = new int[index.size()];
-        for (int dateIndex : dateIndexes) {
-            nextRows[dateIndex]++;
-        }
-        int[] dates = new int[index.size()];
-        Arrays.setAll(dates, dateIndex -> Math.toIntExact(index.getKey(dateIndex)));
-        Arrays.sort(dates);
-        int[] starts = new int[dates.length + 1];
-        for (int run = 0; run < dates.length; run++) {
-            int dateIndex = index.add(dates[run]);
-            starts[run + 1] = starts[run] + nextRows[dateIndex];
-            nextRows[dateIndex] = starts[run];
-        }
-        for (int row = 0; row < dateIndexes.length; row++) {
-            sortedRows[nextRows[dateIndexes[row]]++] = row;
-        }
-        return new DateRuns(dates, starts);
+    public boolean isDated() {
+        return dates.length == getRunCount();
     }
 
-    /** Returns the code of each row's date. */
-    long[] encodeDates(ValueDictionary dictionary) {
-        long[] runCodes = dictionary.encode(
-                ColumnVector.Longs.of(Arrays.stream(dates).asLongStream().toArray()));
-        long[] codes = new long[starts[dates.length]];
-        for (int run = 0; run < dates.length; run++) {
-            Arrays.fill(codes, starts[run], starts[run + 1], runCodes[run]);
+    public int getRunCount() {
+        return starts.length - 1;
+    }
+
+    public int getRowCount() {
+        return starts[getRunCount()];
+    }
+
+    /** Returns 0 without a date column. */
+    public int getDate(int run) {
+        return isDated() ? dates[run] : 0;
+    }
+
+    /** Returns the first row of a run, or the row count for the index after the last run. */
+    public int getStart(int run) {
+        return starts[run];
+    }
+
+    /** Returns the dates from the first to the last; all dates without a date column. */
+    public IntRanges getSpan() {
+        return span;
+    }
+
+    /** Returns the dates that select one run. */
+    public IntRanges getSpan(int run) {
+        return isDated() ? IntRanges.range(getFiniteDate(run), getFiniteDate(run) + 1) : IntRanges.ALL;
+    }
+
+    /** Returns the run with a result of {@link #getDate}, or a negative number. */
+    public int findRun(int date) {
+        return isDated() ? Arrays.binarySearch(dates, date) : 0;
+    }
+
+    public boolean isSelected(int run, IntRanges selection) {
+        return isDated() ? selection.contains(getFiniteDate(run)) : !selection.isEmpty();
+    }
+
+    public int countRows(IntRanges selection) {
+        int count = 0;
+        for (int run = 0; run < getRunCount(); run++) {
+            count += isSelected(run, selection) ? starts[run + 1] - starts[run] : 0;
         }
-        return codes;
+        return count;
     }
 
-    /** Returns the first run in a range of {@code ranges}. */
-    int findStartRun(IntRanges ranges, int rangeIndex) {
-        return findRun(ranges.getStart(rangeIndex));
+    /** Returns the code of each run's date. */
+    PackedColumn getCodes(ValueDictionary dictionary) {
+        PackedColumn cached = codes;
+        if (cached == null || !dictionary.equals(cached.dictionary)) {
+            long[] values = Arrays.stream(dates).asLongStream().toArray();
+            dictionary.encodeNumbers(values);
+            cached = PackedColumn.pack(values, dictionary, null);
+            codes = cached;
+        }
+        return cached;
     }
 
-    /** Returns the run after a range. The greatest bound is an open end, which includes the date infinity. */
-    int findEndRun(IntRanges ranges, int rangeIndex) {
-        int end = ranges.getEnd(rangeIndex);
-        return end == Integer.MAX_VALUE ? dates.length : findRun(end);
-    }
-
-    private int findRun(int date) {
-        int index = Arrays.binarySearch(dates, date);
-        return index >= 0 ? index : -index - 1;
+    /** The greatest bound of a range is an open end, so the day before it stands for the date infinity too. */
+    private int getFiniteDate(int run) {
+        return Math.min(dates[run], Integer.MAX_VALUE - 1);
     }
 }

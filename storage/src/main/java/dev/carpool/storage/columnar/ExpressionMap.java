@@ -12,12 +12,13 @@ import dev.carpool.storage.Database;
 import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.ColumnVector;
 import io.micrometer.core.instrument.Metrics;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** Maps the code of each input value to the code of an expression's result. DuckDB evaluates the expression. */
+/** Maps the code of each input value to the code of an expression's result. DuckDB evaluates the expression, unless it is a {@link RowFunction}. */
 final class ExpressionMap extends CodeMap {
     private static final Column CODE = new Column("$code", SqlType.INTEGER);
     private static final String DATA_EXCEPTION_CLASS = "22";
@@ -27,6 +28,7 @@ final class ExpressionMap extends CodeMap {
     private final Catalog catalog;
     private final Column argument;
     private final Expression expression;
+    private volatile int outputCount;
 
     /** {@code argument} is the only column that {@code expression} may read, and has the values of {@code input}. */
     ExpressionMap(
@@ -44,8 +46,45 @@ final class ExpressionMap extends CodeMap {
         this.output = output;
     }
 
+    /** Returns a bound on the entries that {@link #getEntries} has returned so far. */
+    int getOutputCount() {
+        return outputCount;
+    }
+
     @Override
     int[] computeEntries(int start, int end, @Nullable LookupTables tables) {
+        int[] entries = input.hasOnlyNumbers() ? evaluateInJava(start, end) : null;
+        if (entries == null) {
+            entries = evaluateInSql(start, end, tables);
+        }
+        outputCount = Math.max(outputCount, Arrays.stream(entries).max().orElse(0) + 1);
+        return entries;
+    }
+
+    private int @Nullable [] evaluateInJava(int start, int end) {
+        RowFunction function = new FunctionCompiler(
+                        operand -> operand.equals(argument) ? new RowFunction.Input(0) : null, _ -> null)
+                .findNumber(expression);
+        if (function == null) {
+            return null;
+        }
+        ScanCursor cursor = new ScanCursor(1, null);
+        cursor.columns[0] = PackedColumn.pack(Arrays.copyOfRange(input.getNumbers(), start, end), null, null);
+        if (!(function.getMagnitude(cursor) < RowFunction.MAX_MAGNITUDE)) {
+            return null;
+        }
+        long[] results = new long[end - start];
+        long[] vector = new long[ScanCursor.VECTOR_SIZE];
+        for (int row = 0; row < results.length; row += vector.length) {
+            cursor.selectRange(row, Math.min(vector.length, results.length - row));
+            function.evaluate(cursor, vector);
+            System.arraycopy(vector, 0, results, row, cursor.count);
+        }
+        output.encodeNumbers(results);
+        return Arrays.stream(results).mapToInt(code -> (int) code).toArray();
+    }
+
+    private int[] evaluateInSql(int start, int end, @Nullable LookupTables tables) {
         Metrics.counter("carpool.columnar.statements").increment();
         int[] entries = new int[end - start];
         LookupJoins joins =

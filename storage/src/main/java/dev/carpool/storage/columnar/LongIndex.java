@@ -3,7 +3,7 @@ package dev.carpool.storage.columnar;
 import java.util.Arrays;
 
 /** Numbers distinct 64-bit keys from 0, in the order of their first insertion. It is not thread-safe. */
-final class LongIndex {
+public final class LongIndex {
     private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
     private static final int INITIAL_SLOT_COUNT = 16;
 
@@ -16,6 +16,15 @@ final class LongIndex {
     /** Returns a key that identifies two non-negative integers. */
     static long toPairKey(int first, int second) {
         return (long) first << Integer.SIZE | second;
+    }
+
+    /** Replaces each value by its index among the distinct values, and returns those in the order of their first rows. */
+    public static long[] replaceWithIndexes(long[] values) {
+        LongIndex index = new LongIndex();
+        for (int row = 0; row < values.length; row++) {
+            values[row] = index.add(values[row]);
+        }
+        return Arrays.copyOf(index.keys, index.size);
     }
 
     /** Returns the key's index, which equals the previous size if the key is new. */

@@ -7,4 +7,9 @@ public interface LookupTables {
 
     /** Returns the last version, at most this snapshot's, that changed the column or the table's set of keys. */
     long getLastChangeVersion(String table, String column);
+
+    /** Returns the incarnation of the site that wrote the tables. Versions of different incarnations are unrelated. */
+    default long getIncarnation() {
+        return 0;
+    }
 }

@@ -1,188 +1,223 @@
 package dev.carpool.storage.columnar;
 
+import dev.carpool.transport.codec.ColumnVector;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
-/** Immutable 64-bit integers, stored as offsets from a base in the narrowest of 0, 1, 2, 4 and 8 bytes. */
-final class PackedColumn {
+/**
+ * Immutable 64-bit integers, stored as offsets from a base in the narrowest of 0, 1, 2, 4 and 8 bytes. They are the
+ * values of a column or their dictionary codes, one for each row or one for each run of rows.
+ */
+public final class PackedColumn implements Sized {
     /** Represents SQL NULL among numbers. A column in which this value occurs is dictionary-coded instead. */
-    static final long NULL = Long.MIN_VALUE;
+    public static final long NULL = Long.MIN_VALUE;
 
-    private static final int OVERHEAD_BYTES = 56;
-    private static final int MIN_ROWS_PER_DISTINCT_CODE = 8;
+    private static final int OVERHEAD_BYTES = 96;
 
-    /** A byte[], short[], int[] or long[]. An empty byte[] means that every value is the base. */
+    /** The least and greatest integers other than NULL; NULL if there are none. */
+    final long minimum;
+
+    final long maximum;
+    final boolean hasNulls;
+    final @Nullable ValueDictionary dictionary;
+    final @Nullable RunBitmap runs;
+
+    /** A byte[], short[], int[] or long[]. It is empty if every value is the base. */
     private final Object offsets;
 
+    private final int size;
     private final int width;
     private final long base;
 
-    /** The stored value that represents NULL, or NULL itself if nothing needs replacing. */
-    private final long nullMarker;
-
-    private final boolean hasNulls;
-
-    /** The result of {@link #getDistinctCodes}; null until its first call. */
-    private volatile int @Nullable [] distinctCodes;
-
-    private PackedColumn(Object offsets, int width, long base, long nullMarker, boolean hasNulls) {
-        this.offsets = offsets;
-        this.width = width;
-        this.base = base;
-        this.nullMarker = nullMarker;
+    private PackedColumn(
+            int size,
+            long minimum,
+            long maximum,
+            boolean hasNulls,
+            @Nullable ValueDictionary dictionary,
+            @Nullable RunBitmap runs) {
+        this.size = size;
+        this.minimum = minimum;
+        this.maximum = maximum;
         this.hasNulls = hasNulls;
+        this.dictionary = dictionary;
+        this.runs = runs;
+        // Below 8 bytes, the value before the minimum represents NULL.
+        long lowest = (hasNulls && minimum != NULL) ? minimum - 1 : minimum;
+        int byteCount = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(maximum - lowest), Byte.SIZE);
+        width = byteCount <= Short.BYTES ? byteCount : byteCount <= Integer.BYTES ? Integer.BYTES : Long.BYTES;
+        // Offsets are signed, which the JIT compiler widens with vector instructions. The base may wrap around.
+        base = width == 0 ? lowest : width == Long.BYTES ? 0 : lowest + (1L << (width * Byte.SIZE - 1));
+        offsets = switch (width) {
+            case 0, Byte.BYTES -> new byte[width * size];
+            case Short.BYTES -> new short[size];
+            case Integer.BYTES -> new int[size];
+            default -> new long[size];
+        };
     }
 
-    static PackedColumn createConstant(long value) {
-        return new PackedColumn(new byte[0], 0, value, NULL, value == NULL);
-    }
-
-    /** Packs values, and may modify or keep the array. */
-    static PackedColumn pack(long[] values) {
-        long minimum = Long.MAX_VALUE;
+    /**
+     * Packs integers, and may modify the array.
+     *
+     * @param dictionary null unless the integers are codes
+     * @param runs null if there is an integer for each row
+     */
+    public static PackedColumn pack(long[] values, @Nullable ValueDictionary dictionary, @Nullable RunBitmap runs) {
+        long lowest = Long.MAX_VALUE;
         long maximum = NULL;
         for (long value : values) {
-            minimum = Math.min(minimum, value);
+            lowest = Math.min(lowest, value);
             maximum = Math.max(maximum, value);
         }
-        boolean hasNulls = minimum == NULL;
-        if (hasNulls) {
-            minimum = Arrays.stream(values).filter(value -> value != NULL).min().orElse(NULL);
-        }
-        if (maximum == NULL || (minimum == maximum && !hasNulls)) {
-            return createConstant(maximum);
-        }
-        // The value below the minimum is never less than NULL.
-        long lowest = hasNulls ? minimum - 1 : minimum;
-        int bitCount = Long.SIZE - Long.numberOfLeadingZeros(maximum - lowest);
-        if (bitCount > Integer.SIZE) {
-            return new PackedColumn(values, Long.BYTES, 0, NULL, hasNulls);
-        }
-        if (hasNulls) {
-            replace(values, values.length, NULL, lowest);
-        }
-        int width = bitCount <= Byte.SIZE ? Byte.BYTES : bitCount <= Short.SIZE ? Short.BYTES : Integer.BYTES;
-        // Offsets are signed, which the JIT compiler widens with vector instructions. The base may wrap around.
-        long base = lowest + (1L << (width * Byte.SIZE - 1));
-        return new PackedColumn(narrow(values, base, width), width, base, hasNulls ? lowest : NULL, hasNulls);
+        boolean hasNulls = lowest == NULL;
+        long minimum = (hasNulls || values.length == 0) ? findMinimumAboveNull(values) : lowest;
+        PackedColumn column = new PackedColumn(values.length, minimum, maximum, hasNulls, dictionary, runs);
+        column.storeValues(values);
+        return column;
     }
 
-    /** Reads what {@link #write} wrote. */
-    static PackedColumn read(ByteBuffer input, int rowCount) {
-        int width = input.get();
-        boolean hasNulls = input.get() != 0;
-        long base = input.getLong();
-        long nullMarker = input.getLong();
-        ByteBuffer data = input.slice(input.position(), width * rowCount).order(input.order());
-        input.position(input.position() + data.remaining());
-        Object offsets = allocate(width, rowCount);
-        switch (offsets) {
-            case byte[] bytes -> data.get(bytes);
-            case short[] shorts -> data.asShortBuffer().get(shorts);
-            case int[] ints -> data.asIntBuffer().get(ints);
-            default -> data.asLongBuffer().get((long[]) offsets);
+    /** Returns the integers of a vector, or null if it holds text or the value {@link #NULL}. */
+    public static long @Nullable [] toNumbers(ColumnVector vector) {
+        if (!(vector instanceof ColumnVector.Longs longs)) {
+            return null;
         }
-        return new PackedColumn(offsets, width, base, nullMarker, hasNulls);
+        long[] values = new long[longs.size()];
+        for (int row = 0; row < values.length; row++) {
+            values[row] = longs.get(row);
+            if (values[row] == NULL) {
+                return null;
+            }
+        }
+        for (int row = longs.findNextNull(0); row >= 0; row = longs.findNextNull(row + 1)) {
+            values[row] = NULL;
+        }
+        return values;
     }
 
-    /** Writes at most {@link #getByteCount} bytes. */
-    void write(ByteBuffer output, int rowCount) {
-        output.put((byte) width).put((byte) (hasNulls ? 1 : 0)).putLong(base).putLong(nullMarker);
+    /** Reads what {@link #write} wrote. The dictionary applies if that column had one. */
+    static PackedColumn read(ByteBuffer input, int size, ValueDictionary dictionary) {
+        PackedColumn column = new PackedColumn(
+                size, input.getLong(), input.getLong(), input.get() != 0, input.get() != 0 ? dictionary : null, null);
+        switch (column.offsets) {
+            case byte[] bytes -> input.get(input.position(), bytes);
+            case short[] shorts -> input.asShortBuffer().get(shorts);
+            case int[] ints -> input.asIntBuffer().get(ints);
+            default -> input.asLongBuffer().get((long[]) column.offsets);
+        }
+        input.position(input.position() + column.width * size);
+        return column;
+    }
+
+    /** Writes a column without runs, in at most {@link #getByteCount} bytes. */
+    void write(ByteBuffer output) {
+        output.putLong(minimum).putLong(maximum).put((byte) (hasNulls ? 1 : 0)).put((byte)
+                (dictionary != null ? 1 : 0));
         switch (offsets) {
             case byte[] bytes -> output.put(output.position(), bytes);
             case short[] shorts -> output.asShortBuffer().put(shorts);
             case int[] ints -> output.asIntBuffer().put(ints);
             default -> output.asLongBuffer().put((long[]) offsets);
         }
-        output.position(output.position() + width * rowCount);
+        output.position(output.position() + width * size);
     }
 
-    /** Returns a copy of the rows from start, inclusive, to end. */
-    PackedColumn copyRange(int start, int end) {
-        Object copy = allocate(width, end - start);
-        if (width > 0) {
-            System.arraycopy(offsets, start, copy, 0, end - start);
-        }
-        return new PackedColumn(copy, width, base, nullMarker, hasNulls);
+    @Override
+    public long getByteCount() {
+        return OVERHEAD_BYTES + (long) width * size + (runs == null ? 0 : runs.getByteCount());
     }
 
-    long getByteCount(int rowCount) {
-        return OVERHEAD_BYTES + (long) width * rowCount;
-    }
-
-    boolean hasNulls() {
-        return hasNulls;
-    }
-
-    boolean isConstant() {
-        return width == 0;
-    }
-
-    long get(int row) {
-        long value = switch (width) {
-            case 0 -> base;
-            case Byte.BYTES -> base + ((byte[]) offsets)[row];
-            case Short.BYTES -> base + ((short[]) offsets)[row];
-            case Integer.BYTES -> base + ((int[]) offsets)[row];
-            default -> ((long[]) offsets)[row];
-        };
-        return value == nullMarker ? NULL : value;
-    }
-
-    /** Returns the distinct values of a column of codes, or none if there are too many for the list to save work. */
-    int[] getDistinctCodes(int rowCount) {
-        int[] codes = distinctCodes;
-        if (codes == null) {
-            BitSet present = new BitSet();
-            for (int row = 0; row < rowCount; row++) {
-                present.set((int) get(row));
-            }
-            codes = present.cardinality() <= rowCount / MIN_ROWS_PER_DISTINCT_CODE
-                    ? present.stream().toArray()
-                    : new int[0];
-            distinctCodes = codes;
-        }
-        return codes;
-    }
-
-    long[] toArray(int rowCount) {
-        RowSelection selection = new RowSelection(0);
-        selection.selectRange(0, rowCount);
+    /** Returns the value of each row. */
+    public ColumnVector toVector(int rowCount) {
         long[] values = new long[rowCount];
-        read(selection, values);
+        readRange(0, rowCount, values);
+        if (dictionary != null) {
+            return dictionary.decode(values);
+        }
+        long[] nullWords = new long[hasNulls ? Math.ceilDiv(rowCount, Long.SIZE) : 0];
+        if (hasNulls) {
+            for (int row = 0; row < rowCount; row++) {
+                nullWords[row >>> 6] |= (1 - Flags.isNotNull(values[row])) << row;
+            }
+            replace(values, rowCount, NULL, 0);
+        }
+        return new ColumnVector.Longs(values, BitSet.valueOf(nullWords));
+    }
+
+    /** Returns the integer of each run, or of each row if there are no runs. */
+    long[] getStoredValues() {
+        long[] values = new long[size];
+        widen(0, size, values);
         return values;
     }
 
-    /** Writes the value of each selected row to the start of output. */
-    void read(RowSelection selection, long[] output) {
-        if (width == 0) {
-            Arrays.fill(output, 0, selection.count, base);
-        } else if (selection.isRange) {
-            readRange(selection.start, selection.rangeLength, output);
-            selection.removeFromRange(output);
+    /** Returns a bound on the absolute values. */
+    double getMagnitude() {
+        return maximum == NULL ? 0 : Math.max(Math.abs((double) minimum), Math.abs((double) maximum));
+    }
+
+    long get(int row) {
+        int index = runs == null ? row : runs.getRun(row);
+        long value = base
+                + switch (width) {
+                    case 0 -> 0;
+                    case Byte.BYTES -> ((byte[]) offsets)[index];
+                    case Short.BYTES -> ((short[]) offsets)[index];
+                    case Integer.BYTES -> ((int[]) offsets)[index];
+                    default -> ((long[]) offsets)[index];
+                };
+        return value < minimum ? NULL : value;
+    }
+
+    /** Writes the integers of count rows from start on to the start of output. */
+    void readRange(int start, int count, long[] output) {
+        if (runs == null || count == 0) {
+            widen(start, count, output);
         } else {
-            readRows(selection.rows, selection.count, output);
+            int firstRun = runs.getRun(start);
+            widen(firstRun, runs.getRun(start + count - 1) - firstRun + 1, output);
+            runs.expandInPlace(start, count, output);
         }
-        if (nullMarker != NULL) {
-            replace(output, selection.count, nullMarker, NULL);
+    }
+
+    /** Writes the integers of the first count rows of a list to the start of output. */
+    void readRows(int[] rows, int count, long[] output) {
+        if (runs == null) {
+            gather(rows, count, output);
+        } else {
+            int[] runIndexes = new int[count];
+            for (int index = 0; index < count; index++) {
+                runIndexes[index] = runs.getRun(rows[index]);
+            }
+            gather(runIndexes, count, output);
         }
     }
 
     static void replace(long[] values, int count, long oldValue, long newValue) {
         for (int index = 0; index < count; index++) {
-            values[index] = values[index] == oldValue ? newValue : values[index];
+            values[index] ^= (oldValue ^ newValue) & (Flags.isNonZero(values[index] ^ oldValue) - 1);
         }
     }
 
-    private void readRange(int start, int count, long[] output) {
+    /** Subtracting 1 turns NULL into the greatest value. */
+    private static long findMinimumAboveNull(long[] values) {
+        long predecessor = Long.MAX_VALUE;
+        for (long value : values) {
+            predecessor = Math.min(predecessor, value - 1);
+        }
+        return predecessor + 1;
+    }
+
+    private void widen(int start, int count, long[] output) {
         switch (width) {
+            case 0 -> Arrays.fill(output, 0, count, base);
             case Byte.BYTES -> widen((byte[]) offsets, start, count, base, output);
             case Short.BYTES -> widen((short[]) offsets, start, count, base, output);
             case Integer.BYTES -> widen((int[]) offsets, start, count, base, output);
             default -> System.arraycopy((long[]) offsets, start, output, 0, count);
         }
+        restoreNulls(output, count);
     }
 
     private static void widen(byte[] input, int start, int count, long base, long[] output) {
@@ -203,8 +238,9 @@ final class PackedColumn {
         }
     }
 
-    private void readRows(int[] rows, int count, long[] output) {
+    private void gather(int[] rows, int count, long[] output) {
         switch (width) {
+            case 0 -> Arrays.fill(output, 0, count, base);
             case Byte.BYTES -> {
                 byte[] input = (byte[]) offsets;
                 for (int index = 0; index < count; index++) {
@@ -230,21 +266,21 @@ final class PackedColumn {
                 }
             }
         }
+        restoreNulls(output, count);
     }
 
-    private static Object allocate(int width, int rowCount) {
-        return switch (width) {
-            case 0, Byte.BYTES -> new byte[width * rowCount];
-            case Short.BYTES -> new short[rowCount];
-            case Integer.BYTES -> new int[rowCount];
-            default -> new long[rowCount];
-        };
+    private void restoreNulls(long[] values, int count) {
+        if (hasNulls && width % Long.BYTES != 0) {
+            replace(values, count, minimum - 1, NULL);
+        }
     }
 
-    private static Object narrow(long[] values, long base, int width) {
-        Object offsets = allocate(width, values.length);
+    private void storeValues(long[] values) {
+        if (hasNulls && width % Long.BYTES != 0) {
+            replace(values, size, NULL, minimum - 1);
+        }
         if (offsets instanceof byte[] bytes) {
-            for (int row = 0; row < values.length; row++) {
+            for (int row = 0; row < bytes.length; row++) {
                 bytes[row] = (byte) (values[row] - base);
             }
         } else if (offsets instanceof short[] shorts) {
@@ -255,7 +291,8 @@ final class PackedColumn {
             for (int row = 0; row < values.length; row++) {
                 ints[row] = (int) (values[row] - base);
             }
+        } else if (offsets instanceof long[] longs) {
+            System.arraycopy(values, 0, longs, 0, size);
         }
-        return offsets;
     }
 }

@@ -7,13 +7,15 @@ import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Call;
 import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.core.expression.Expression.Literal;
 import dev.carpool.core.expression.Expressions;
 import dev.carpool.storage.columnar.AggregationPlan.KeyPart;
 import dev.carpool.storage.columnar.AggregationPlan.KeySource;
 import dev.carpool.storage.columnar.AggregationPlan.Term;
-import dev.carpool.storage.columnar.RowFunction.Binary;
 import dev.carpool.storage.columnar.RowFunction.Operator;
+import dev.carpool.storage.columnar.RowFunction.UnaryOperator;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,18 +24,25 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compiles a roll-up. DuckDB evaluates whatever reads one coded column. Java evaluates only AND and OR of such
- * conditions, and the addition, subtraction, multiplication and widening of exact numbers.
+ * Compiles one roll-up. An expression over one coded column becomes a map of its codes. Java evaluates the others, as far
+ * as {@link FunctionCompiler} can. A column of numbers is coded in addition if neither works.
  */
 final class PlanCompiler {
-    private static final int MAX_LONG_DIGITS = 18;
-    private static final Map<String, Operator> LOGICAL_OPERATORS = Map.of("and", Operator.AND, "or", Operator.OR);
+    private static final Column CONDITION = new Column("$condition", SqlType.BOOLEAN);
 
     private final CodeMapCache maps;
     private final BlockLayout layout;
     private final @Nullable LookupTables tables;
+    private final List<ColumnForm> inputs = new ArrayList<>();
 
-    private record ColumnExpressions(List<Expression> conjuncts, List<Expression> keys) {}
+    /** The columns that stand for a time bucket of a timestamp column. */
+    private final Map<Column, ColumnForm> bucketForms = new HashMap<>();
+
+    private final FunctionCompiler functions =
+            new FunctionCompiler(this::findOperand, expression -> findMapped(expression, false));
+
+    /** The conjuncts and keys over one operand, which is a coded column or a condition that Java evaluates. */
+    private record OperandUses(List<Expression> conjuncts, List<Expression> keys) {}
 
     PlanCompiler(CodeMapCache maps, BlockLayout layout, @Nullable LookupTables tables) {
         this.maps = maps;
@@ -45,27 +54,26 @@ final class PlanCompiler {
         if (rollup.streamExpressions().anyMatch(Expressions::canFail)) {
             throw new UnsupportedAggregationException("An expression can fail, so it may see only its own rows");
         }
-        Map<Column, ColumnExpressions> byColumn = new LinkedHashMap<>();
-        List<Expression> otherConjuncts = new ArrayList<>();
-        for (Expression conjunct : rollup.predicate()) {
-            Column column = findOnlyColumn(conjunct);
-            (column == null ? otherConjuncts : getExpressions(byColumn, column).conjuncts()).add(conjunct);
+        Map<Expression, OperandUses> usesByOperand = new LinkedHashMap<>();
+        for (Expression conjunct : insertBuckets(rollup.predicate())) {
+            Expression operand = chooseOperand(conjunct);
+            getUses(usesByOperand, operand).conjuncts().add(operand instanceof Column ? conjunct : CONDITION);
         }
         List<KeySource> keys = new ArrayList<>();
-        for (Expression key : rollup.keys()) {
-            Column column = getOnlyColumn(key);
-            List<Expression> columnKeys = getExpressions(byColumn, column).keys();
-            keys.add(new KeySource(List.copyOf(byColumn.keySet()).indexOf(column), columnKeys.size()));
-            columnKeys.add(key);
+        List<RowFunction> numberKeys = new ArrayList<>();
+        for (Expression key : insertBuckets(rollup.keys())) {
+            if (key.type().equals(SqlType.BOOLEAN) || needsMap(key)) {
+                Expression operand = chooseOperand(key);
+                List<Expression> operandKeys = getUses(usesByOperand, operand).keys();
+                keys.add(new KeySource(List.copyOf(usesByOperand.keySet()).indexOf(operand), operandKeys.size()));
+                operandKeys.add(operand instanceof Column ? key : CONDITION);
+            } else {
+                keys.add(new KeySource(-1, numberKeys.size()));
+                numberKeys.add(compileNumber(key));
+            }
         }
         List<KeyPart> parts = new ArrayList<>();
-        byColumn.forEach((column, expressions) -> {
-            int index = layout.getIndex(column.name());
-            parts.add(new KeyPart(
-                    index,
-                    maps.getTupleMap(
-                            column, layout.getDictionary(index), expressions.conjuncts(), expressions.keys(), tables)));
-        });
+        usesByOperand.forEach((operand, uses) -> parts.add(compilePart(operand, uses)));
         List<Term> terms = new ArrayList<>();
         terms.add(compileTerm(
                 new Rollup.Term(Measure.Kind.COUNT, null, List.of(), List.of()), SqlType.BIGINT, rollup.weight()));
@@ -76,143 +84,170 @@ final class PlanCompiler {
                     rollup.weight()));
         }
         return new AggregationPlan(
-                layout, tables, parts, keys, compileConditions(Operator.AND, otherConjuncts), terms, maxBytes);
+                rollup, layout, tables, new AggregationPlan.Steps(inputs, parts, numberKeys, keys, terms), maxBytes);
+    }
+
+    private KeyPart compilePart(Expression operand, OperandUses uses) {
+        if (operand instanceof Column column) {
+            int inputIndex = addInput(getCodedForm(column));
+            return new KeyPart(
+                    new RowFunction.Input(inputIndex),
+                    layout.isConstant(column.name()) ? inputIndex : -1,
+                    maps.getTupleMap(column, getDictionary(column), uses.conjuncts(), uses.keys(), tables));
+        }
+        RowFunction codes = uses.keys().isEmpty()
+                ? require(functions.findFlag(Operator.AND, List.of(operand)), List.of(operand))
+                : new RowFunction.Unary(UnaryOperator.BOOLEAN_CODE, compileNumber(operand));
+        return new KeyPart(
+                codes, -1, maps.getTupleMap(CONDITION, maps.booleans, uses.conjuncts(), uses.keys(), tables));
     }
 
     /** The cases correspond to those of {@link Rollup#toSql}. */
     private Term compileTerm(Rollup.Term term, SqlType type, @Nullable Column weight) {
-        RowFunction filter = compileConditions(Operator.AND, term.filter());
+        List<Expression> conjuncts = insertBuckets(term.filter());
+        List<Expression> arguments = insertBuckets(term.arguments());
+        RowFunction filter =
+                conjuncts.isEmpty() ? null : require(functions.findFlag(Operator.AND, conjuncts), conjuncts);
         Column partial = term.partial();
         Measure.Kind kind = term.kind();
         if (kind == Measure.Kind.MIN || kind == Measure.Kind.MAX) {
-            Expression argument = partial != null ? partial : term.arguments().getFirst();
-            return new Term(kind, List.of(compileNumber(argument)), filter);
+            return new Term(
+                    kind,
+                    List.of(applyFilter(filter, compileNumber(partial != null ? partial : arguments.getFirst()))),
+                    null);
         }
         if (kind == Measure.Kind.COUNT_DISTINCT && partial == null) {
-            List<RowFunction> arguments = Stream.concat(
-                            Stream.ofNullable(weight == null ? null : Cells.SITE), term.arguments().stream())
-                    .map(this::compileIdentity)
-                    .toList();
-            return new Term(kind, arguments, filter);
+            String countedName =
+                    (arguments.size() == 1 && arguments.getFirst() instanceof Column column && !isCoded(column))
+                            ? column.name()
+                            : null;
+            return new Term(
+                    kind,
+                    arguments.stream()
+                            .map(argument -> applyFilter(filter, compileIdentity(argument)))
+                            .toList(),
+                    countedName);
         }
         List<Expression> factors = Stream.concat(
-                        kind == Measure.Kind.SUM ? term.arguments().stream() : Stream.empty(),
+                        kind == Measure.Kind.SUM ? arguments.stream() : Stream.empty(),
                         Stream.ofNullable(partial != null ? partial : weight))
                 .toList();
-        RowFunction product = Binary.reduce(
-                Operator.MULTIPLY, factors.stream().map(this::compileNumber).toList());
-        int scale = factors.stream().mapToInt(factor -> factor.type().scale()).sum();
+        Stream<RowFunction> product = factors.isEmpty()
+                ? Stream.empty()
+                : Stream.of(new RowFunction.Unary(
+                        UnaryOperator.NULL_TO_ZERO, require(functions.findProduct(factors, type.scale()), factors)));
+        List<RowFunction> filtered =
+                Stream.concat(product, Stream.ofNullable(filter)).toList();
         return new Term(
                 Measure.Kind.SUM,
-                List.of(product == null ? new RowFunction.Constant(1) : rescale(product, scale, type.scale())),
-                filter);
+                List.of(
+                        filtered.isEmpty()
+                                ? FunctionCompiler.ONE
+                                : RowFunction.Binary.reduce(Operator.MULTIPLY, filtered)),
+                null);
     }
 
-    private @Nullable RowFunction compileConditions(Operator operator, List<Expression> conditions) {
-        return Binary.reduce(
-                operator, conditions.stream().map(this::compileCondition).toList());
-    }
-
-    private RowFunction compileCondition(Expression condition) {
-        if (findOnlyColumn(condition) == null
-                && condition instanceof Call call
-                && LOGICAL_OPERATORS.containsKey(call.name())) {
-            Operator operator = Objects.requireNonNull(LOGICAL_OPERATORS.get(call.name()));
-            return Objects.requireNonNull(compileConditions(operator, call.arguments()));
-        }
-        Column column = getOnlyColumn(condition);
-        return new RowFunction.Condition(layout.getIndex(column.name()), getCodedExpression(column, condition));
+    private static RowFunction applyFilter(@Nullable RowFunction filter, RowFunction value) {
+        return filter == null ? value : new RowFunction.Choice(filter, value, FunctionCompiler.NULL);
     }
 
     /** Returns a function whose results are equal exactly where the expression's are. */
     private RowFunction compileIdentity(Expression expression) {
-        if (ValueDictionary.isOrderedInteger(expression.type())
-                || expression.type().hasDistinctEqualValues()) {
-            return compileNumber(expression);
-        }
-        Column column = getOnlyColumn(expression);
-        return new RowFunction.Code(layout.getIndex(column.name()), getCodedExpression(column, expression));
+        return (ValueDictionary.isOrderedInteger(expression.type())
+                        || expression.type().hasDistinctEqualValues())
+                ? compileNumber(expression)
+                : require(findMapped(expression, true), List.of(expression));
     }
 
     private RowFunction compileNumber(Expression expression) {
-        if (!ValueDictionary.isOrderedInteger(expression.type())) {
-            throw new UnsupportedAggregationException("Not an integer type: " + Expressions.toSql(expression));
-        }
-        Column onlyColumn = findOnlyColumn(expression);
-        boolean isCoded = onlyColumn != null && layout.isKey(layout.getIndex(onlyColumn.name()));
-        RowFunction arithmetic = !isCoded && expression instanceof Call call ? findArithmetic(call) : null;
-        if (arithmetic != null) {
-            return arithmetic;
-        }
-        Column column = getOnlyColumn(expression);
-        return new RowFunction.Value(layout.getIndex(column.name()), getCodedExpression(column, expression));
+        return require(functions.findNumber(expression), List.of(expression));
     }
 
-    /** Returns null unless the call is exact arithmetic without rounding. */
-    private @Nullable RowFunction findArithmetic(Call call) {
-        List<Expression> operands = call.arguments();
-        int scale = call.type().scale();
-        if (!call.type().isExactNumber()
-                || !operands.stream()
-                        .allMatch(operand ->
-                                operand.type().isExactNumber() && operand.type().scale() <= scale)) {
-            return null;
+    private static RowFunction require(@Nullable RowFunction function, List<Expression> expressions) {
+        if (function == null) {
+            throw new UnsupportedAggregationException("Cannot evaluate expressions="
+                    + expressions.stream().map(Expressions::toSql).toList());
         }
-        if (operands.size() == 1) {
-            return call.name().equals("cast") ? compileAtScale(operands.getFirst(), scale) : null;
+        return function;
+    }
+
+    private @Nullable RowFunction findOperand(Expression expression) {
+        Column column = expression instanceof Literal ? null : findOnlyColumn(expression);
+        if (column != null && isCoded(column)) {
+            return findMapped(expression, false);
         }
-        if (operands.size() != 2) {
-            return null;
-        }
-        Expression left = operands.getFirst();
-        Expression right = operands.getLast();
-        return switch (call.name()) {
-            case "+" -> new Binary(Operator.ADD, compileAtScale(left, scale), compileAtScale(right, scale));
-            case "-" -> new Binary(Operator.SUBTRACT, compileAtScale(left, scale), compileAtScale(right, scale));
-            case "*" ->
-                rescale(
-                        new Binary(Operator.MULTIPLY, compileNumber(left), compileNumber(right)),
-                        left.type().scale() + right.type().scale(),
-                        scale);
-            default -> null;
-        };
+        return expression instanceof Column number
+                ? new RowFunction.Input(addInput(layout.getForm(number.name())))
+                : null;
     }
 
-    private RowFunction compileAtScale(Expression expression, int scale) {
-        return rescale(compileNumber(expression), expression.type().scale(), scale);
-    }
-
-    private static RowFunction rescale(RowFunction function, int scale, int targetScale) {
-        if (targetScale < scale || targetScale - scale > MAX_LONG_DIGITS) {
-            throw new UnsupportedAggregationException(
-                    "Cannot rescale a number: scale=%d, targetScale=%d".formatted(scale, targetScale));
-        }
-        return targetScale == scale
-                ? function
-                : new Binary(
-                        Operator.MULTIPLY, function, new RowFunction.Constant(Math.powExact(10L, targetScale - scale)));
-    }
-
-    private CodedExpression getCodedExpression(Column column, Expression expression) {
-        return maps.getCodedExpression(
-                column, layout.getDictionary(layout.getIndex(column.name())), expression, tables);
-    }
-
-    private static ColumnExpressions getExpressions(Map<Column, ColumnExpressions> byColumn, Column column) {
-        return byColumn.computeIfAbsent(column, _ -> new ColumnExpressions(new ArrayList<>(), new ArrayList<>()));
-    }
-
-    private static Column getOnlyColumn(Expression expression) {
+    private @Nullable RowFunction findMapped(Expression expression, boolean returnsCodes) {
         Column column = findOnlyColumn(expression);
-        if (column == null) {
-            throw new UnsupportedAggregationException(
-                    "An expression reads several columns: " + Expressions.toSql(expression));
+        return column == null
+                ? null
+                : new RowFunction.Mapped(
+                        addInput(getCodedForm(column)),
+                        layout.isConstant(column.name()),
+                        maps.getCodedExpression(column, getDictionary(column), expression, tables),
+                        returnsCodes);
+    }
+
+    private Expression chooseOperand(Expression expression) {
+        return needsMap(expression) ? Objects.requireNonNull(findOnlyColumn(expression)) : expression;
+    }
+
+    /** Returns whether an expression reads one column, and that is coded or Java cannot evaluate the expression. */
+    private boolean needsMap(Expression expression) {
+        Column column = findOnlyColumn(expression);
+        return column != null
+                && (isCoded(column)
+                        || new FunctionCompiler(
+                                                operand -> operand instanceof Column ? FunctionCompiler.ZERO : null,
+                                                _ -> null)
+                                        .findNumber(expression)
+                                == null);
+    }
+
+    private List<Expression> insertBuckets(List<Expression> expressions) {
+        return expressions.stream().map(this::insertBuckets).toList();
+    }
+
+    private Expression insertBuckets(Expression expression) {
+        TimeBucket bucket = expression instanceof Call call ? TimeBucket.find(call) : null;
+        if (bucket == null || !(expression.getChildren().getFirst() instanceof Column column)) {
+            return expression.mapChildren(this::insertBuckets);
         }
-        return column;
+        Column replacement = new Column(column.name() + "$" + bucket, column.type());
+        bucketForms.put(replacement, new ColumnForm(column.name(), bucket, maps.getDictionary(replacement)));
+        return expression.mapChildren(child -> child.equals(column) ? replacement : child);
+    }
+
+    private boolean isCoded(Column column) {
+        return bucketForms.containsKey(column) || layout.isCoded(column.name());
+    }
+
+    private ColumnForm getCodedForm(Column column) {
+        ColumnForm form = bucketForms.get(column);
+        return form != null ? form : new ColumnForm(column.name(), null, layout.getDictionary(column.name()));
+    }
+
+    private ValueDictionary getDictionary(Column column) {
+        return Objects.requireNonNull(getCodedForm(column).dictionary());
+    }
+
+    private int addInput(ColumnForm form) {
+        if (!inputs.contains(form)) {
+            inputs.add(form);
+        }
+        return inputs.indexOf(form);
+    }
+
+    private static OperandUses getUses(Map<Expression, OperandUses> usesByOperand, Expression operand) {
+        return usesByOperand.computeIfAbsent(operand, _ -> new OperandUses(new ArrayList<>(), new ArrayList<>()));
     }
 
     /** Returns null if the expression reads several columns. A constant is a function of the site. */
-    private static @Nullable Column findOnlyColumn(Expression expression) {
+    static @Nullable Column findOnlyColumn(Expression expression) {
         List<Column> columns = Expressions.streamColumns(expression).distinct().toList();
         return columns.size() > 1 ? null : columns.isEmpty() ? Cells.SITE : columns.getFirst();
     }

@@ -2,105 +2,188 @@ package dev.carpool.storage.columnar;
 
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
-/** Computes a 64-bit integer for each selected row. Arithmetic throws ArithmeticException on overflow. */
+/** Computes a 64-bit integer for each selected row. A boolean is 1, 0 or NULL. */
 sealed interface RowFunction {
+    /** Below 2 to the power of 63 by more than the rounding errors of the bounds. */
+    double MAX_MAGNITUDE = 9e18;
+
     /** Writes the results to the start of output. Returns whether one may be {@link PackedColumn#NULL}. */
     boolean evaluate(ScanCursor cursor, long[] output);
+
+    /**
+     * Returns a bound on the absolute results in the cursor's block. It is infinite or NaN if a step can overflow, which
+     * {@link #evaluate} does not check.
+     */
+    double getMagnitude(ScanCursor cursor);
 
     /** The same number for every row. */
     record Constant(long value) implements RowFunction {
         @Override
         public boolean evaluate(ScanCursor cursor, long[] output) {
-            Arrays.fill(output, 0, cursor.selection.count, value);
-            return false;
+            Arrays.fill(output, 0, cursor.count, value);
+            return value == PackedColumn.NULL;
+        }
+
+        @Override
+        public double getMagnitude(ScanCursor cursor) {
+            return value == PackedColumn.NULL ? 0 : Math.abs((double) value);
         }
     }
 
-    /** The values of an expression over one column. */
-    record Value(int columnIndex, CodedExpression expression) implements RowFunction {
+    /** The numbers or codes of a column. */
+    record Input(int inputIndex) implements RowFunction {
         @Override
         public boolean evaluate(ScanCursor cursor, long[] output) {
-            PackedColumn column =
-                    expression.maps().isEmpty() ? cursor.getBlock().findNumbers(columnIndex) : null;
-            if (column != null) {
-                column.read(cursor.selection, output);
-                return column.hasNulls();
+            cursor.read(inputIndex, output);
+            return cursor.columns[inputIndex].hasNulls;
+        }
+
+        @Override
+        public double getMagnitude(ScanCursor cursor) {
+            return cursor.columns[inputIndex].getMagnitude();
+        }
+    }
+
+    /**
+     * An expression over one coded column.
+     *
+     * @param isConstant whether the column is the site or the date
+     * @param returnsCodes whether to return the codes of the results, which also identify values that are not integers
+     */
+    record Mapped(int inputIndex, boolean isConstant, CodedExpression expression, boolean returnsCodes)
+            implements RowFunction {
+        @Override
+        public boolean evaluate(ScanCursor cursor, long[] output) {
+            int count = isConstant ? 1 : cursor.count;
+            if (isConstant) {
+                output[0] = cursor.constants[inputIndex];
+            } else {
+                cursor.read(inputIndex, output);
             }
-            int count = cursor.readCodes(columnIndex, output);
-            expression.mapCodes(output, count, cursor.tables);
-            long[] numbers = expression.values().getNumbers();
-            for (int index = 0; index < count; index++) {
-                output[index] = numbers[(int) output[index]];
+            if (returnsCodes) {
+                expression.mapCodes(output, count, getCodeCount(cursor), cursor.tables);
+                PackedColumn.replace(output, count, expression.values().getNullCode(), PackedColumn.NULL);
+            } else {
+                expression.mapToNumbers(output, count, getCodeCount(cursor), cursor.tables);
             }
+            Arrays.fill(output, count, Math.max(count, cursor.count), output[0]);
             return expression.values().getNullCode() >= 0;
         }
-    }
 
-    /** The dictionary codes of an expression over one column, which identify values that are not integers. */
-    record Code(int columnIndex, CodedExpression expression) implements RowFunction {
         @Override
-        public boolean evaluate(ScanCursor cursor, long[] output) {
-            int count = cursor.readCodes(columnIndex, output);
-            expression.mapCodes(output, count, cursor.tables);
-            PackedColumn.replace(output, count, expression.values().getNullCode(), PackedColumn.NULL);
-            return true;
+        public double getMagnitude(ScanCursor cursor) {
+            // Extending the maps adds the block's results to their dictionary.
+            expression.mapCodes(new long[0], 0, getCodeCount(cursor), cursor.tables);
+            return returnsCodes
+                    ? expression.values().size()
+                    : expression.values().getMagnitude();
+        }
+
+        private int getCodeCount(ScanCursor cursor) {
+            return (int) cursor.columns[inputIndex].maximum + 1;
         }
     }
 
-    /** 1 where a condition over one column is true, and 0 where it is false or NULL. */
-    record Condition(int columnIndex, CodedExpression expression) implements RowFunction {
+    /** The operators of {@link Unary}. None returns NULL. */
+    enum UnaryOperator {
+        IS_TRUE,
+        IS_NOT_NULL,
+        NULL_TO_ZERO,
+        /** Converts a boolean to the code 0, 1 or, for NULL, 2. */
+        BOOLEAN_CODE
+    }
+
+    /** An operator on one integer. */
+    record Unary(UnaryOperator operator, RowFunction operand) implements RowFunction {
         @Override
         public boolean evaluate(ScanCursor cursor, long[] output) {
-            expression.mapToFlags(output, cursor.readCodes(columnIndex, output), cursor.tables);
+            if (operand.evaluate(cursor, output) || operator == UnaryOperator.IS_NOT_NULL) {
+                VectorOperations.apply(operator, output, cursor.count);
+            }
             return false;
         }
+
+        @Override
+        public double getMagnitude(ScanCursor cursor) {
+            double magnitude = operand.getMagnitude(cursor);
+            return (operator == UnaryOperator.NULL_TO_ZERO || !Double.isFinite(magnitude)) ? magnitude : 2;
+        }
     }
 
-    /** The operators of {@link Binary}. AND and OR combine the flags of conditions. */
+    /** The operators of {@link Binary}. AND takes operands that are never NULL. */
     enum Operator {
         AND,
         OR,
         ADD,
         SUBTRACT,
-        MULTIPLY
+        MULTIPLY,
+        EQUAL,
+        NOT_EQUAL,
+        LESS,
+        LESS_OR_EQUAL
     }
 
-    /** An operator whose result is NULL if an operand is. */
+    /** An operator whose result is NULL if an operand is, except that true OR NULL is true. */
     record Binary(Operator operator, RowFunction left, RowFunction right) implements RowFunction {
-        /** Combines functions from left to right. Returns null if there are none. */
-        static @Nullable RowFunction reduce(Operator operator, List<RowFunction> operands) {
-            return operands.stream()
-                    .reduce((first, second) -> new Binary(operator, first, second))
-                    .orElse(null);
+        /** Combines at least one function with an associative operator, in a balanced tree. */
+        static RowFunction reduce(Operator operator, List<RowFunction> operands) {
+            int middle = operands.size() / 2;
+            return middle == 0
+                    ? operands.getFirst()
+                    : new Binary(
+                            operator,
+                            reduce(operator, operands.subList(0, middle)),
+                            reduce(operator, operands.subList(middle, operands.size())));
         }
 
         @Override
         public boolean evaluate(ScanCursor cursor, long[] output) {
-            long[] operands = cursor.borrowVector();
+            long[] operands = ScanCursor.borrowVector();
             boolean hasLeftNulls = left.evaluate(cursor, output);
-            boolean hasRightNulls = right.evaluate(cursor, operands);
-            for (int index = 0; index < cursor.selection.count; index++) {
-                boolean isNull = output[index] == PackedColumn.NULL || operands[index] == PackedColumn.NULL;
-                output[index] = isNull ? PackedColumn.NULL : apply(output[index], operands[index]);
+            boolean hasNulls = right.evaluate(cursor, operands) || hasLeftNulls;
+            if (hasNulls) {
+                VectorOperations.applyToNullable(operator, output, operands, cursor.count);
+            } else {
+                VectorOperations.apply(operator, output, operands, cursor.count);
             }
-            cursor.returnVector(operands);
-            return hasLeftNulls || hasRightNulls;
+            ScanCursor.returnVector(operands);
+            return hasNulls;
         }
 
-        private long apply(long first, long second) {
-            long result = switch (operator) {
-                case AND -> first & second;
-                case OR -> first | second;
-                case ADD -> Math.addExact(first, second);
-                case SUBTRACT -> Math.subtractExact(first, second);
-                case MULTIPLY -> Math.multiplyExact(first, second);
+        @Override
+        public double getMagnitude(ScanCursor cursor) {
+            double first = left.getMagnitude(cursor);
+            double second = right.getMagnitude(cursor);
+            double magnitude = switch (operator) {
+                case ADD, SUBTRACT -> first + second;
+                case MULTIPLY -> first * second;
+                default -> Double.isFinite(first + second) ? 1 : Double.POSITIVE_INFINITY;
             };
-            if (result == PackedColumn.NULL) {
-                throw new ArithmeticException("The result is the integer that represents NULL");
-            }
-            return result;
+            return magnitude < MAX_MAGNITUDE ? magnitude : Double.POSITIVE_INFINITY;
+        }
+    }
+
+    /** Selects one of two results by a condition that is never NULL. */
+    record Choice(RowFunction condition, RowFunction ifTrue, RowFunction otherwise) implements RowFunction {
+        @Override
+        public boolean evaluate(ScanCursor cursor, long[] output) {
+            boolean hasOtherNulls = otherwise.evaluate(cursor, output);
+            long[] flags = ScanCursor.borrowVector();
+            long[] selected = ScanCursor.borrowVector();
+            condition.evaluate(cursor, flags);
+            boolean hasNulls = ifTrue.evaluate(cursor, selected) || hasOtherNulls;
+            VectorOperations.select(flags, selected, output, cursor.count);
+            ScanCursor.returnVector(selected);
+            ScanCursor.returnVector(flags);
+            return hasNulls;
+        }
+
+        @Override
+        public double getMagnitude(ScanCursor cursor) {
+            return Math.max(
+                    condition.getMagnitude(cursor),
+                    Math.max(ifTrue.getMagnitude(cursor), otherwise.getMagnitude(cursor)));
         }
     }
 }

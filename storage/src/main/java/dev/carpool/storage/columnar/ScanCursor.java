@@ -2,52 +2,76 @@ package dev.carpool.storage.columnar;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The position of one thread's scan, and its temporary vectors. They are shared by the aggregations of a thread. */
+/** The position of a scan: its columns of the current block, and the selected rows, which are a range or an ascending list. */
 final class ScanCursor {
-    private static final ThreadLocal<ScanCursor> CURSORS = ThreadLocal.withInitial(ScanCursor::new);
+    /** Small enough that the vectors of one step stay in the first-level cache. */
+    static final int VECTOR_SIZE = 512;
 
-    final RowSelection selection = new RowSelection(RowSelection.MAX_ROWS);
-    final int[] groups = new int[RowSelection.MAX_ROWS];
+    private static final ThreadLocal<Deque<long[]>> FREE_VECTORS = ThreadLocal.withInitial(ArrayDeque::new);
 
-    @Nullable
-    LookupTables tables;
+    /** One for each input of the plan. */
+    final PackedColumn[] columns;
 
-    private final Deque<long[]> freeVectors = new ArrayDeque<>();
-    private @Nullable ColumnBlock block;
+    /** For each input that is the site or the date, its code in the current run. */
+    final long[] constants;
 
-    private ScanCursor() {}
+    final @Nullable LookupTables tables;
+    int count;
 
-    /** Returns the calling thread's cursor, which the caller must release. */
-    static ScanCursor open(ColumnBlock block, @Nullable LookupTables tables) {
-        ScanCursor cursor = CURSORS.get();
-        cursor.block = block;
-        cursor.tables = tables;
-        return cursor;
+    private int[] rows = {};
+    private boolean isRange;
+    private int start;
+
+    ScanCursor(int inputCount, @Nullable LookupTables tables) {
+        this.columns = new PackedColumn[inputCount];
+        this.constants = new long[inputCount];
+        this.tables = tables;
     }
 
-    void release() {
-        block = null;
-        tables = null;
+    static long[] borrowVector() {
+        long[] vector = FREE_VECTORS.get().poll();
+        return vector == null ? new long[VECTOR_SIZE] : vector;
     }
 
-    ColumnBlock getBlock() {
-        return Objects.requireNonNull(block);
+    static void returnVector(long[] vector) {
+        FREE_VECTORS.get().push(vector);
     }
 
-    /** Writes the codes of the selected rows to output, and returns their count. */
-    int readCodes(int columnIndex, long[] output) {
-        getBlock().getCodes(columnIndex).read(selection, output);
-        return selection.count;
+    void selectRange(int firstRow, int rowCount) {
+        start = firstRow;
+        count = rowCount;
+        isRange = true;
     }
 
-    long[] borrowVector() {
-        return freeVectors.isEmpty() ? new long[RowSelection.MAX_ROWS] : freeVectors.pop();
+    /** Writes an input's integer for each selected row to the start of output. */
+    void read(int inputIndex, long[] output) {
+        if (isRange) {
+            columns[inputIndex].readRange(start, count, output);
+        } else {
+            columns[inputIndex].readRows(rows, count, output);
+        }
     }
 
-    void returnVector(long[] vector) {
-        freeVectors.push(vector);
+    /** Keeps the selected rows whose code has a non-negative entry in map. */
+    void retainRows(long[] codes, int[] map) {
+        if (rows.length == 0) {
+            rows = new int[VECTOR_SIZE];
+        }
+        int keptCount = 0;
+        if (isRange) {
+            for (int index = 0; index < count; index++) {
+                rows[keptCount & (VECTOR_SIZE - 1)] = start + index;
+                keptCount += ~map[(int) codes[index]] >>> 31;
+            }
+        } else {
+            for (int index = 0; index < count; index++) {
+                rows[keptCount & (VECTOR_SIZE - 1)] = rows[index];
+                keptCount += ~map[(int) codes[index]] >>> 31;
+            }
+        }
+        isRange = isRange && keptCount == count;
+        count = keptCount;
     }
 }

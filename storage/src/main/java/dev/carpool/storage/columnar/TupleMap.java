@@ -2,15 +2,16 @@ package dev.carpool.storage.columnar;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Everything that an aggregate needs from one column, in one lookup. It maps a code to -1 if a conjunct rejects the
+ * Everything that an aggregate needs from one column, in one lookup. It maps a code to {@link #REJECTED} if a conjunct rejects the
  * value, and otherwise to the index of the tuple of grouping keys that the value yields.
  */
 final class TupleMap extends CodeMap {
+    static final int REJECTED = Integer.MIN_VALUE;
+
     private final List<CodedExpression> conjuncts;
     private final List<CodedExpression> keys;
 
@@ -56,33 +57,37 @@ final class TupleMap extends CodeMap {
 
     @Override
     int[] computeEntries(int start, int end, @Nullable LookupTables tables) {
-        int[] entries = new int[end - start];
+        long[] accepted = new long[end - start];
+        Arrays.setAll(accepted, index -> (long) start + index);
+        int count = accepted.length;
+        long[] flags = new long[count];
         for (CodedExpression conjunct : conjuncts) {
-            long[] flags = LongStream.range(start, end).toArray();
-            conjunct.mapToFlags(flags, flags.length, tables);
-            for (int index = 0; index < flags.length; index++) {
-                entries[index] |= (int) flags[index] - 1;
+            System.arraycopy(accepted, 0, flags, 0, count);
+            conjunct.mapToNumbers(flags, count, end, tables);
+            int keptCount = 0;
+            for (int index = 0; index < count; index++) {
+                accepted[keptCount] = accepted[index];
+                keptCount += (int) Flags.isTrue(flags[index]);
             }
+            count = keptCount;
         }
         long[][] codes = new long[keys.size()][];
         for (int keyIndex = 0; keyIndex < codes.length; keyIndex++) {
-            codes[keyIndex] = LongStream.range(start, end).toArray();
-            keys.get(keyIndex).mapCodes(codes[keyIndex], entries.length, tables);
+            codes[keyIndex] = Arrays.copyOf(accepted, count);
+            keys.get(keyIndex).mapCodes(codes[keyIndex], count, end, tables);
         }
+        int[] entries = new int[end - start];
+        Arrays.fill(entries, REJECTED);
         int newTupleCount = tupleCount;
-        boolean hasRejected = isFiltering;
-        for (int index = 0; index < entries.length; index++) {
-            if (entries[index] < 0) {
-                hasRejected = true;
-                continue;
-            }
-            entries[index] = isInjective ? newTupleCount : findTuple(codes, index);
-            if (entries[index] == newTupleCount) {
+        for (int index = 0; index < count; index++) {
+            int tuple = isInjective ? newTupleCount : findTuple(codes, index);
+            entries[(int) accepted[index] - start] = tuple;
+            if (tuple == newTupleCount) {
                 addTuple(newTupleCount++, codes, index);
             }
         }
         tupleCount = newTupleCount;
-        isFiltering = hasRejected;
+        isFiltering = isFiltering || count < entries.length;
         return entries;
     }
 

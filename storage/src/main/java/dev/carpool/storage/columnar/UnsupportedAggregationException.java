@@ -4,7 +4,7 @@ package dev.carpool.storage.columnar;
 public final class UnsupportedAggregationException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    UnsupportedAggregationException(String reason) {
+    public UnsupportedAggregationException(String reason) {
         super(reason, null, false, false);
     }
 }

@@ -31,6 +31,7 @@ public final class ValueDictionary {
     private @Nullable String[] texts = {};
     private volatile int nullCode = -1;
     private volatile boolean hasOnlyNumbers = true;
+    private volatile double magnitude;
     private volatile int size;
     private volatile long textBytes;
 
@@ -53,38 +54,30 @@ public final class ValueDictionary {
     }
 
     /** Returns the code of each value, and adds the values that are new. */
-    synchronized long[] encode(ColumnVector vector) {
-        long[] codes = new long[vector.size()];
-        switch (vector) {
-            case ColumnVector.Longs longs -> {
-                // A direct-mapped cache, which dense identifiers and dates never miss twice.
-                int[] recentCodes = new int[Integer.highestOneBit(Math.min(codes.length / 2, 2 * size + 256) | 1)];
-                long[] recentNumbers = new long[recentCodes.length];
-                int nullRow = longs.findNextNull(0);
-                for (int row = 0; row < codes.length; row++) {
-                    if (row == nullRow) {
-                        codes[row] = addNull();
-                        nullRow = longs.findNextNull(row + 1);
-                    } else {
-                        long value = longs.get(row);
-                        int slot = (int) value & (recentCodes.length - 1);
-                        if (recentCodes[slot] == 0 || recentNumbers[slot] != value) {
-                            recentCodes[slot] = addNumber(value) + 1;
-                            recentNumbers[slot] = value;
-                        }
-                        codes[row] = recentCodes[slot] - 1L;
-                    }
-                }
-            }
-            case ColumnVector.Texts strings -> {
-                encodeTexts(strings, codes);
-            }
+    public long[] encode(ColumnVector vector) {
+        long[] codes = PackedColumn.toNumbers(vector);
+        if (codes == null) {
+            return encodeEachRow(vector);
         }
+        encodeNumbers(codes);
         return codes;
     }
 
+    /** Replaces numbers by their codes. It holds the lock only to look up the distinct values. */
+    void encodeNumbers(long[] values) {
+        long[] distinctValues = LongIndex.replaceWithIndexes(values);
+        synchronized (this) {
+            Arrays.setAll(
+                    distinctValues,
+                    index -> distinctValues[index] == PackedColumn.NULL ? addNull() : addNumber(distinctValues[index]));
+        }
+        for (int row = 0; row < values.length; row++) {
+            values[row] = distinctValues[(int) values[row]];
+        }
+    }
+
     /** Returns the values of codes. Decimals are text if one of them exceeds 64 bits. */
-    synchronized ColumnVector decode(long[] codes) {
+    public synchronized ColumnVector decode(long[] codes) {
         boolean isText = type.isExactNumber()
                 ? !codesByText.isEmpty() && Arrays.stream(codes).anyMatch(code -> getText((int) code) != null)
                 : isTextType(type);
@@ -118,6 +111,24 @@ public final class ValueDictionary {
         return numbers;
     }
 
+    /** Replaces each code by its number, or by the hash of its text. */
+    synchronized void replaceWithHashes(long[] codes) {
+        long[] source = numbers;
+        for (int row = 0; row < codes.length; row++) {
+            String text = getText((int) codes[row]);
+            codes[row] = text == null ? source[(int) codes[row]] : text.hashCode();
+        }
+    }
+
+    boolean hasOnlyNumbers() {
+        return hasOnlyNumbers;
+    }
+
+    /** Returns a bound on the absolute values of the numbers. */
+    double getMagnitude() {
+        return magnitude;
+    }
+
     /** Returns the code of NULL, or -1 if no value was NULL. */
     int getNullCode() {
         return nullCode;
@@ -129,11 +140,21 @@ public final class ValueDictionary {
     }
 
     /** Returns whether the values of a type compare like the integers that represent them. */
-    static boolean isOrderedInteger(SqlType type) {
+    public static boolean isOrderedInteger(SqlType type) {
         return switch (type.kind()) {
             case BOOLEAN, DATE, TIMESTAMP, TIMESTAMPTZ -> true;
             default -> type.isExactNumber();
         };
+    }
+
+    private synchronized long[] encodeEachRow(ColumnVector vector) {
+        long[] codes = new long[vector.size()];
+        switch (vector) {
+            case ColumnVector.Longs longs ->
+                Arrays.setAll(codes, row -> longs.isNull(row) ? addNull() : addNumber(longs.get(row)));
+            case ColumnVector.Texts strings -> encodeTexts(strings, codes);
+        }
+        return codes;
     }
 
     /** Vectors repeat the same String objects, so most rows need no comparison of characters. */
@@ -174,6 +195,7 @@ public final class ValueDictionary {
             if (number == PackedColumn.NULL) {
                 hasOnlyNumbers = false;
             }
+            magnitude = Math.max(magnitude, Math.abs((double) number));
             codesByNumberIndex[index] = append(number);
         }
         return codesByNumberIndex[index];

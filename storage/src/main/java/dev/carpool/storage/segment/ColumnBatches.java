@@ -66,10 +66,14 @@ public final class ColumnBatches {
         BitSet nulls = new BitSet();
         int outputRow = 0;
         for (ColumnVector vector : vectors) {
-            for (int row = 0; row < vector.size(); row++) {
-                values[outputRow] = ((ColumnVector.Longs) vector).get(row);
-                nulls.set(outputRow++, vector.isNull(row));
+            ColumnVector.Longs longs = (ColumnVector.Longs) vector;
+            for (int row = 0; row < longs.size(); row++) {
+                values[outputRow + row] = longs.get(row);
             }
+            for (int row = longs.findNextNull(0); row >= 0; row = longs.findNextNull(row + 1)) {
+                nulls.set(outputRow + row);
+            }
+            outputRow += longs.size();
         }
         return new ColumnVector.Longs(values, nulls);
     }

@@ -5,6 +5,7 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.storage.ChunkScan.LazyBatch;
+import dev.carpool.storage.columnar.DateRuns;
 import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.ColumnVector;
 import java.util.ArrayList;
@@ -61,7 +62,7 @@ public final class PatchedRows {
         return new PatchedRows(changes, columns, dateName, dates).applyTo(segments);
     }
 
-    /** Returns the rows of a segment on some dates. The names include its date column, if it has one. */
+    /** Returns the rows of a segment on some dates.  */
     public static List<ColumnBatch> readRows(Segment segment, List<String> names, IntRanges dates) {
         return findBlocks(segment, dates)
                 .mapToObj(block -> readBlock(segment, block, names, dates, new BitSet()))
@@ -81,12 +82,16 @@ public final class PatchedRows {
         List<LazyBatch> batches = new ArrayList<>();
         for (Segment segment : segments) {
             findBlocks(segment, dates).forEach(block -> {
-                BitSet removed =
-                        segment.getDateSpan(block).intersect(removalDates).isEmpty()
-                                ? new BitSet()
-                                : matchRemovals(segment.readBlock(block, names));
+                BitSet removed = segment.getDateRuns(block)
+                                .getSpan()
+                                .intersect(removalDates)
+                                .isEmpty()
+                        ? new BitSet()
+                        : matchRemovals(segment.readBlock(block, names));
                 batches.add(new LazyBatch(
-                        List.of(), segment.getRowCount(block), () -> readBlock(segment, block, names, dates, removed)));
+                        List.of(),
+                        segment.getDateRuns(block).getRowCount(),
+                        () -> readBlock(segment, block, names, dates, removed)));
             });
         }
         long missingCount = -Arrays.stream(weights).filter(weight -> weight < 0).sum();
@@ -121,21 +126,21 @@ public final class PatchedRows {
 
     private static IntStream findBlocks(Segment segment, IntRanges dates) {
         return IntStream.range(0, segment.getBlockCount())
-                .filter(block -> !segment.getDateSpan(block).intersect(dates).isEmpty());
+                .filter(block ->
+                        !segment.getDateRuns(block).getSpan().intersect(dates).isEmpty());
     }
 
     private static ColumnBatch readBlock(
             Segment segment, int block, List<String> names, IntRanges dates, BitSet removed) {
         ColumnBatch rows = segment.readBlock(block, names);
-        String dateName = segment.getDateName();
-        ColumnVector.Longs rowDates = dateName == null || dates.containsAll(segment.getDateSpan(block))
-                ? null
-                : (ColumnVector.Longs) rows.columns().get(names.indexOf(dateName));
-        return rowDates == null && removed.isEmpty()
+        DateRuns runs = segment.getDateRuns(block);
+        BitSet kept = new BitSet();
+        for (int run = 0; run < runs.getRunCount(); run++) {
+            kept.set(runs.getStart(run), runs.getStart(run + 1), runs.isSelected(run, dates));
+        }
+        kept.andNot(removed);
+        return kept.cardinality() == rows.rowCount()
                 ? rows
-                : rows.selectRows(IntStream.range(0, rows.rowCount())
-                        .filter(row ->
-                                !removed.get(row) && (rowDates == null || dates.contains((int) rowDates.get(row))))
-                        .toArray());
+                : rows.selectRows(kept.stream().toArray());
     }
 }

@@ -3,14 +3,15 @@ package dev.carpool.storage.segment;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.Checksums;
 import dev.carpool.core.ErrorCode;
-import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression.Column;
-import dev.carpool.transport.codec.ChunkCodec;
+import dev.carpool.storage.columnar.DateRuns;
+import dev.carpool.storage.columnar.PackedColumn;
 import dev.carpool.transport.codec.ColumnBatch;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Immutable, self-contained, checksummed columns in blocks. It is thread-safe. Segments are equal if their ids are. */
@@ -78,33 +79,45 @@ public final class Segment {
                 : getColumns().get(header.dateIndex()).name();
     }
 
+    /** Returns the column by which the rows of each date of a block are sorted, if there is one. */
+    public @Nullable String getClusterName() {
+        return header.clusterIndex() < 0
+                ? null
+                : getColumns().get(header.clusterIndex()).name();
+    }
+
     public long getRowCount() {
-        return header.blocks().stream().mapToLong(SegmentHeader.Block::rowCount).sum();
+        long rowCount = 0;
+        for (SegmentHeader.Block block : header.blocks()) {
+            rowCount += block.dateRuns().getRowCount();
+        }
+        return rowCount;
     }
 
     public int getBlockCount() {
         return header.blocks().size();
     }
 
+    public DateRuns getDateRuns(int blockIndex) {
+        return header.blocks().get(blockIndex).dateRuns();
+    }
+
     public ColumnBatch readBlock(int blockIndex, List<String> columnNames) {
-        SegmentHeader.Block block = header.blocks().get(blockIndex);
+        int rowCount = getDateRuns(blockIndex).getRowCount();
         return new ColumnBatch(
-                block.rowCount(),
+                rowCount,
                 columnNames.stream()
-                        .map(name -> ChunkCodec.decode(readPage(block.pages().get(getColumnIndex(name))))
-                                .columns()
-                                .getFirst())
+                        .map(name -> readColumn(blockIndex, name).toVector(rowCount))
                         .toList());
     }
 
-    /** Returns the dates from the first to the last of a block; all dates if the segment has no date column. */
-    public IntRanges getDateSpan(int blockIndex) {
+    /** Decodes one column of a block. */
+    public PackedColumn readColumn(int blockIndex, String name) {
         SegmentHeader.Block block = header.blocks().get(blockIndex);
-        return header.dateIndex() < 0 ? IntRanges.ALL : IntRanges.range(block.minDate(), block.maxDate() + 1);
-    }
-
-    public int getRowCount(int blockIndex) {
-        return header.blocks().get(blockIndex).rowCount();
+        return PageCodec.decode(
+                readPage(block.pages().get(getColumnIndex(name))),
+                block.dateRuns().getRowCount(),
+                () -> readPage(block.pages().get(block.parentIndex())));
     }
 
     /** Returns a new segment with the same rows of some columns, which must include the date column. */
@@ -113,7 +126,8 @@ public final class Segment {
                 names.stream()
                         .map(name -> getColumns().get(getColumnIndex(name)))
                         .toList(),
-                getDateName());
+                getDateName(),
+                Stream.ofNullable(getClusterName()).toList());
         for (int index = 0; index < getBlockCount(); index++) {
             writer.add(readBlock(index, names));
         }

@@ -6,6 +6,7 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Json;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.storage.columnar.DateRuns;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
@@ -23,13 +24,15 @@ import java.util.List;
  * body follows, with one page for each block and column.
  *
  * @param dateIndex the index of the date column, or -1
+ * @param clusterIndex the index of the column by which the rows of each date of a block are sorted, or -1
  */
-record SegmentHeader(long id, List<Column> columns, int dateIndex, List<Block> blocks, long bodyLength) {
+record SegmentHeader(
+        long id, List<Column> columns, int dateIndex, int clusterIndex, List<Block> blocks, long bodyLength) {
     private static final int FORMAT_VERSION = 1;
     private static final int PREFIX_LENGTH = 3 * Integer.BYTES;
 
-    /** Both dates are inclusive, and 0 without a date column. */
-    record Block(int rowCount, int minDate, int maxDate, List<Page> pages) {}
+    /** {@code parentIndex} is the index of the column that pages may be predicted by, or -1. */
+    record Block(DateRuns dateRuns, int parentIndex, List<Page> pages) {}
 
     /** One column of one block. The offset is relative to the body. */
     record Page(long offset, int length, int checksum) {}
@@ -39,6 +42,7 @@ record SegmentHeader(long id, List<Column> columns, int dateIndex, List<Block> b
         try (DataOutputStream output = new DataOutputStream(directory)) {
             output.writeLong(id);
             output.writeShort(dateIndex);
+            output.writeShort(clusterIndex);
             output.writeShort(columns.size());
             for (Column column : columns) {
                 output.writeUTF(column.name());
@@ -46,9 +50,12 @@ record SegmentHeader(long id, List<Column> columns, int dateIndex, List<Block> b
             }
             output.writeInt(blocks.size());
             for (Block block : blocks) {
-                output.writeInt(block.rowCount());
-                output.writeInt(block.minDate());
-                output.writeInt(block.maxDate());
+                output.writeInt(block.dateRuns().getRunCount());
+                for (int run = 0; run < block.dateRuns().getRunCount(); run++) {
+                    output.writeInt(block.dateRuns().getDate(run));
+                    output.writeInt(block.dateRuns().getStart(run + 1));
+                }
+                output.writeShort(block.parentIndex());
                 for (Page page : block.pages()) {
                     output.writeInt(page.length());
                     output.writeInt(page.checksum());
@@ -91,6 +98,7 @@ record SegmentHeader(long id, List<Column> columns, int dateIndex, List<Block> b
     private static SegmentHeader readDirectory(DataInputStream input) throws IOException {
         long id = input.readLong();
         int dateIndex = input.readShort();
+        int clusterIndex = input.readShort();
         List<Column> columns = new ArrayList<>();
         for (int remaining = input.readShort(); remaining > 0; remaining--) {
             columns.add(new Column(input.readUTF(), Json.fromText(input.readUTF(), SqlType.class)));
@@ -98,16 +106,21 @@ record SegmentHeader(long id, List<Column> columns, int dateIndex, List<Block> b
         List<Block> blocks = new ArrayList<>();
         long offset = 0;
         for (int remaining = input.readInt(); remaining > 0; remaining--) {
-            int rowCount = input.readInt();
-            int minDate = input.readInt();
-            int maxDate = input.readInt();
+            int[] dates = new int[input.readInt()];
+            int[] starts = new int[dates.length + 1];
+            for (int run = 0; run < dates.length; run++) {
+                dates[run] = input.readInt();
+                starts[run + 1] = input.readInt();
+            }
+            int parentIndex = input.readShort();
             List<Page> pages = new ArrayList<>();
             for (int index = 0; index < columns.size(); index++) {
                 pages.add(new Page(offset, input.readInt(), input.readInt()));
                 offset += pages.getLast().length();
             }
-            blocks.add(new Block(rowCount, minDate, maxDate, List.copyOf(pages)));
+            blocks.add(new Block(
+                    new DateRuns(dateIndex < 0 ? new int[0] : dates, starts), parentIndex, List.copyOf(pages)));
         }
-        return new SegmentHeader(id, List.copyOf(columns), dateIndex, List.copyOf(blocks), offset);
+        return new SegmentHeader(id, List.copyOf(columns), dateIndex, clusterIndex, List.copyOf(blocks), offset);
     }
 }

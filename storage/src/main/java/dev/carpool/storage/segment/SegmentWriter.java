@@ -1,67 +1,169 @@
 package dev.carpool.storage.segment;
 
 import dev.carpool.core.Checksums;
+import dev.carpool.core.catalog.ColumnSchema;
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.expression.Expression.Column;
-import dev.carpool.transport.codec.ChunkCodec;
+import dev.carpool.storage.columnar.DateRuns;
+import dev.carpool.storage.columnar.RowOrder;
+import dev.carpool.storage.columnar.RunBitmap;
+import dev.carpool.storage.columnar.ValueDictionary;
 import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.ColumnVector;
-import dev.carpool.transport.codec.Compression;
-import java.io.ByteArrayOutputStream;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.ArrayList;
-import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Builds one segment. It may reorder the rows. */
+/**
+ * Builds one segment. It sorts each block by date, and then by a cluster column. Values that are constant in a cluster,
+ * such as a receipt's customer, are then stored once, and scans count the clusters without a hash table.
+ */
 public final class SegmentWriter {
     private static final SecureRandom ID_GENERATOR = new SecureRandom();
+    private static final int MAX_BLOCK_ROWS = 400_000;
+    private static final int MAX_BLOCK_BYTES = 48 << 20;
+    private static final int MIN_PREDICTED_ROWS = 8192;
 
     private final List<Column> columns;
     private final int dateIndex;
     private final List<SegmentHeader.Block> blocks = new ArrayList<>();
-    private final ByteArrayOutputStream body = new ByteArrayOutputStream();
+    private final List<byte[]> pages = new ArrayList<>();
+    private final List<ColumnBatch> pendingRows = new ArrayList<>();
+    private int clusterIndex;
+    private int pendingRowCount;
+    private long pendingBytes;
+    private long bodyLength;
 
+    /** Creates a writer that chooses the cluster column from the rows. */
     public SegmentWriter(List<Column> columns, @Nullable String dateName) {
+        this(columns, dateName, List.of());
+    }
+
+    /** Creates a writer of a table's rows. It clusters them by the start of the primary key, if it has that column. */
+    public SegmentWriter(List<Column> columns, TableSchema table) {
+        this(
+                columns,
+                table.findDateColumn().map(ColumnSchema::name).orElse(null),
+                table.primaryKey().stream()
+                        .filter(name -> !name.equals(table.siteColumn()))
+                        .toList());
+    }
+
+    SegmentWriter(List<Column> columns, @Nullable String dateName, List<String> keyNames) {
         this.columns = List.copyOf(columns);
-        dateIndex = dateName == null
-                ? -1
-                : columns.stream().map(Column::name).toList().indexOf(dateName);
+        List<String> names = columns.stream().map(Column::name).toList();
+        dateIndex = dateName == null ? -1 : names.indexOf(dateName);
         if (dateName != null && dateIndex < 0) {
-            throw new IllegalArgumentException("dateName=%s is not in columns=%s".formatted(dateName, columns));
+            throw new IllegalArgumentException("dateName=%s is not in columns=%s".formatted(dateName, names));
         }
+        clusterIndex = keyNames.stream()
+                .filter(name -> !name.equals(dateName))
+                .findFirst()
+                .map(names::indexOf)
+                .orElse(-1);
     }
 
     public void add(ColumnBatch rows) {
-        if (rows.rowCount() == 0) {
-            return;
+        if (rows.rowCount() > MAX_BLOCK_ROWS) {
+            add(rows.selectRows(IntStream.range(0, rows.rowCount() / 2).toArray()));
+            add(rows.selectRows(
+                    IntStream.range(rows.rowCount() / 2, rows.rowCount()).toArray()));
+        } else if (rows.rowCount() > 0) {
+            if (pendingRowCount + rows.rowCount() > MAX_BLOCK_ROWS || pendingBytes > MAX_BLOCK_BYTES) {
+                writeBlock();
+            }
+            pendingRows.add(rows);
+            pendingRowCount += rows.rowCount();
+            pendingBytes += rows.columns().stream()
+                    .mapToLong(SegmentWriter::estimateBytes)
+                    .sum();
         }
-        List<SegmentHeader.Page> pages = new ArrayList<>();
-        for (ColumnVector vector : rows.columns()) {
-            byte[] page = ChunkCodec.encode(new ColumnBatch(rows.rowCount(), List.of(vector)), Compression.FAST);
-            pages.add(new SegmentHeader.Page(body.size(), page.length, Checksums.computeCrc32c(page)));
-            body.writeBytes(page);
-        }
-        IntSummaryStatistics dates = IntStream.range(0, rows.rowCount())
-                .map(row -> dateIndex < 0
-                        ? 0
-                        : (int) ((ColumnVector.Longs) rows.columns().get(dateIndex)).get(row))
-                .summaryStatistics();
-        blocks.add(new SegmentHeader.Block(rows.rowCount(), dates.getMin(), dates.getMax(), pages));
     }
 
     public Segment finish() {
-        SegmentHeader header =
-                new SegmentHeader(ID_GENERATOR.nextLong(), columns, dateIndex, List.copyOf(blocks), body.size());
+        if (pendingRowCount > 0) {
+            writeBlock();
+        }
+        SegmentHeader header = new SegmentHeader(
+                ID_GENERATOR.nextLong(), columns, dateIndex, clusterIndex, List.copyOf(blocks), bodyLength);
         byte[] headerBytes = header.toBytes();
-        return new Segment(
-                header,
-                MemorySegment.ofArray(ByteBuffer.allocate(headerBytes.length + body.size())
-                        .put(headerBytes)
-                        .put(body.toByteArray())
-                        .array()));
+        ByteBuffer bytes = ByteBuffer.allocate(Math.toIntExact(headerBytes.length + bodyLength))
+                .put(headerBytes);
+        pages.forEach(bytes::put);
+        return new Segment(header, MemorySegment.ofArray(bytes.array()));
+    }
+
+    private void writeBlock() {
+        List<PageCodec.Integers> unsorted = ColumnBatches.concatenate(pendingRows).columns().stream()
+                .map(PageCodec.Integers::of)
+                .toList();
+        int[] rows = sortByColumn(IntStream.range(0, pendingRowCount).toArray(), unsorted, dateIndex);
+        pendingRows.clear();
+        pendingRowCount = 0;
+        pendingBytes = 0;
+        ClusterSearch search = rows.length < MIN_PREDICTED_ROWS
+                ? null
+                : new ClusterSearch(
+                        unsorted.stream().map(column -> column.values).toList(), rows);
+        if (search != null && clusterIndex < 0 && blocks.isEmpty()) {
+            clusterIndex = findBestColumn(search::estimateSavedBits);
+        }
+        int[] sortedRows =
+                clusterIndex < 0 ? rows : sortByColumn(sortByColumn(rows, unsorted, clusterIndex), unsorted, dateIndex);
+        List<PageCodec.Integers> sorted =
+                unsorted.stream().map(column -> column.selectRows(sortedRows)).toList();
+        int parentIndex = search == null
+                ? -1
+                : findBestColumn(index -> canBeParent(index, sorted.get(index)) ? search.getValueCount(index) - 1 : 0);
+        Prediction.Contexts parent = parentIndex < 0 ? null : Prediction.Contexts.of(sorted.get(parentIndex).values);
+        List<SegmentHeader.Page> entries = new ArrayList<>();
+        for (int index = 0; index < columns.size(); index++) {
+            byte[] page = PageCodec.encode(sorted.get(index), index == parentIndex ? null : parent);
+            entries.add(new SegmentHeader.Page(bodyLength, page.length, Checksums.computeCrc32c(page)));
+            pages.add(page);
+            bodyLength += page.length;
+        }
+        DateRuns dateRuns =
+                dateIndex < 0 ? DateRuns.createUndated(rows.length) : DateRuns.of(sorted.get(dateIndex).values);
+        blocks.add(new SegmentHeader.Block(dateRuns, parentIndex, entries));
+    }
+
+    /** The parent is the identifier with the most values among those that change from row to row, such as a product. */
+    private boolean canBeParent(int index, PageCodec.Integers column) {
+        SqlType type = columns.get(index).type();
+        return (type.isInteger() || ValueDictionary.isTextType(type)) && RunBitmap.findRuns(column.values) == null;
+    }
+
+    /** Returns the index of the column, other than the date, with the highest positive score, or -1. */
+    private int findBestColumn(IntToDoubleFunction scorer) {
+        int bestIndex = -1;
+        double bestScore = 0;
+        for (int index = 0; index < columns.size(); index++) {
+            double score = index == dateIndex ? 0 : scorer.applyAsDouble(index);
+            if (score > bestScore) {
+                bestIndex = index;
+                bestScore = score;
+            }
+        }
+        return bestIndex;
+    }
+
+    private static int[] sortByColumn(int[] rows, List<PageCodec.Integers> columns, int index) {
+        return index < 0 ? rows : RowOrder.sortRows(rows, columns.get(index).values);
+    }
+
+    private static long estimateBytes(ColumnVector vector) {
+        long byteCount = (long) Long.BYTES * vector.size();
+        for (int row = 0; vector instanceof ColumnVector.Texts texts && row < vector.size(); row++) {
+            byteCount += Objects.requireNonNullElse(texts.get(row), "").length();
+        }
+        return byteCount;
     }
 }

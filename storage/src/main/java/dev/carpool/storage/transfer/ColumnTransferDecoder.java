@@ -2,7 +2,6 @@ package dev.carpool.storage.transfer;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
-import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.storage.ChunkIo;
 import dev.carpool.storage.ChunkScan;
@@ -25,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ColumnTransferDecoder {
     private final Database database;
-    private final @Nullable String dateName;
+    private final TableSchema table;
     private final ColumnRequest request;
     private final TransferColumns columns;
     private final MultisetCodec codec;
@@ -33,10 +32,7 @@ public final class ColumnTransferDecoder {
 
     public ColumnTransferDecoder(Database database, TableSchema table, ColumnRequest request, List<byte[]> chunks) {
         this.database = database;
-        this.dateName = table.findDateColumn()
-                .map(ColumnSchema::name)
-                .filter(request.getColumns()::contains)
-                .orElse(null);
+        this.table = table;
         this.request = request;
         this.columns = TransferColumns.of(table, request);
         this.codec = MultisetCodec.createDecoder(columns.getSchema());
@@ -95,7 +91,7 @@ public final class ColumnTransferDecoder {
 
     /** Cuts the given rows of one range at the row counts of its chunks, and decodes each chunk with its share. */
     private final class RangeDecoder {
-        final SegmentWriter writer = new SegmentWriter(columns.columns(), dateName);
+        final SegmentWriter writer = new SegmentWriter(columns.columns(), table);
         final List<ColumnBatch> givenBatches = new ArrayList<>();
         TransferChunk chunk = TransferChunk.decode(chunks.next());
         boolean isComplete = chunk.rowCount() == 0;

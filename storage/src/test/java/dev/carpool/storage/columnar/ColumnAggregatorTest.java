@@ -29,6 +29,7 @@ import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.Compression;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -100,7 +101,7 @@ class ColumnAggregatorTest {
 
     private final Database database = Database.openInMemory();
     private final ColumnAggregator aggregator = new ColumnAggregator(database, CATALOG, 1 << 20, 1 << 30);
-    private final BlockLayout layout = new BlockLayout(COLUMNS, Set.of("product"), "day");
+    private BlockLayout layout = new BlockLayout(COLUMNS, Set.of("product"), "day");
 
     private record Products(int version) implements LookupTables {
         @Override
@@ -173,14 +174,9 @@ class ColumnAggregatorTest {
             })
     void blockReturnsItsRowsAtEveryWidth(String amountSql) {
         ColumnBlock block = layout.readBlock(addRows(1, 100, 1, amountSql).toBytes());
-        IntRanges dates = IntRanges.of(0, 1, 5, 11);
-        List<ColumnBatch> parts =
-                block.splitByDate(20).stream().map(part -> part.toBatch(dates)).toList();
-        assertThat(parts).hasSizeGreaterThan(2);
-        assertThat(readBatches(COLUMNS, parts))
-                .isNotEmpty()
-                .isEqualTo(readBatches(COLUMNS, List.of(block.toBatch(dates))))
-                .isEqualTo(readRows("SELECT * EXCLUDE (\"$site\") FROM " + selectSales(dates)));
+        assertThat(readBatches(COLUMNS, List.of(block.toBatch())))
+                .hasSize(100)
+                .isEqualTo(readRows("SELECT * EXCLUDE (\"$site\") FROM sales"));
     }
 
     @ParameterizedTest
@@ -196,6 +192,7 @@ class ColumnAggregatorTest {
 
     @Test
     void decimalKeyHasOneCodeInNarrowAndWideBatches() {
+        layout = new BlockLayout(COLUMNS, Set.of("amount"), "day");
         Rollup rollup = Rollup.fromRows(define(List.of(AMOUNT)), null);
         Aggregation aggregation = aggregator.plan(rollup, layout, null).start();
         aggregation.add(addRows(1, 50, 1, "h % 2 * 92233720368547758.07"), IntRanges.ALL);
@@ -206,10 +203,10 @@ class ColumnAggregatorTest {
     }
 
     @Test
-    void expressionsThatCanFailOrReadSeveralColumnsAreUnsupported() {
+    void functionsThatCanFailOrReadSeveralColumnsAreUnsupported() {
         for (Expression key : List.of(
                 new Call("/", "(1 // {0})", List.of(UNITS), SqlType.INTEGER, true),
-                createCall("=", "({0} = {1})", SqlType.BOOLEAN, UNITS, PRODUCT))) {
+                createCall("gcd", "gcd({0}, {1})", SqlType.BIGINT, UNITS, PRODUCT))) {
             assertThatThrownBy(() -> aggregator.plan(Rollup.fromRows(define(List.of(key)), null), layout, null))
                     .isInstanceOf(UnsupportedAggregationException.class);
         }
@@ -291,12 +288,15 @@ class ColumnAggregatorTest {
                 .limit(rollup.weight() == null ? 1 : Long.MAX_VALUE)
                 .map(column -> column.name() + " <> 0")
                 .reduce("false", (left, right) -> left + " OR " + right);
+        // Only with a weight does the SQL count distinct values within each site.
+        Rollup weighted = Rollup.fromRows(
+                rollup.target(), Objects.requireNonNullElse(rollup.weight(), new Column("one", SqlType.BIGINT)));
         return readRows("FROM (%s) WHERE %s"
-                .formatted(rollup.toSql(selectSales(dates), CATALOG, tables::getRelationSql), isEffective));
+                .formatted(weighted.toSql(selectSales(dates), CATALOG, tables::getRelationSql), isEffective));
     }
 
     private static String selectSales(IntRanges dates) {
-        return "(FROM sales WHERE %s)".formatted(DateRanges.toPredicateSql("day", dates));
+        return "(SELECT *, 1 AS one FROM sales WHERE %s)".formatted(DateRanges.toPredicateSql("day", dates));
     }
 
     private List<String> readCells(Rollup rollup, List<ColumnBatch> batches) {

@@ -50,13 +50,13 @@ public final class Compaction {
         }
         return countRowsByDate(rows).splitDates(segmentRowCount).stream()
                 .map(segment.getDates()::intersect)
-                .map(dates -> segment.createSuccessor(dates, version, selectDates(rows, dates)))
+                .map(dates -> segment.createSuccessor(dates, version, selectDates(table, rows, dates)))
                 .toList();
     }
 
-    private static Segment selectDates(Segment rows, IntRanges dates) {
+    private static Segment selectDates(TableSchema table, Segment rows, IntRanges dates) {
         List<String> names = rows.getColumns().stream().map(Column::name).toList();
-        SegmentWriter writer = new SegmentWriter(rows.getColumns(), rows.getDateName());
+        SegmentWriter writer = new SegmentWriter(rows.getColumns(), table);
         for (int block = 0; block < rows.getBlockCount(); block++) {
             ColumnBatch batch = rows.readBlock(block, names);
             ColumnVector dateVector = batch.columns().get(names.indexOf(rows.getDateName()));

@@ -133,7 +133,7 @@ public final class TableReplica {
         Segment base = segment.getRows();
         return findChanges(table, version)
                 .map(changes -> {
-                    SegmentWriter writer = new SegmentWriter(base.getColumns(), base.getDateName());
+                    SegmentWriter writer = new SegmentWriter(base.getColumns(), table);
                     FragmentEvaluator.applyChanges(base, changes, segment.getDates(), writer::add);
                     return writer.finish();
                 })

@@ -1,0 +1,183 @@
+package dev.carpool.hub.compute;
+
+import dev.carpool.core.IntRanges;
+import dev.carpool.hub.memory.MemoryPool;
+import dev.carpool.storage.columnar.Aggregation;
+import dev.carpool.storage.columnar.ColumnBlock;
+import dev.carpool.storage.columnar.UnsupportedAggregationException;
+import dev.carpool.transport.codec.ColumnBatch;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Evaluates one request in the columnar engine: tasks scan groups of sites, and then their cells are merged. */
+final class ColumnarEvaluation {
+    /** The engine scans about this many rows in the time that DuckDB takes for one, which is the workers' unit of cost. */
+    private static final int ROWS_PER_COST_UNIT = 20;
+
+    /** A task of this size takes tens of milliseconds, which bounds the wait of a small one behind it. */
+    private static final long MAX_TASK_ROWS = 24_000_000;
+
+    private static final long MIN_TASK_ROWS = 1_500_000;
+
+    /** The groups of a partition of this size fit a core's cache. */
+    private static final int PARTITION_CELLS = 200_000;
+
+    private static final long MAX_FLUSH_BYTES = 32 << 20;
+
+    private final RequestTasks tasks;
+    private final MemoryPool memory;
+    private final long maxAggregationBytes;
+    private final List<SiteScan> sites = new ArrayList<>();
+    private final Set<Integer> skippedSiteIds = ConcurrentHashMap.newKeySet();
+    private final AtomicLong partialBytes = new AtomicLong();
+
+    private record SiteScan(FragmentScan scan, SiteBlocks blocks, long cost) {}
+
+    /** A task has either partial cells or, if it was the only one and small, the final chunks. */
+    private record TaskResult(List<ColumnBlock> cells, List<byte[]> chunks) {}
+
+    ColumnarEvaluation(RequestTasks tasks, MemoryPool memory, long maxAggregationBytes) {
+        this.tasks = tasks;
+        this.memory = memory;
+        this.maxAggregationBytes = maxAggregationBytes;
+    }
+
+    /** All scans must have the same fragment. */
+    void addSite(FragmentScan scan, int siteId, SiteRows rows) {
+        SiteBlocks blocks = scan.listBlocks(siteId, rows);
+        sites.add(new SiteScan(scan, blocks, scan.estimateCost(blocks)));
+    }
+
+    /** Returns the sites that {@link #run} has left to DuckDB. */
+    Set<Integer> getSkippedSiteIds() {
+        return skippedSiteIds;
+    }
+
+    /**
+     * Returns one cell for each key, or throws {@link UnsupportedAggregationException}.
+     *
+     * @param encoder converts a batch of cells to a chunk
+     */
+    List<byte[]> run(Function<ColumnBatch, byte[]> encoder) {
+        if (sites.isEmpty()) {
+            return List.of();
+        }
+        long cost = sites.stream().mapToLong(SiteScan::cost).sum();
+        try (MemoryPool.Reservation reservation = memory.reserve(MemoryPool.Purpose.SCAN, 0)) {
+            List<List<SiteScan>> groups = groupSites(cost);
+            List<TaskResult> results = tasks.runStage(groups, cost / ROWS_PER_COST_UNIT, group -> {
+                List<ColumnBlock> cells = scanSites(group, reservation);
+                return (groups.size() == 1 && countCells(cells) <= PARTITION_CELLS)
+                        ? new TaskResult(List.of(), mergeCells(cells, encoder))
+                        : new TaskResult(cells, List.of());
+            });
+            List<ColumnBlock> cells =
+                    results.stream().flatMap(result -> result.cells().stream()).toList();
+            return cells.isEmpty()
+                    ? results.getFirst().chunks()
+                    : tasks.runStageFirst(partitionCells(cells), partition -> mergeCells(partition, encoder)).stream()
+                            .flatMap(List::stream)
+                            .toList();
+        }
+    }
+
+    /** Assigns each site, from the most expensive one, to the cheapest group. */
+    private List<List<SiteScan>> groupSites(long cost) {
+        int groupCount = Math.clamp(
+                Math.max(
+                        Math.ceilDiv(cost, MAX_TASK_ROWS),
+                        cost < 2 * MIN_TASK_ROWS ? 1 : Math.min(cost / MIN_TASK_ROWS, tasks.getIdleWorkerCount())),
+                1,
+                sites.size());
+        if (groupCount == 1) {
+            return List.of(sites);
+        }
+        List<List<SiteScan>> groups = Stream.<List<SiteScan>>generate(ArrayList::new)
+                .limit(groupCount)
+                .toList();
+        long[] costs = new long[groupCount];
+        for (SiteScan site : sites.stream()
+                .sorted(Comparator.comparingLong(SiteScan::cost).reversed())
+                .toList()) {
+            int cheapest = IntStream.range(0, groupCount)
+                    .reduce((first, second) -> costs[second] < costs[first] ? second : first)
+                    .orElseThrow();
+            groups.get(cheapest).add(site);
+            costs[cheapest] += site.cost();
+        }
+        return groups;
+    }
+
+    private List<ColumnBlock> scanSites(List<SiteScan> group, MemoryPool.Reservation reservation) {
+        List<ColumnBlock> blocks = new ArrayList<>();
+        PartialCells cells =
+                new PartialCells(Math.min(MAX_FLUSH_BYTES, maxAggregationBytes / 4), tasks::throwIfStopped, block -> {
+                    reserveBytes(block.getByteCount(), reservation);
+                    blocks.add(block);
+                });
+        for (SiteScan site : group) {
+            if (!site.scan().scanSite(site.blocks(), cells)) {
+                skippedSiteIds.add(site.blocks().siteId);
+            }
+        }
+        cells.finish();
+        return blocks;
+    }
+
+    /**
+     * A worker cannot wait for memory, so a request that outgrows the pool is left to DuckDB, which spills. Partitioning
+     * copies the cells, so they count twice.
+     */
+    private void reserveBytes(long byteCount, MemoryPool.Reservation reservation) {
+        long totalBytes = partialBytes.addAndGet(2 * byteCount);
+        reservation.resize(totalBytes);
+        if (totalBytes > memory.getCapacityBytes() / 2
+                || (totalBytes > maxAggregationBytes && memory.getReservedBytes() > memory.getCapacityBytes())) {
+            throw new UnsupportedAggregationException(
+                    "The partial cells exceed the memory pool: byteCount=" + totalBytes);
+        }
+    }
+
+    private List<List<ColumnBlock>> partitionCells(List<ColumnBlock> cells) {
+        int keyCount = sites.getFirst().scan().fragment.keys().size();
+        int partitionCount = (int) Math.ceilDiv(countCells(cells), PARTITION_CELLS);
+        if (partitionCount == 1 || keyCount == 0) {
+            return List.of(cells);
+        }
+        ColumnBlock largest = Collections.max(cells, Comparator.comparingInt(ColumnBlock::getRowCount));
+        int keyIndex = IntStream.range(0, keyCount)
+                .boxed()
+                .max(Comparator.comparingInt(largest::countSampledValues))
+                .orElseThrow();
+        List<List<ColumnBlock>> partitioned =
+                tasks.runStageFirst(cells, block -> block.partition(keyIndex, partitionCount));
+        return IntStream.range(0, partitionCount)
+                .mapToObj(index ->
+                        partitioned.stream().map(blocks -> blocks.get(index)).toList())
+                .toList();
+    }
+
+    private List<byte[]> mergeCells(List<ColumnBlock> cells, Function<ColumnBatch, byte[]> encoder) {
+        if (cells.size() <= 1) {
+            return cells.stream()
+                    .filter(block -> block.getRowCount() > 0)
+                    .map(block -> encoder.apply(block.toBatch()))
+                    .toList();
+        }
+        Aggregation merge = sites.getFirst().scan().planMerge().start();
+        cells.forEach(block -> merge.add(block, IntRanges.ALL));
+        return merge.finish().stream().map(encoder).toList();
+    }
+
+    private static long countCells(List<ColumnBlock> blocks) {
+        return blocks.stream().mapToLong(ColumnBlock::getRowCount).sum();
+    }
+}

@@ -1,0 +1,61 @@
+package dev.carpool.hub.compute;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.carpool.hub.memory.MemoryPool;
+import dev.carpool.storage.columnar.Sized;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+
+/**
+ * What the evaluator derives from segments. Segments are immutable and every key names its inputs, so no entry is ever
+ * stale, and any entry can be evicted. No key or value refers to a segment, which would keep its file mapped.
+ */
+final class ComputeCaches {
+    private static final Duration IDLE_TIMEOUT = Duration.ofHours(2);
+    private static final Duration TEMPORARY_IDLE_TIMEOUT = Duration.ofSeconds(45);
+    private static final int ENTRY_BYTES = 256;
+
+    /** The decoded columns of segments. */
+    final Cache<Object, Sized> columns;
+
+    /** The {@link Summary} objects, and other small results that are expensive to compute. */
+    final Cache<Object, Sized> summaries;
+
+    /** What depends on one version's changes. */
+    final Cache<Object, Sized> temporary;
+
+    /** Whether results outlive their request. */
+    final boolean isRetaining;
+
+    ComputeCaches(MemoryPool memory, boolean isRetaining) {
+        this.isRetaining = isRetaining;
+        temporary = createCache(memory, 1, isRetaining ? TEMPORARY_IDLE_TIMEOUT : Duration.ZERO);
+        columns = isRetaining ? createCache(memory, 10, IDLE_TIMEOUT) : temporary;
+        summaries = isRetaining ? createCache(memory, 3, IDLE_TIMEOUT) : temporary;
+    }
+
+    /** The computation runs outside the cache's locks, so it may use the caches. Two threads may both run it. */
+    static <T extends Sized> T getOrCompute(
+            Cache<Object, Sized> cache, Object key, Class<T> type, Supplier<T> computation) {
+        Object value = cache.getIfPresent(key);
+        if (value == null) {
+            T computed = computation.get();
+            value = Objects.requireNonNullElse(cache.asMap().putIfAbsent(key, computed), computed);
+        }
+        return type.cast(value);
+    }
+
+    void clear() {
+        List.of(columns, summaries, temporary).forEach(Cache::invalidateAll);
+    }
+
+    private static Cache<Object, Sized> createCache(MemoryPool memory, double share, Duration idleTimeout) {
+        return memory.createCache(
+                share,
+                Caffeine.newBuilder().expireAfterAccess(idleTimeout).executor(Runnable::run),
+                (_, value) -> ENTRY_BYTES + value.getByteCount());
+    }
+}

@@ -1,0 +1,53 @@
+package dev.carpool.hub.compute;
+
+import dev.carpool.core.IntRanges;
+import dev.carpool.storage.columnar.Aggregation;
+import dev.carpool.storage.columnar.AggregationPlan;
+import dev.carpool.storage.columnar.Block;
+import dev.carpool.storage.columnar.ColumnBlock;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/** The running aggregations of one task, one for each plan. It passes on their cells whenever they grow large. */
+final class PartialCells {
+    private final Map<AggregationPlan, Aggregation> aggregations = new LinkedHashMap<>();
+    private final long flushBytes;
+    private final Runnable cancellationCheck;
+    private final Consumer<ColumnBlock> output;
+
+    PartialCells(long flushBytes, Runnable cancellationCheck, Consumer<ColumnBlock> output) {
+        this.flushBytes = flushBytes;
+        this.cancellationCheck = cancellationCheck;
+        this.output = output;
+    }
+
+    void add(AggregationPlan plan, Block block, IntRanges dates) {
+        cancellationCheck.run();
+        Aggregation aggregation = aggregations.computeIfAbsent(plan, AggregationPlan::start);
+        aggregation.add(block, dates);
+        // A distinct count must see all of a site's values at once.
+        if (aggregation.getByteCount() > flushBytes && !plan.countsDistinctValues()) {
+            flush(plan);
+        }
+    }
+
+    void finishSite() {
+        List.copyOf(aggregations.entrySet()).stream()
+                .filter(entry -> entry.getValue().getByteCount() > flushBytes / 4)
+                .forEach(entry -> flush(entry.getKey()));
+    }
+
+    void finish() {
+        List.copyOf(aggregations.keySet()).forEach(this::flush);
+    }
+
+    private void flush(AggregationPlan plan) {
+        ColumnBlock cells = Objects.requireNonNull(aggregations.remove(plan)).finishUndatedBlock();
+        if (cells.getRowCount() > 0) {
+            output.accept(cells);
+        }
+    }
+}

@@ -1,0 +1,84 @@
+package dev.carpool.hub.compute;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.transport.codec.ChunkCodec;
+import dev.carpool.transport.codec.ColumnBatch;
+import dev.carpool.transport.codec.Compression;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the stages of one request on the workers, and collects its chunks. It is thread-safe. */
+final class RequestTasks {
+    private final WorkerPool workers;
+    private final BooleanSupplier isCancelled;
+    private final long maxResultMib;
+    private final AtomicLong resultBytes = new AtomicLong();
+    private final AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
+
+    RequestTasks(WorkerPool workers, BooleanSupplier isCancelled, long maxResultMib) {
+        this.workers = workers;
+        this.isCancelled = isCancelled;
+        this.maxResultMib = maxResultMib;
+    }
+
+    /**
+     * Runs a task for each input, and blocks until all have ended. The first failure stops the others.
+     *
+     * @param inputRowCount the cost by which {@link WorkerPool#submit} orders the tasks
+     */
+    <T, R> List<R> runStage(List<T> inputs, long inputRowCount, Function<T, R> work) {
+        List<CompletableFuture<R>> results = inputs.stream()
+                .map(input -> workers.submit(inputRowCount, () -> runTask(input, work)))
+                .toList();
+        WorkerPool.await(CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new)));
+        return results.stream().map(CompletableFuture::join).toList();
+    }
+
+    /** Like {@link #runStage}, but ahead of all queued work, for a stage that releases memory. */
+    <T, R> List<R> runStageFirst(List<T> inputs, Function<T, R> work) {
+        return workers.callEach(inputs, workers.getWorkerCount(), input -> runTask(input, work));
+    }
+
+    int getIdleWorkerCount() {
+        return workers.getIdleCount();
+    }
+
+    void throwIfStopped() {
+        RuntimeException firstFailure = failure.get();
+        if (firstFailure != null) {
+            throw firstFailure;
+        }
+        if (isCancelled.getAsBoolean()) {
+            throw new CancellationException("The fragment was cancelled");
+        }
+    }
+
+    /** Returns a chunk of the result. Throws PROGRAM_LIMIT_EXCEEDED once the chunks exceed their limit. */
+    byte[] encodeChunk(ColumnBatch cells) {
+        throwIfStopped();
+        byte[] chunk = ChunkCodec.encode(cells, Compression.FAST);
+        if (resultBytes.addAndGet(chunk.length) > maxResultMib << 20) {
+            throw new CarpoolException(
+                    ErrorCode.PROGRAM_LIMIT_EXCEEDED,
+                    "A fragment exceeds hub.max_fragment_mib=%d; add a filter or an aggregate".formatted(maxResultMib));
+        }
+        return chunk;
+    }
+
+    private <T, R> R runTask(T input, Function<T, R> work) {
+        try {
+            throwIfStopped();
+            return work.apply(input);
+        } catch (RuntimeException e) {
+            failure.compareAndSet(null, e);
+            throw e;
+        }
+    }
+}

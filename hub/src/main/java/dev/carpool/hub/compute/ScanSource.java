@@ -1,0 +1,162 @@
+package dev.carpool.hub.compute;
+
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.Rollup;
+import dev.carpool.core.aggregate.Source;
+import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.core.expression.Expressions;
+import dev.carpool.storage.columnar.AggregationPlan;
+import dev.carpool.storage.columnar.BlockLayout;
+import dev.carpool.storage.columnar.LookupTables;
+import dev.carpool.storage.columnar.UnsupportedAggregationException;
+import dev.carpool.storage.segment.Segment;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A kind of blocks from which definitions can be computed. An instance serves one request, and is thread-safe. */
+sealed interface ScanSource permits ScanSource.TableRows, ScanSource.CoverCells, GroupedRows {
+    ComputeContext context();
+
+    /** Returns the date column under the name that definitions use, or null if the blocks have no dates. */
+    @Nullable
+    Column date();
+
+    /** Returns a value that is equal for sources whose blocks have the same meaning. */
+    Object getId();
+
+    /** Throws {@link UnsupportedAggregationException} if only DuckDB can compute the definition. */
+    AggregationPlan plan(AggregateDefinition definition, @Nullable LookupTables tables);
+
+    /** Returns a site's rows after its changes, or null if only DuckDB can compute them. */
+    @Nullable
+    List<Split> findPatchedSplits(SiteBlocks site);
+
+    /** Returns the plan of an additive definition over signed changes, or null if the changes must be patched in. */
+    @Nullable
+    AggregationPlan findChangesPlan(AggregateDefinition definition);
+
+    /** Throws {@link UnsupportedAggregationException} if a definition looks up a site table. */
+    default void verifyLookups(AggregateDefinition definition) {
+        if (definition
+                .streamExpressions()
+                .flatMap(Expressions::streamLookups)
+                .anyMatch(
+                        lookup -> !context().catalog().getTable(lookup.table()).isReference())) {
+            throw new UnsupportedAggregationException("An expression looks up a site table");
+        }
+    }
+
+    /** Returns the one view with a definition. */
+    default View getView(AggregateDefinition definition) {
+        return ComputeCaches.getOrCompute(
+                context().caches().summaries, List.of(getId(), definition), View.class, () -> new View(definition));
+    }
+
+    /** The rows of a table. */
+    record TableRows(
+            ComputeContext context, String table, @Nullable Column date) implements ScanSource {
+        TableRows(ComputeContext context, Source.Table table) {
+            this(context, table.name(), table.findDateColumn(context.catalog()).orElse(null));
+        }
+
+        @Override
+        public Object getId() {
+            return table;
+        }
+
+        @Override
+        public AggregationPlan plan(AggregateDefinition definition, @Nullable LookupTables tables) {
+            verifyLookups(definition);
+            return plan(Rollup.fromRows(definition, null), tables);
+        }
+
+        private AggregationPlan plan(Rollup rollup, @Nullable LookupTables tables) {
+            List<Column> columns = Stream.concat(
+                            rollup.streamExpressions().flatMap(Expressions::streamColumns),
+                            Stream.ofNullable(rollup.weight()))
+                    .filter(column -> !column.equals(Cells.SITE))
+                    .distinct()
+                    .toList();
+            return context.aggregator()
+                    .plan(
+                            rollup,
+                            context.aggregator()
+                                    .createLayout(columns, date == null ? null : date.name(), column -> column),
+                            tables);
+        }
+
+        @Override
+        public List<Split> findPatchedSplits(SiteBlocks site) {
+            return site.getPatchedSplits(context.aggregator(), null);
+        }
+
+        @Override
+        public AggregationPlan findChangesPlan(AggregateDefinition definition) {
+            return plan(Rollup.fromRows(definition, Segment.WEIGHT), context.references());
+        }
+    }
+
+    /** The cells of a cover. */
+    record CoverCells(
+            ComputeContext context,
+            AggregateDefinition cover,
+            @Nullable Column date) implements ScanSource {
+        CoverCells(ComputeContext context, AggregateDefinition cover) {
+            this(
+                    context,
+                    cover,
+                    cover.source()
+                            .findDateColumn(context.catalog())
+                            .filter(cover.keys()::contains)
+                            .orElse(null));
+        }
+
+        @Override
+        public Object getId() {
+            return cover;
+        }
+
+        @Override
+        public AggregationPlan plan(AggregateDefinition definition, @Nullable LookupTables tables) {
+            return plan(
+                    Rollup.fromCells(cover, definition, context.catalog())
+                            .orElseThrow(
+                                    () -> new UnsupportedAggregationException("The cover does not determine a view")),
+                    tables);
+        }
+
+        /** A key that is a column of the table shares that column's dictionary. */
+        private AggregationPlan plan(Rollup rollup, @Nullable LookupTables tables) {
+            List<Column> columns = Cells.getColumns(cover);
+            String dateName = date == null
+                    ? null
+                    : columns.get(cover.keys().indexOf(date)).name();
+            BlockLayout layout = context.aggregator().createLayout(columns, dateName, column -> {
+                int index = columns.indexOf(column);
+                Expression key = (index < 0 || index >= cover.keys().size())
+                        ? column
+                        : cover.keys().get(index);
+                return key instanceof Column original ? original : new Column(Expressions.toSql(key), key.type());
+            });
+            return context.aggregator().plan(rollup, layout, tables);
+        }
+
+        @Override
+        public List<Split> findPatchedSplits(SiteBlocks site) {
+            return site.getPatchedSplits(context.aggregator(), this::planMerge);
+        }
+
+        /** Returns the plan that adds up cells with equal keys. */
+        AggregationPlan planMerge() {
+            return plan(Rollup.fromOwnCells(cover), null);
+        }
+
+        @Override
+        public AggregationPlan findChangesPlan(AggregateDefinition definition) {
+            return plan(definition, context.references());
+        }
+    }
+}

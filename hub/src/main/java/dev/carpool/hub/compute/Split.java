@@ -1,0 +1,55 @@
+package dev.carpool.hub.compute;
+
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.storage.columnar.Block;
+import dev.carpool.storage.columnar.ValueDictionary;
+import dev.carpool.storage.columnar.ValueRanges;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of one block on some dates: the unit that is scanned and summarized.
+ *
+ * @param blockId equal for blocks with the same multiset of rows
+ * @param block is not called if a summary is cached
+ * @param dates the dates to read
+ * @param summaryDates the dates for which to cache a summary. They also include those that have been patched, so that a
+ *     change on one date leaves the summary of the others usable.
+ * @param span the dates from the block's first to its last
+ */
+record Split(Object blockId, Supplier<Block> block, IntRanges dates, IntRanges summaryDates, IntRanges span) {
+    static Split of(CachedBlock block, IntRanges dates, IntRanges patchedDates) {
+        IntRanges span = block.getDateRuns().getSpan();
+        IntRanges summaryDates = dates.containsAll(span) ? span : span.intersect(dates);
+        return new Split(
+                block.id,
+                () -> block,
+                patchedDates.isEmpty() ? summaryDates : summaryDates.subtract(patchedDates),
+                summaryDates,
+                span);
+    }
+
+    /** Returns whether one of the expressions is a column whose values are each known to be on one date of one split. */
+    static boolean isAnyColumnLocal(List<Split> splits, List<Expression> expressions, @Nullable Column date) {
+        return expressions.stream()
+                .anyMatch(expression -> expression instanceof Column column && areValuesLocal(splits, column, date));
+    }
+
+    private static boolean areValuesLocal(List<Split> splits, Column column, @Nullable Column date) {
+        if (!ValueDictionary.isOrderedInteger(column.type()) || column.equals(Cells.SITE)) {
+            return false;
+        }
+        List<ValueRanges.Range> ranges = new ArrayList<>();
+        for (Split split : splits) {
+            Block block = split.block.get();
+            (column.equals(date) ? ValueRanges.ofDates(block.getDateRuns()) : block.getValueRanges(column.name()))
+                    .collectRanges(split.dates, ranges);
+        }
+        return ValueRanges.areDisjoint(ranges);
+    }
+}

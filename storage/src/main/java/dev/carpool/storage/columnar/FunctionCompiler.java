@@ -1,0 +1,243 @@
+package dev.carpool.storage.columnar;
+
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Call;
+import dev.carpool.core.expression.Expression.Literal;
+import dev.carpool.storage.columnar.RowFunction.Binary;
+import dev.carpool.storage.columnar.RowFunction.Choice;
+import dev.carpool.storage.columnar.RowFunction.Constant;
+import dev.carpool.storage.columnar.RowFunction.Operator;
+import dev.carpool.storage.columnar.RowFunction.Unary;
+import dev.carpool.storage.columnar.RowFunction.UnaryOperator;
+import java.math.BigDecimal;
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compiles the expressions that Java evaluates: comparisons, logic, CASE, and arithmetic without rounding, on types that
+ * are ordered like their integers. Each method returns null for anything else.
+ *
+ * @param operands returns the function of an expression that is to be read as a whole, such as a column
+ * @param fallback returns the function of an expression that Java cannot evaluate
+ */
+record FunctionCompiler(
+        Function<Expression, @Nullable RowFunction> operands, Function<Expression, @Nullable RowFunction> fallback) {
+    static final RowFunction ZERO = new Constant(0);
+    static final RowFunction ONE = new Constant(1);
+    static final RowFunction NULL = new Constant(PackedColumn.NULL);
+
+    static final int MAX_LONG_DIGITS = 18;
+
+    /** Each argument costs a pass over the rows, so a longer call is cheaper as a map. */
+    private static final int MAX_ARGUMENT_COUNT = 16;
+
+    private static final Pattern DECIMAL = Pattern.compile("-?\\d{1,18}(\\.\\d{1,18})?");
+    private static final Pattern DATE_TIME =
+            Pattern.compile("\\d{4}-\\d\\d-\\d\\d( \\d\\d:\\d\\d:\\d\\d(\\.\\d{1,6})?)?");
+
+    @Nullable
+    RowFunction findNumber(Expression expression) {
+        if (!ValueDictionary.isOrderedInteger(expression.type())) {
+            return null;
+        }
+        RowFunction function = operands.apply(expression);
+        if (function == null) {
+            function = switch (expression) {
+                case Literal literal -> findConstant(literal);
+                case Call call when !call.canFail() && call.arguments().size() <= MAX_ARGUMENT_COUNT -> findCall(call);
+                default -> null;
+            };
+        }
+        return function != null ? function : fallback.apply(expression);
+    }
+
+    /** Returns the flag of AND or OR over at least one condition: 1 if it is true, and 0 if it is false or NULL. */
+    @Nullable
+    RowFunction findFlag(Operator operator, List<Expression> conditions) {
+        return combine(conditions, this::findFlag, flags -> Binary.reduce(operator, flags));
+    }
+
+    static @Nullable RowFunction rescale(@Nullable RowFunction function, int scale, int targetScale) {
+        if (function == null || targetScale < scale || targetScale - scale > MAX_LONG_DIGITS) {
+            return null;
+        }
+        return targetScale == scale
+                ? function
+                : new Binary(Operator.MULTIPLY, function, new Constant(Math.powExact(10L, targetScale - scale)));
+    }
+
+    private @Nullable RowFunction findFlag(Expression condition) {
+        RowFunction flag = (condition instanceof Call call && isLogical(call) && operands.apply(call) == null)
+                ? findFlag(call.name().equals("and") ? Operator.AND : Operator.OR, call.arguments())
+                : null;
+        return flag != null ? flag : combine(List.of(condition), this::findNumber, values -> isTrue(values.getFirst()));
+    }
+
+    private @Nullable RowFunction findCall(Call call) {
+        List<Expression> arguments = call.arguments();
+        SqlType type = call.type();
+        return switch (call.name() + "/" + Math.min(arguments.size(), 3)) {
+            case "cast/1" -> type.isExactNumber() ? findAs(arguments.getFirst(), type) : null;
+            case "negate/1" ->
+                combineAs(type, arguments, values -> new Binary(Operator.SUBTRACT, ZERO, values.getFirst()));
+            case "+/2" ->
+                type.isExactNumber() ? combineAs(type, arguments, values -> Binary.reduce(Operator.ADD, values)) : null;
+            case "-/2" ->
+                type.isExactNumber()
+                        ? combineAs(type, arguments, values -> Binary.reduce(Operator.SUBTRACT, values))
+                        : null;
+            case "*/2" -> type.isExactNumber() ? findProduct(arguments, type.scale()) : null;
+            case "=/2" -> findComparison(Operator.EQUAL, arguments);
+            case "<>/2" -> findComparison(Operator.NOT_EQUAL, arguments);
+            case "</2" -> findComparison(Operator.LESS, arguments);
+            case "<=/2" -> findComparison(Operator.LESS_OR_EQUAL, arguments);
+            case ">/2" -> findComparison(Operator.LESS, arguments.reversed());
+            case ">=/2" -> findComparison(Operator.LESS_OR_EQUAL, arguments.reversed());
+            case "in/2", "in/3" ->
+                combine(
+                        arguments.subList(1, arguments.size()),
+                        item -> findComparison(Operator.EQUAL, List.of(arguments.getFirst(), item)),
+                        FunctionCompiler::createOr);
+            case "or/2", "or/3" -> combine(arguments, this::findNumber, FunctionCompiler::createOr);
+            case "and/2", "and/3" ->
+                combine(
+                        arguments,
+                        this::findNumber,
+                        values -> negate(createOr(
+                                values.stream().map(FunctionCompiler::negate).toList())));
+            case "not/1" -> combine(arguments, this::findNumber, values -> negate(values.getFirst()));
+            case "is_null/1" -> combine(arguments, this::findNumber, values -> negate(isNotNull(values.getFirst())));
+            case "is_not_null/1" -> combine(arguments, this::findNumber, values -> isNotNull(values.getFirst()));
+            case "coalesce/2" ->
+                arguments.getFirst() instanceof Call
+                        ? null
+                        : combineAs(
+                                type,
+                                arguments,
+                                values ->
+                                        new Choice(isNotNull(values.getFirst()), values.getFirst(), values.getLast()));
+            case "case/3" -> arguments.size() % 2 == 1 ? findCase(arguments, type) : null;
+            default -> null;
+        };
+    }
+
+    /** Multiplies exact numbers. */
+    @Nullable
+    RowFunction findProduct(List<Expression> factors, int targetScale) {
+        return rescale(
+                combine(
+                        factors,
+                        factor -> factor.type().isExactNumber() ? findNumber(factor) : null,
+                        values -> Binary.reduce(Operator.MULTIPLY, values)),
+                factors.stream().mapToInt(factor -> factor.type().scale()).sum(),
+                targetScale);
+    }
+
+    private @Nullable RowFunction findComparison(Operator operator, List<Expression> arguments) {
+        SqlType type = arguments.stream()
+                .map(Expression::type)
+                .max(Comparator.comparingInt(SqlType::scale))
+                .orElseThrow();
+        return combineAs(type, arguments, values -> Binary.reduce(operator, values));
+    }
+
+    private @Nullable RowFunction findCase(List<Expression> arguments, SqlType type) {
+        if (arguments.size() == 1) {
+            return findAs(arguments.getFirst(), type);
+        }
+        RowFunction condition = findFlag(arguments.getFirst());
+        RowFunction result = findAs(arguments.get(1), type);
+        RowFunction otherwise = findCase(arguments.subList(2, arguments.size()), type);
+        return (condition == null || result == null || otherwise == null)
+                ? null
+                : new Choice(condition, result, otherwise);
+    }
+
+    /** Converts an expression to a type that represents all of its values in the same way, or with more fractional digits. */
+    private @Nullable RowFunction findAs(Expression expression, SqlType type) {
+        SqlType source = expression.type();
+        boolean isCompatible = source.isExactNumber() ? type.isExactNumber() : source.kind() == type.kind();
+        return (isCompatible && source.scale() <= type.scale())
+                ? rescale(findNumber(expression), source.scale(), type.scale())
+                : null;
+    }
+
+    private @Nullable RowFunction combineAs(
+            SqlType type, List<Expression> arguments, Function<List<RowFunction>, RowFunction> combiner) {
+        return combine(arguments, argument -> findAs(argument, type), combiner);
+    }
+
+    private static @Nullable RowFunction combine(
+            List<Expression> arguments,
+            Function<Expression, @Nullable RowFunction> compiler,
+            Function<List<RowFunction>, RowFunction> combiner) {
+        List<RowFunction> functions = new ArrayList<>();
+        for (Expression argument : arguments) {
+            RowFunction function = compiler.apply(argument);
+            if (function == null) {
+                return null;
+            }
+            functions.add(function);
+        }
+        return combiner.apply(functions);
+    }
+
+    private static RowFunction createOr(List<RowFunction> conditions) {
+        return Binary.reduce(Operator.OR, conditions);
+    }
+
+    private static boolean isLogical(Call call) {
+        return (call.name().equals("and") || call.name().equals("or"))
+                && call.arguments().size() <= MAX_ARGUMENT_COUNT;
+    }
+
+    private static RowFunction negate(RowFunction condition) {
+        return new Binary(Operator.EQUAL, condition, ZERO);
+    }
+
+    private static RowFunction isTrue(RowFunction condition) {
+        return new Unary(UnaryOperator.IS_TRUE, condition);
+    }
+
+    private static RowFunction isNotNull(RowFunction value) {
+        return new Unary(UnaryOperator.IS_NOT_NULL, value);
+    }
+
+    private static @Nullable RowFunction findConstant(Literal literal) {
+        String text = literal.text();
+        SqlType type = literal.type();
+        if (text == null) {
+            return NULL;
+        }
+        if (type.kind() == SqlType.Kind.BOOLEAN) {
+            return text.equals("true") ? ONE : text.equals("false") ? ZERO : null;
+        }
+        try {
+            if (type.isExactNumber()) {
+                long value = DECIMAL.matcher(text).matches()
+                        ? new BigDecimal(text).movePointRight(type.scale()).longValueExact()
+                        : PackedColumn.NULL;
+                return value == PackedColumn.NULL ? null : new Constant(value);
+            }
+            if (!DATE_TIME.matcher(text).matches()) {
+                return null;
+            }
+            return new Constant(
+                    type.kind() == SqlType.Kind.DATE
+                            ? LocalDate.parse(text).toEpochDay()
+                            : ChronoUnit.MICROS.between(
+                                    LocalDate.EPOCH.atStartOfDay(), LocalDateTime.parse(text.replace(' ', 'T'))));
+        } catch (ArithmeticException | DateTimeException e) {
+            return null;
+        }
+    }
+}

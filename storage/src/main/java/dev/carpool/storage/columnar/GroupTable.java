@@ -1,0 +1,204 @@
+package dev.carpool.storage.columnar;
+
+import dev.carpool.storage.columnar.AggregationPlan.KeyPart;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the group of each row. A group's key is a number in a mixed radix. Its low digits are the tuples of the key parts
+ * that vary by row. Its highest digit, the outer index, numbers the combinations of the site's tuple, the date's tuple and
+ * the number keys that have occurred. While the keys are dense, key + 1 is the group; otherwise a hash table numbers them.
+ * Group 0 receives the rows with a negative key, which a filter has rejected.
+ */
+final class GroupTable {
+    private static final int MIN_DENSE_GROUPS = 256;
+    private static final double MAX_KEY = 0x1p62;
+
+    /** Clearing and inspecting this many accumulators costs about as much as hashing one row's key. */
+    private static final int DENSE_VALUES_PER_ROW = 6;
+
+    private final List<KeyPart> parts;
+    private final Accumulators accumulators;
+    private final long maxDenseValueCount;
+    private final TupleIndex outerIndex;
+
+    /** The weight of each part's digit, then that of the outer index. */
+    private long[] weights;
+
+    /** Null while the keys are dense. */
+    private @Nullable LongIndex hashTable;
+
+    private long rowCount;
+
+    /** With a maxDenseBytes of 0, a group never changes its number. */
+    GroupTable(AggregationPlan.Steps steps, Accumulators accumulators, long maxDenseBytes) {
+        this.parts = steps.parts();
+        this.accumulators = accumulators;
+        this.maxDenseValueCount = maxDenseBytes / Long.BYTES;
+        outerIndex = new TupleIndex(steps.numberKeys().size());
+        weights = new long[parts.size() + 1];
+        Arrays.fill(weights, 1);
+        hashTable = maxDenseBytes == 0 ? new LongIndex() : null;
+    }
+
+    /** Prepares for more rows, and for the tuples that the parts have now. */
+    void reserve(int addedRowCount) {
+        rowCount += addedRowCount;
+        long[] newWeights = weights.clone();
+        for (int part = 0; part < parts.size(); part++) {
+            long radix = weights[part + 1] / weights[part];
+            int tupleCount =
+                    parts.get(part).isConstant() ? 1 : parts.get(part).map().getTupleCount();
+            if (tupleCount > radix) {
+                radix = outerIndex.size() == 0 ? tupleCount : (long) tupleCount + tupleCount / 8;
+            }
+            verifyKeyRange((double) newWeights[part] * (double) radix * (outerIndex.size() + 1));
+            newWeights[part + 1] = newWeights[part] * radix;
+        }
+        boolean isDense = isDense(newWeights, hashTable == null ? 1 : 2);
+        if (!Arrays.equals(weights, newWeights) || (isDense && hashTable != null)) {
+            rebuild(newWeights, isDense);
+        }
+    }
+
+    long getWeight(int part) {
+        return weights[part];
+    }
+
+    /**
+     * Writes the part of each row's key that its outer index contributes.
+     *
+     * @param constantTuples the result of {@link #addConstantTuple}
+     */
+    void startKeys(long constantTuples, long[][] numberKeys, int count, long[] keys) {
+        outerIndex.addAll(constantTuples, numberKeys, count, keys);
+        long weight = weights[parts.size()];
+        verifyKeyRange((double) weight * outerIndex.size());
+        for (int index = 0; index < count; index++) {
+            keys[index] *= weight;
+        }
+        if (hashTable == null && !isDense(weights, 1)) {
+            rebuild(weights, false);
+        }
+    }
+
+    /** Appends the tuple of the next constant part. There are at most two. */
+    static long addConstantTuple(long constantTuples, int tuple) {
+        return constantTuples << Integer.SIZE | tuple;
+    }
+
+    /** Replaces keys by the positions of their groups' accumulators, and adds the groups that are new. */
+    void findGroups(long[] keys, int count) {
+        LongIndex index = hashTable;
+        long stride = accumulators.getStride();
+        if (index == null) {
+            for (int row = 0; row < count; row++) {
+                keys[row] = ((keys[row] + 1) & ~(keys[row] >> 63)) * stride;
+            }
+        } else {
+            for (int row = 0; row < count; row++) {
+                keys[row] = keys[row] < 0 ? 0 : (index.add(keys[row]) + 1) * stride;
+            }
+        }
+        accumulators.reserve(1 + (index == null ? (int) (outerIndex.size() * weights[parts.size()]) : index.size()));
+    }
+
+    long getByteCount() {
+        return outerIndex.getByteCount() + (hashTable == null ? 0 : hashTable.getByteCount());
+    }
+
+    /** Returns the code or number of each key of the plan, for some groups. */
+    List<long[]> readKeys(List<AggregationPlan.KeySource> sources, int[] groups) {
+        int[][] digits = splitKeys(groups);
+        int[] outerIndexes = digits[parts.size()];
+        List<long[]> columns = new ArrayList<>();
+        for (AggregationPlan.KeySource source : sources) {
+            long[] values = new long[groups.length];
+            if (source.partIndex() < 0) {
+                for (int row = 0; row < values.length; row++) {
+                    values[row] = outerIndex.getValue(outerIndexes[row], source.keyIndex());
+                }
+            } else {
+                KeyPart part = parts.get(source.partIndex());
+                int[] tuples = part.isConstant()
+                        ? readConstantTuples(source.partIndex(), outerIndexes)
+                        : digits[source.partIndex()];
+                int[] codes = part.map().getKeyCodes(source.keyIndex());
+                for (int row = 0; row < values.length; row++) {
+                    values[row] = codes[tuples[row]];
+                }
+            }
+            columns.add(values);
+        }
+        return columns;
+    }
+
+    private int[] readConstantTuples(int part, int[] outerIndexes) {
+        int shift = parts.subList(part + 1, parts.size()).stream().anyMatch(KeyPart::isConstant) ? Integer.SIZE : 0;
+        int[] tuples = new int[outerIndexes.length];
+        for (int row = 0; row < tuples.length; row++) {
+            tuples[row] = (int) (outerIndex.getPrefix(outerIndexes[row]) >>> shift);
+        }
+        return tuples;
+    }
+
+    private int[][] splitKeys(int[] groups) {
+        long[] keys = new long[groups.length];
+        LongIndex index = hashTable;
+        for (int row = 0; row < keys.length; row++) {
+            keys[row] = index == null ? groups[row] - 1 : index.getKey(groups[row] - 1);
+        }
+        int[][] digits = new int[parts.size() + 1][];
+        for (int part = parts.size(); part >= 0; part--) {
+            digits[part] = new int[groups.length];
+            if (part == parts.size() ? outerIndex.size() > 1 : weights[part + 1] > weights[part]) {
+                removeDigits(keys, weights[part], digits[part]);
+            }
+        }
+        return digits;
+    }
+
+    private static void removeDigits(long[] keys, long weight, int[] digits) {
+        for (int row = 0; row < keys.length; row++) {
+            digits[row] = (int) (weight == 1 ? keys[row] : keys[row] / weight);
+            keys[row] -= digits[row] * weight;
+        }
+    }
+
+    /** A margin above 1 keeps a table from changing its representation back and forth. */
+    private boolean isDense(long[] candidateWeights, int margin) {
+        double groupCount = (double) outerIndex.size() * (double) candidateWeights[parts.size()] * margin;
+        double valueCount = groupCount * accumulators.getStride();
+        return valueCount < maxDenseValueCount
+                && (groupCount <= MIN_DENSE_GROUPS
+                        || valueCount <= (double) (DENSE_VALUES_PER_ROW * rowCount)
+                        || candidateWeights[parts.size()] == 1);
+    }
+
+    private void rebuild(long[] newWeights, boolean isDense) {
+        int[] groups = hashTable == null
+                ? accumulators.findNonEmptyGroups()
+                : IntStream.rangeClosed(1, hashTable.size()).toArray();
+        int[][] digits = splitKeys(groups);
+        long[] keys = new long[groups.length];
+        for (int part = 0; part < digits.length; part++) {
+            for (int row = 0; row < keys.length; row++) {
+                keys[row] += digits[part][row] * newWeights[part];
+            }
+        }
+        weights = newWeights;
+        hashTable = isDense ? null : new LongIndex();
+        long[] oldValues = accumulators.removeValues();
+        findGroups(keys, keys.length);
+        accumulators.restoreValues(oldValues, groups, keys);
+    }
+
+    private static void verifyKeyRange(double keyCount) {
+        if (keyCount >= MAX_KEY) {
+            throw new UnsupportedAggregationException("The keys exceed 62 bits: keyCount=" + keyCount);
+        }
+    }
+}

@@ -1,0 +1,119 @@
+package dev.carpool.storage.columnar;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Ranges of the rows of some source blocks, which form a new block in their order. It holds no reference to the sources. */
+public final class RowRanges implements Sized {
+    private static final int FIELD_COUNT = 3;
+
+    /** The source's index, the first row and the row count of each range. */
+    private final int[] ranges;
+
+    private final DateRuns dateRuns;
+
+    /** Collects ranges in the order of their dates. */
+    static final class Builder {
+        private final IntStream.Builder ranges = IntStream.builder();
+        private final IntStream.Builder dates = IntStream.builder();
+        private final IntStream.Builder starts = IntStream.builder();
+        private int rowCount;
+        private int lastDate;
+
+        void add(int sourceIndex, int date, int start, int end) {
+            if (start < end) {
+                if (rowCount == 0 || date != lastDate) {
+                    dates.add(date);
+                    starts.add(rowCount);
+                    lastDate = date;
+                }
+                ranges.add(sourceIndex).add(start).add(end - start);
+                rowCount += end - start;
+            }
+        }
+
+        RowRanges build(boolean isDated) {
+            return new RowRanges(
+                    ranges.build().toArray(),
+                    isDated
+                            ? new DateRuns(
+                                    dates.build().toArray(),
+                                    starts.add(rowCount).build().toArray())
+                            : DateRuns.createUndated(rowCount));
+        }
+    }
+
+    private RowRanges(int[] ranges, DateRuns dateRuns) {
+        this.ranges = ranges;
+        this.dateRuns = dateRuns;
+    }
+
+    /** Selects rows of one block, and the adjacent rows of their dates that equal them in the column of numbers clusterName. */
+    public static RowRanges select(Block block, BitSet rows, @Nullable String clusterName) {
+        PackedColumn cluster = (clusterName == null || rows.isEmpty())
+                ? null
+                : block.getColumn(new ColumnForm(clusterName, null, null));
+        DateRuns runs = block.getDateRuns();
+        Builder builder = new Builder();
+        for (int run = 0; run < runs.getRunCount(); run++) {
+            int runEnd = runs.getStart(run + 1);
+            int end = runs.getStart(run);
+            for (int row = rows.nextSetBit(end); row >= 0 && row < runEnd; row = rows.nextSetBit(end)) {
+                int start = row;
+                while (cluster != null && start > end && cluster.get(start - 1) == cluster.get(row)) {
+                    start--;
+                }
+                end = Math.min(runEnd, rows.nextClearBit(row));
+                while (cluster != null && end < runEnd && cluster.get(end) == cluster.get(end - 1)) {
+                    end++;
+                }
+                builder.add(0, runs.getDate(run), start, end);
+            }
+        }
+        return builder.build(runs.isDated());
+    }
+
+    /** Selects one run of one block. */
+    public static RowRanges selectRun(DateRuns runs, int run) {
+        Builder builder = new Builder();
+        builder.add(0, runs.getDate(run), runs.getStart(run), runs.getStart(run + 1));
+        return builder.build(runs.isDated());
+    }
+
+    public DateRuns getDateRuns() {
+        return dateRuns;
+    }
+
+    /** Copies one column of the rows. */
+    public PackedColumn gatherColumn(List<? extends Block> sources, ColumnForm form) {
+        @Nullable PackedColumn[] columns = new PackedColumn[sources.size()];
+        long[] values = new long[dateRuns.getRowCount()];
+        long[] vector = ScanCursor.borrowVector();
+        boolean hasRuns = false;
+        int position = 0;
+        for (int index = 0; index < ranges.length; index += FIELD_COUNT) {
+            PackedColumn column = columns[ranges[index]];
+            if (column == null) {
+                column = sources.get(ranges[index]).getColumn(form);
+                columns[ranges[index]] = column;
+                hasRuns |= column.runs != null;
+            }
+            for (int copied = 0; copied < ranges[index + 2]; copied += vector.length) {
+                int count = Math.min(vector.length, ranges[index + 2] - copied);
+                column.readRange(ranges[index + 1] + copied, count, vector);
+                System.arraycopy(vector, 0, values, position, count);
+                position += count;
+            }
+        }
+        ScanCursor.returnVector(vector);
+        RunBitmap runs = hasRuns ? RunBitmap.findRuns(values) : null;
+        return PackedColumn.pack(runs == null ? values : runs.selectRunValues(values), form.dictionary(), runs);
+    }
+
+    @Override
+    public long getByteCount() {
+        return 192 + (long) Integer.BYTES * (ranges.length + 2L * dateRuns.getRunCount());
+    }
+}

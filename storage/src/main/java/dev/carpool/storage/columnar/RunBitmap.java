@@ -1,0 +1,81 @@
+package dev.carpool.storage.columnar;
+
+import org.jspecify.annotations.Nullable;
+
+/** Divides rows into runs, such as the lines of one receipt, with one bit for each row that starts a run. */
+public final class RunBitmap {
+    private static final int MIN_AVERAGE_RUN_LENGTH = 4;
+
+    private final long[] words;
+
+    /** For each word, the index of the run that is current before it. */
+    private final int[] precedingRuns;
+
+    private final int runCount;
+
+    /** The bit of row 0 is set. */
+    public RunBitmap(long[] words) {
+        this.words = words;
+        precedingRuns = new int[words.length];
+        int count = 0;
+        for (int index = 0; index < words.length; index++) {
+            precedingRuns[index] = count - 1;
+            count += Long.bitCount(words[index]);
+        }
+        runCount = count;
+    }
+
+    /** Returns the runs of equal values, or null if they are too short to save space. */
+    public static @Nullable RunBitmap findRuns(long[] values) {
+        long[] words = new long[Math.ceilDiv(values.length, Long.SIZE)];
+        for (int row = 0; row < values.length; row++) {
+            words[row >>> 6] |= (row == 0 || values[row] != values[row - 1] ? 1L : 0L) << row;
+        }
+        RunBitmap runs = new RunBitmap(words);
+        return runs.runCount > 1 && runs.runCount <= values.length / MIN_AVERAGE_RUN_LENGTH ? runs : null;
+    }
+
+    public long[] getWords() {
+        return words;
+    }
+
+    public int getRunCount() {
+        return runCount;
+    }
+
+    /** Returns the value of each run, given the value of each row. */
+    public long[] selectRunValues(long[] rowValues) {
+        long[] values = new long[runCount];
+        int run = 0;
+        for (int index = 0; index < words.length; index++) {
+            for (long bits = words[index]; bits != 0; bits &= bits - 1) {
+                values[run++] = rowValues[index * Long.SIZE + Long.numberOfTrailingZeros(bits)];
+            }
+        }
+        return values;
+    }
+
+    int getRun(int row) {
+        return precedingRuns[row >>> 6] + Long.bitCount(words[row >>> 6] << ~row);
+    }
+
+    /** Replaces the values of the runs of count rows from start on by the values of those rows. */
+    void expandInPlace(int start, int count, long[] values) {
+        int row = start + count - 1;
+        int source = getRun(row) - getRun(start);
+        while (row >= start) {
+            long bits = words[row >>> 6] << ~row;
+            int firstIndex = Math.max(0, (row & -Long.SIZE) - start);
+            for (int index = row - start; index >= firstIndex; index--) {
+                values[index] = values[source];
+                source -= (int) (bits >>> 63);
+                bits <<= 1;
+            }
+            row = start + firstIndex - 1;
+        }
+    }
+
+    long getByteCount() {
+        return (long) (Long.BYTES + Integer.BYTES) * words.length;
+    }
+}
