@@ -16,6 +16,7 @@ def create_parser() -> argparse.ArgumentParser:
     common = argparse.ArgumentParser(add_help=False)
     common.add_argument("--directory", type=Path, required=True, help="the output of prepare")
     common.add_argument("--launcher", type=Path, default=DEFAULT_LAUNCHER, help="the bin/carpool to run")
+    common.add_argument("--node-launcher", type=Path, help="configures and runs the nodes; default: --launcher")
     machine = argparse.ArgumentParser(add_help=False, parents=[common])
     machine.add_argument("--host", required=True, help="this machine's name, as given to prepare")
     machine.add_argument("--state-directory", type=Path, required=True, help="holds the generated files and node data")
@@ -56,6 +57,7 @@ def create_parser() -> argparse.ArgumentParser:
 
 if __name__ == "__main__":
     parsed_arguments = create_parser().parse_args()
+    parsed_arguments.node_launcher = (parsed_arguments.node_launcher or parsed_arguments.launcher).resolve()
     try:
         parsed_arguments.handler(parsed_arguments)
     except (OSError, RuntimeError, ValueError) as error:

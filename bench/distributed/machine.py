@@ -60,7 +60,7 @@ def start_nodes(arguments: argparse.Namespace) -> None:
             os.sync()
         if not find_pid(directory):
             log_file = log_directory / f"{directory.name}.log"
-            command = [cluster.launcher, "node", "--config", directory / "node.json"]
+            command = [arguments.node_launcher, "node", "--config", directory / "node.json"]
             with log_file.open("a") as log:
                 processes[log_file] = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)
             (directory / "node.pid").write_text(str(processes[log_file].pid))

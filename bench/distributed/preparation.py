@@ -45,7 +45,7 @@ def prepare_cluster(arguments: argparse.Namespace) -> None:
     }
     topology_file = cluster.directory / "topology.json"
     topology_file.write_text(json.dumps(topology, indent=2))
-    cluster.run_command("configure", "--topology", topology_file)
+    ClusterDriver(arguments.node_launcher, cluster.directory).run_command("configure", "--topology", topology_file)
     # With a relative ca_file, the directory works at any path.
     content = cluster.read_file()
     content["ca_file"] = content["ca_file"] and content["ca_file"].removeprefix(f"{cluster.directory}/")

@@ -242,6 +242,4 @@ final class CentralCopy {
                 .collect(Collectors.joining(
                         ", ", change.operation().equals(RecordedChange.DELETE) ? "(0, -1, " : "(0, 1, ", ")"));
     }
-
-    
 }

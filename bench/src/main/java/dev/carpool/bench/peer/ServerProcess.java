@@ -5,6 +5,8 @@ import dev.carpool.core.ErrorCode;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -14,6 +16,8 @@ import java.util.concurrent.Callable;
 final class ServerProcess implements AutoCloseable {
     private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
+    private static final int LOG_TAIL_BYTES = 1000;
 
     private final Process process;
     private final Path logFile;
@@ -38,7 +42,8 @@ final class ServerProcess implements AutoCloseable {
         if (process.waitFor() != 0) {
             throw new CarpoolException(
                     ErrorCode.CONNECTION_FAILURE,
-                    "A peer's setup exited with status %d; see %s".formatted(process.exitValue(), logFile));
+                    "A peer's setup exited with status %d; its log ends: %s"
+                            .formatted(process.exitValue(), readLogTail()));
         }
     }
 
@@ -54,10 +59,23 @@ final class ServerProcess implements AutoCloseable {
                 if (!process.isAlive() || System.nanoTime() - deadlineNanos > 0) {
                     close();
                     throw new CarpoolException(
-                            ErrorCode.CONNECTION_FAILURE, "A peer did not start (%s); see %s".formatted(e, logFile), e);
+                            ErrorCode.CONNECTION_FAILURE,
+                            "A peer did not start (%s); its log ends: %s".formatted(e, readLogTail()),
+                            e);
                 }
                 Thread.sleep(POLL_INTERVAL);
             }
+        }
+    }
+
+    /** The log is deleted with the peer's directory, so an error must quote it. */
+    private String readLogTail() {
+        try {
+            byte[] log = Files.readAllBytes(logFile);
+            int length = Math.min(log.length, LOG_TAIL_BYTES);
+            return new String(log, log.length - length, length, StandardCharsets.UTF_8);
+        } catch (IOException e) {
+            return e.toString();
         }
     }
 
