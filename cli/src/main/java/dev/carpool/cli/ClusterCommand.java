@@ -150,9 +150,19 @@ final class ClusterCommand {
                     "Makes the schema and the nodes of a running cluster those of a changed topology file, and lists what remains to be done.")
     void applyTopology(
             @Option(names = "--directory", required = true, paramLabel = "DIR") Path directory,
-            @Option(names = "--topology", required = true, paramLabel = "FILE") Path topologyFile)
+            @Option(names = "--topology", required = true, paramLabel = "FILE") Path topologyFile,
+            @Option(
+                            names = "--dry-run",
+                            description = "Checks and lists the changes of the schema, and changes nothing.")
+                    boolean isDryRun)
             throws IOException, InterruptedException {
         ClusterUpdate update = new ClusterUpdate(new ClusterDirectory(directory));
+        if (isDryRun) {
+            update.planSchemaChange(ClusterSpec.read(topologyFile))
+                    .forEach(step -> System.out.println("Schema: " + step));
+            System.out.println("Nothing was changed.");
+            return;
+        }
         ClusterUpdate.Difference difference =
                 update.apply(ClusterSpec.read(topologyFile), step -> System.out.println("Schema: " + step));
         difference

@@ -25,6 +25,13 @@ public final class ClusterUpdate {
         this.directory = directory;
     }
 
+    /** Checks the specification's schema against the cluster's, and returns the steps that {@link #apply} would make. */
+    public List<String> planSchemaChange(ClusterSpec spec) throws IOException, InterruptedException {
+        try (ClusterClient client = new ClusterClient(directory.readClusterFile())) {
+            return ClusterSchema.planChange(client, spec).steps();
+        }
+    }
+
     /** Commits the specification's topology, users and schema. An impossible schema change is refused first. */
     public Difference apply(ClusterSpec spec, Consumer<String> schemaSteps) throws IOException, InterruptedException {
         try (ClusterClient client = new ClusterClient(directory.readClusterFile())) {

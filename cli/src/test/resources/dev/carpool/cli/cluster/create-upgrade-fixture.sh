@@ -1,0 +1,37 @@
+#!/usr/bin/env bash
+# Writes the cluster directory that UpgradeIT opens: create-upgrade-fixture.sh OLD_RELEASE/bin/carpool FIRST_PORT OUTPUT.tar.gz
+# Run it under "faketime 2025-01-01", so that its versions lie in the past on every machine.
+set -euo pipefail
+carpool=$1 port=$2 output=$(realpath "$3")
+cd "$(mktemp -d)"
+cat >schema.sql <<'SQL'
+CREATE TABLE products (product_id integer PRIMARY KEY, name varchar(20) NOT NULL);
+CREATE TABLE sales (site_id integer, sale_id integer, day date NOT NULL, product_id integer,
+    amount numeric(10,2) DEFAULT 0, note text, PRIMARY KEY (site_id, sale_id));
+SQL
+host='"host": "127.0.0.1", "port":'
+cat >topology.json <<JSON
+{"schema": "schema.sql", "reference_tables": ["products"], "coordinators": [{$host $port}], "hubs": [{$host $((port + 4))}],
+ "sites": [{"site_id": 0, $host $((port + 6))}, {"site_id": 1, $host $((port + 7))}, {"site_id": 2, $host $((port + 8))}],
+ "settings": {"raft.snapshot_entries": "4", "snapshot.interval_ms": "200"}}
+JSON
+"$carpool" cluster configure --directory . --topology topology.json
+"$carpool" cluster up --directory .
+call() { curl -sSf -H "Authorization: Bearer $(jq -r .token cluster.json)" "127.0.0.1:$((port + $1))/v1/$2" "${@:3}"; }
+upsert() { call $((6 + $1)) transactions -d "{\"idempotency_key\": \"$2\", \"changes\": [{\"table\": \"$3\", \"operation\": \"upsert\", \"row\": {$4}}]}"; }
+add_sale() { upsert "$1" "sale-$2" sales "\"site_id\": $1, \"sale_id\": $2, \"day\": \"2024-12-0$2\", \"product_id\": 1, \"amount\": \"$1.25\", \"note\": \"n$2\""; }
+
+upsert 0 product products '"product_id": 1, "name": "milk"'
+add_sale 1 1
+version=$(add_sale 2 1 | jq .commit_version)
+for number in 1 2 3 4 5; do
+  call 0 queries -d "{\"sql\": \"SELECT sum(amount) FROM sales\", \"idempotency_key\": \"query-$number\", \"min_version\": $version}"
+  call 0 "queries/$number?wait_ms=60000"
+done
+# After the kill, these two are only in the commit logs.
+add_sale 1 2
+add_sale 2 2
+jq '.nodes[].pid' cluster.json | xargs kill -9
+sleep 1
+tar -czf "$output" --owner=0 --group=0 --exclude=tls schema.sql topology.json started.marker nodes
+rm -r "$PWD"
