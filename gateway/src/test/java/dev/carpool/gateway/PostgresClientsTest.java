@@ -249,6 +249,10 @@ class PostgresClientsTest {
             strings = {
                 "SELECT current_user, current_database(), pg_catalog.current_schema(), current_setting('standard_conforming_strings')",
                 "SELECT current_setting('server_version_num')::int / 10000",
+                "SELECT user, 1.23456::numeric, 2 ^ 10, 7 / 2.0, round(2.5::float8), upper('é'), interval '25 hours', date '2026-01-31' + 1",
+                "SELECT relname, relnatts / 7.0, avg(relnatts) OVER (), to_char(relnatts, '009') FROM pg_class WHERE oid = 'items'::regclass",
+                "SELECT indkey, indkey[0], array_lower(indkey, 1), indrelid::regclass || '', indrelid::regclass::oid = indrelid FROM pg_index WHERE indrelid = to_regclass('items')",
+                "SELECT pg_size_pretty(n), format_type(1231, 655366) FROM unnest(ARRAY[10239, 10240, 10485247, 10485248, -5e12]::int8[]) n",
                 "SELECT table_schema, table_name, table_type FROM information_schema.tables WHERE table_schema = 'public'",
                 "SELECT column_name, ordinal_position, is_nullable, data_type, numeric_precision, numeric_scale, udt_name"
                         + " FROM information_schema.columns WHERE table_name = 'items' ORDER BY ordinal_position",
@@ -286,12 +290,24 @@ class PostgresClientsTest {
         try (Connection connection = cluster.connect(0, "");
                 Statement statement = connection.createStatement()) {
             Map.of(
-                            "DELETE FROM pg_class", "0A000",
-                            "WITH t AS (SELECT 1) DELETE FROM pg_class", "0A000",
-                            "SELECT * FROM pg_class, duckdb_settings()", "42704",
-                            "SELECT * FROM pg_class, read_text('pom.xml')", "42704",
-                            "SELECT * FROM pg_class, 'pom.csv'", "42501",
-                            "SELECT * FROM pg_class, items", "42P01")
+                            "DELETE FROM pg_class",
+                            "25006",
+                            "WITH t AS (SELECT 1) DELETE FROM pg_class",
+                            "25006",
+                            "SELECT * FROM pg_class, duckdb_settings()",
+                            "42883",
+                            "SELECT * FROM pg_class, read_text('pom.xml')",
+                            "42883",
+                            "SELECT * FROM pg_class, 'pom.csv'",
+                            "42601",
+                            "SELECT current_user, 1 / 0",
+                            "22012",
+                            "SELECT 'missing'::regclass",
+                            "42P01",
+                            "SELECT current_setting('missing')",
+                            "42704",
+                            "SELECT * FROM pg_class, items",
+                            "42P01")
                     .forEach((sql, code) -> assertThatThrownBy(() -> statement.execute(sql), sql)
                             .isInstanceOfSatisfying(
                                     SQLException.class,

@@ -15,6 +15,7 @@ import dev.carpool.sql.decompose.Decomposer;
 import dev.carpool.sql.decompose.ResidualPartitioner;
 import dev.carpool.sql.function.BindingSession;
 import dev.carpool.sql.function.TextFormat;
+import dev.carpool.sql.parser.SystemObjects;
 import dev.carpool.sql.plan.BoundQuery;
 import dev.carpool.sql.plan.Relation;
 import dev.carpool.sql.rewrite.ColumnAllocator;
@@ -25,6 +26,7 @@ import dev.carpool.sql.write.RelationWriter;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /** Compiles SQL into fragments and a residual query. Thread-safe. */
 public final class SqlCompiler {
@@ -33,6 +35,7 @@ public final class SqlCompiler {
             Math.min(32_000_000, Runtime.getRuntime().maxMemory() / 64);
 
     private final Catalog catalog;
+    private final Binder binder;
     private final Cache<CacheKey, CompiledQuery> cache = Caffeine.newBuilder()
             .maximumWeight(MAX_CACHED_CHARACTERS)
             .weigher((CacheKey key, CompiledQuery query) ->
@@ -53,7 +56,13 @@ public final class SqlCompiler {
     }
 
     public SqlCompiler(Catalog catalog) {
+        this(catalog, null);
+    }
+
+    /** With systemObjects, catalog holds the tables of pg_catalog by their names, and those of other schemas by their qualified names. */
+    public SqlCompiler(Catalog catalog, @Nullable SystemObjects systemObjects) {
         this.catalog = catalog;
+        this.binder = new Binder(catalog, systemObjects);
     }
 
     /** Throws a {@link CarpoolException} with an SQLSTATE if {@code sql} is invalid or unsupported. */
@@ -63,7 +72,7 @@ public final class SqlCompiler {
             return cached.get();
         }
         try {
-            BoundQuery bound = new Binder(catalog).bind(sql, context);
+            BoundQuery bound = binder.bind(sql, context);
             CompiledQuery compiled = new BindingSession(context.timeZone(), context.nowMicros())
                     .run(() -> SiteRestriction.restrictQuery(
                             decompose(bound, context.timeZone()),
@@ -83,7 +92,7 @@ public final class SqlCompiler {
 
     /** Returns the result columns and parameter types. The context may omit parameters, or their values. */
     public QueryDescription describe(String sql, QueryContext context) {
-        BoundQuery bound = new Binder(catalog).describe(sql, context);
+        BoundQuery bound = binder.describe(sql, context);
         return new QueryDescription(
                 bound.columns(),
                 bound.parameterTypes(),

@@ -10,17 +10,16 @@ import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.query.View;
 import dev.carpool.gateway.types.ScalarType;
 import dev.carpool.gateway.types.WireType;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
+import dev.carpool.sql.value.SystemTypes.ObjectId;
+import dev.carpool.sql.value.Types;
+import dev.carpool.storage.value.ArrayText;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Builds the script that creates and fills the emulated catalog for a user's schema. */
@@ -31,24 +30,23 @@ final class CatalogLoader {
     private static final int VARIABLE_HEADER_SIZE = 4;
 
     private final StringBuilder script = new StringBuilder();
-    private final Map<Integer, String> relationNames = new LinkedHashMap<>(Map.of(1259, "pg_class"));
-    private final Map<Integer, String> typeNames = new LinkedHashMap<>();
-    private final Map<String, Integer> typeIds = new LinkedHashMap<>();
-    // The entries for OID 0 give each map a type even when the schema has no primary key.
-    private final Map<Integer, String> definitions = new LinkedHashMap<>(Map.of(0, ""));
-    private final Map<String, String> keyColumns = new LinkedHashMap<>(Map.of("0.0", ""));
-    private final Map<Integer, String> roleNames = new LinkedHashMap<>(Map.of(0, ""));
+    private final Set<String> relationNames = new HashSet<>();
+    private final Set<String> roleNames = new HashSet<>();
+    private final Set<String> enumNames = new HashSet<>();
     private final Map<Integer, String> keysByOid = new HashMap<>();
 
     private CatalogLoader() {}
 
     static String createScript(VisibleSchema schema) {
         CatalogLoader loader = new CatalogLoader();
-        loader.script.append(readResource("tables.sql")
-                .replaceAll("(text) NOT NULL", "$1 DEFAULT ''")
-                .replaceAll("(\\[]) NOT NULL", "$1 DEFAULT []")
-                .replaceAll("(\\d|bool) NOT NULL", "$1 DEFAULT 0"));
-        Arrays.stream(ScalarType.values()).forEach(loader::addType);
+        loader.script.append(CatalogSchema.createTablesSql());
+        Arrays.stream(ScalarType.values())
+                .forEach(type -> loader.addType(
+                        new WireType(type, false),
+                        type.getArrayOid(),
+                        type.getInternalName(),
+                        type.getSqlName(),
+                        type.getCategory()));
         schema.tables().forEach(loader::addTable);
         schema.views().forEach(loader::addView);
         schema.temporaryTables()
@@ -58,54 +56,71 @@ final class CatalogLoader {
         if (!schema.temporaryTables().isEmpty()) {
             loader.addRow("pg_namespace", "oid, nspname, nspowner", TEMPORARY_SCHEMA_OID, "pg_temp", 10);
         }
-        loader.addLookups();
-        return loader.script.append(readResource("functions.sql")).toString();
+        return loader.script.append(CatalogSchema.readResource("rows.sql")).toString();
     }
 
-    private void addType(ScalarType type) {
+    private void addType(WireType type, int arrayOid, String name, String sqlName, char category) {
         String columns = "oid, typname, typlen, typcategory, typelem, typarray, typinput, typreceive, typstorage,"
                 + " typnamespace, typowner, typtype, typisdefined, typdelim, typtypmod";
-        String name = type.getInternalName();
+        int namespaceOid = category == 'E' ? 2200 : 11;
         addRow(
                 "pg_type",
                 columns,
-                type.getOid(),
+                type.oid(),
                 name,
                 type.getLength(),
-                type.getCategory(),
+                category,
                 0,
-                type.getArrayOid(),
-                46,
-                2414,
+                arrayOid,
+                new ObjectId(46, "textin"),
+                new ObjectId(2414, "textrecv"),
                 getStorage(type),
-                11,
+                namespaceOid,
                 10,
-                'b',
+                category == 'E' ? 'e' : 'b',
                 true,
                 ',',
                 -1);
         addRow(
                 "pg_type",
                 columns,
-                type.getArrayOid(),
+                arrayOid,
                 "_" + name,
                 -1,
                 'A',
-                type.getOid(),
+                type.oid(),
                 0,
-                750,
-                2400,
+                new ObjectId(750, "array_in"),
+                new ObjectId(2400, "array_recv"),
                 'x',
-                11,
+                namespaceOid,
                 10,
                 'b',
                 true,
                 ',',
                 -1);
-        typeNames.put(type.getOid(), type.getSqlName());
-        typeNames.put(type.getArrayOid(), type.getSqlName() + "[]");
-        typeIds.put(name, type.getOid());
-        typeIds.put(type.getSqlName(), type.getOid());
+        addObject("regtype", type.oid(), sqlName, name);
+        addObject("regtype", arrayOid, sqlName + "[]", "_" + name);
+    }
+
+    private void addEnum(SqlType type) {
+        String name = type.getPostgresName();
+        WireType wireType = WireType.of(type);
+        addType(wireType, WireType.of(type.toArrayType()).oid(), name, formatName(name), 'E');
+        List<String> labels = type.findEnumLabels().orElseThrow();
+        for (int index = 0; index < labels.size(); index++) {
+            addRow(
+                    "pg_enum",
+                    "oid, enumtypid, enumsortorder, enumlabel",
+                    assignOid("label " + index + " " + name),
+                    wireType.oid(),
+                    index + 1,
+                    labels.get(index));
+        }
+    }
+
+    private void addObject(String objectClass, int oid, String name, String definition) {
+        addRow("pg_object", "class, oid, name, definition", objectClass, oid, name, definition);
     }
 
     private void addTable(TableSchema table) {
@@ -152,22 +167,29 @@ final class CatalogLoader {
                 true);
         String columnList =
                 table.primaryKey().stream().map(CatalogLoader::formatName).collect(Collectors.joining(", ", "(", ")"));
-        definitions.put(constraintOid, "PRIMARY KEY " + columnList);
-        definitions.put(
+        addObject("constraint", constraintOid, keyName, "PRIMARY KEY " + columnList);
+        addObject(
+                "0",
                 indexOid,
+                keyName,
                 "CREATE UNIQUE INDEX %s ON public.%s USING btree %s"
                         .formatted(formatName(keyName), formatName(table.name()), columnList));
         for (int index = 0; index < columns.size(); index++) {
-            keyColumns.put(
-                    indexOid + "." + (index + 1), formatName(columns.get(index).name()));
+            addObject(
+                    Integer.toString(index + 1),
+                    indexOid,
+                    keyName,
+                    formatName(columns.get(index).name()));
         }
     }
 
     private void addView(View view) {
         int oid = addRelation(view.name(), 'v', VisibleSchema.toColumns(view.columns()), false);
         int ownerOid = assignOid("role " + view.ownerName());
-        roleNames.put(ownerOid, view.ownerName());
-        definitions.put(oid, view.sql() + ";");
+        if (roleNames.add(view.ownerName())) {
+            addObject("regrole", ownerOid, view.ownerName(), view.ownerName());
+        }
+        addObject("view", oid, view.name(), view.sql() + ";");
         updateRelation(oid, "relowner = " + ownerOid);
     }
 
@@ -185,8 +207,8 @@ final class CatalogLoader {
     }
 
     private int addRelation(String name, char kind, List<ColumnSchema> columns, boolean hasIndex) {
-        int oid = assignOid(kind + " " + name + (relationNames.containsValue(name) ? " " + relationNames.size() : ""));
-        relationNames.put(oid, name);
+        int oid = assignOid(kind + " " + name + (relationNames.add(name) ? "" : " " + relationNames.size()));
+        addObject("regclass", oid, formatName(name), name);
         addRow(
                 "pg_class",
                 "oid, relname, relkind, relnatts, relhasindex, relam, relreplident, relnamespace, relowner, reltuples,"
@@ -205,16 +227,20 @@ final class CatalogLoader {
                 true);
         for (int index = 0; index < columns.size(); index++) {
             ColumnSchema column = columns.get(index);
-            ScalarType type = WireType.of(column.type()).scalar();
+            WireType type = WireType.of(column.type());
+            SqlType element = column.type().isArray() ? column.type().toElementType() : column.type();
+            if (Types.isEnum(element) && enumNames.add(element.getPostgresName())) {
+                addEnum(element);
+            }
             addRow(
                     "pg_attribute",
                     "attrelid, attname, attnum, atttypid, attlen, atttypmod, attnotnull, attstorage, attstattarget, attislocal",
                     oid,
                     column.name(),
                     index + 1,
-                    WireType.of(column.type()).getOid(),
-                    WireType.of(column.type()).getLength(),
-                    getModifier(column.type()),
+                    type.oid(),
+                    type.getLength(),
+                    getModifier(element),
                     !column.isNullable(),
                     getStorage(type),
                     -1,
@@ -223,36 +249,14 @@ final class CatalogLoader {
         return oid;
     }
 
-    /** Defines the lookups as constant maps, which unlike subqueries may appear anywhere in a query. */
-    private void addLookups() {
-        Map<String, Integer> relationIds = new LinkedHashMap<>();
-        relationNames.forEach((oid, name) -> relationIds.put(name, oid));
-        addLookup("get_relation_ids", relationIds, "text, uint32");
-        addLookup("get_relation_names", relationNames, "uint32, text");
-        addLookup("get_role_names", roleNames, "uint32, text");
-        addLookup("get_type_ids", typeIds, "text, uint32");
-        addLookup("get_type_names", typeNames, "uint32, text");
-        addLookup("get_definitions", definitions, "uint32, text");
-        addLookup("get_key_columns", keyColumns, "text, text");
-    }
-
-    private void addLookup(String name, Map<?, ?> entries, String types) {
-        script.append("CREATE MACRO %s() AS %s::MAP(%s);\n".formatted(name, formatMap(entries), types));
-    }
-
     private void addRow(String table, String columns, Object... values) {
         String row = Arrays.stream(values)
-                .map(value -> quoteLiteral(value.toString()))
+                .map(value -> quoteLiteral(
+                        value instanceof List<?> elements
+                                ? ArrayText.format(elements, Object::toString)
+                                : value.toString()))
                 .collect(Collectors.joining(", "));
         script.append("INSERT INTO %s (%s) VALUES (%s);\n".formatted(table, columns, row));
-    }
-
-    /** Returns a DuckDB literal of type MAP(VARCHAR, VARCHAR). */
-    static String formatMap(Map<?, ?> entries) {
-        return entries.entrySet().stream()
-                .map(entry -> quoteLiteral(entry.getKey().toString()) + ": "
-                        + quoteLiteral(entry.getValue().toString()))
-                .collect(Collectors.joining(", ", "MAP {", "}"));
     }
 
     private static int getModifier(SqlType type) {
@@ -263,19 +267,11 @@ final class CatalogLoader {
                 + (type.kind() == SqlType.Kind.NUMERIC ? (type.precision() << 16) | type.scale() : type.precision());
     }
 
-    private static char getStorage(ScalarType type) {
+    private static char getStorage(WireType type) {
         return type.getLength() < 0 ? 'x' : 'p';
     }
 
     private static String formatName(String name) {
         return name.matches("[a-z_][a-z0-9_]*") ? name : quoteIdentifier(name);
-    }
-
-    private static String readResource(String name) {
-        try (InputStream input = Objects.requireNonNull(CatalogLoader.class.getResourceAsStream(name), name)) {
-            return new String(input.readAllBytes(), StandardCharsets.UTF_8);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 }

@@ -1,13 +1,18 @@
 package dev.carpool.gateway.catalog;
 
 import dev.carpool.coordinator.access.VisibleSchema;
-import dev.carpool.core.CarpoolException;
-import dev.carpool.core.ErrorCode;
-import dev.carpool.core.syntax.Lexer;
-import dev.carpool.core.syntax.Token;
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.config.Privileges;
+import dev.carpool.core.query.InlineTable;
+import dev.carpool.core.query.Namespace;
+import dev.carpool.core.query.QueryContext;
+import dev.carpool.core.query.ResultColumn;
 import dev.carpool.gateway.types.Argument;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A query on the catalog, with the session state that it can read.
@@ -20,23 +25,30 @@ public record CatalogQuery(
         String userName,
         int processId,
         Map<String, String> settings,
+        long nowMicros,
         VisibleSchema schema) {
-    private static final int MAX_PARAMETER_COUNT = 65_535;
-
-    /** Returns the highest parameter number in the query. */
-    public int getParameterCount() {
-        return Lexer.tokenize(sql).stream()
-                .filter(token -> token.type() == Token.Type.PARAMETER)
-                .mapToInt(CatalogQuery::parseParameterNumber)
-                .max()
-                .orElse(0);
+    /** The session state is in two tables, which the catalog's functions and views read. */
+    QueryContext toContext() {
+        InlineTable session = new InlineTable(
+                List.of(new ResultColumn("user_name", SqlType.TEXT), new ResultColumn("process_id", SqlType.INTEGER)),
+                List.of(createRow(userName, Integer.toString(processId))));
+        InlineTable sessionSettings = new InlineTable(
+                List.of(new ResultColumn("name", SqlType.TEXT), new ResultColumn("setting", SqlType.TEXT)),
+                settings.entrySet().stream()
+                        .map(setting -> createRow(setting.getKey(), setting.getValue()))
+                        .toList());
+        return new QueryContext(
+                nowMicros,
+                Objects.requireNonNull(settings.get("TimeZone")),
+                arguments.stream().map(Argument::toParameter).toList(),
+                new Namespace(
+                        Privileges.ALL,
+                        0,
+                        Map.of(),
+                        Map.of("pg_session", session, "pg_session_settings", sessionSettings)));
     }
 
-    static int parseParameterNumber(Token token) {
-        int number = token.text().length() > 5 ? 0 : Integer.parseInt(token.text());
-        if (number < 1 || number > MAX_PARAMETER_COUNT) {
-            throw new CarpoolException(ErrorCode.UNDEFINED_PARAMETER, "there is no parameter $" + token.text());
-        }
-        return number;
+    private static List<@Nullable String> createRow(String first, String second) {
+        return new ArrayList<>(List.of(first, second));
     }
 }

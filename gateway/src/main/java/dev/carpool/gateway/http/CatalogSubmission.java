@@ -45,7 +45,13 @@ record CatalogSubmission(Requester requester, String sql) {
             throw new CarpoolException(ErrorCode.SYNTAX_ERROR, "a query must be a single SELECT statement");
         }
         CatalogDatabase.Answer answer = catalog.executeQuery(new CatalogQuery(
-                query.sql(), List.of(), user.name(), 0, Session.getDefaultSettings(user), schema.get()));
+                query.sql(),
+                List.of(),
+                user.name(),
+                0,
+                Session.getDefaultSettings(user),
+                service.getNowMicros(),
+                schema.get()));
         String selectList = IntStream.range(0, answer.fields().size())
                 .mapToObj(index -> "c" + index + " AS "
                         + SqlText.quoteIdentifier(answer.fields().get(index).name()))

@@ -50,7 +50,7 @@ final class BackendMessage {
             message.addString(field.name())
                     .addInt(0) // No source table.
                     .addShort(0) // No source column.
-                    .addInt(field.type().getOid())
+                    .addInt(field.type().oid())
                     .addShort(field.type().getLength())
                     .addInt(-1) // No type modifier.
                     .addShort(binaryColumns.get(index) ? 1 : 0);

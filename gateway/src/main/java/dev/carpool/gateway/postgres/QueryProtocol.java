@@ -167,7 +167,7 @@ final class QueryProtocol {
             PreparedQuery prepared = session.getStatements().get(message.readString());
             BackendMessage parameters =
                     new BackendMessage('t').addShort(prepared.parameterTypes().size());
-            prepared.parameterTypes().forEach(type -> parameters.addInt(type.getOid()));
+            prepared.parameterTypes().forEach(type -> parameters.addInt(type.oid()));
             stream.write(parameters);
             stream.write(BackendMessage.createRowDescription(prepared.fields(), new BitSet()));
         } else {

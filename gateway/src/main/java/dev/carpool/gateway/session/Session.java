@@ -189,10 +189,12 @@ public final class Session {
                 new Signature(List.of(), statements.get(execute.name()).fields());
             case SetConfig calls ->
                 new Signature(
-                        Collections.nCopies(
-                                createCatalogQuery(calls.arguments(), placeholders)
-                                        .getParameterCount(),
-                                WireType.TEXT),
+                        catalog
+                                .describeQuery(createCatalogQuery(calls.arguments(), placeholders))
+                                .parameterTypes()
+                                .stream()
+                                .map(WireType::of)
+                                .toList(),
                         createTextFields(calls.columnNames()));
             case Show _, ShowAll _ ->
                 new Signature(List.of(), executeStatement(statement, List.of()).fields());
@@ -281,13 +283,9 @@ public final class Session {
             List<WireType> parameterTypes, @Nullable List<Field> fields) {}
 
     private Signature describeQuery(Query query, List<Argument> placeholders) {
-        if (catalog.isCatalogQuery(query.sql(), relations::getVisibleSchema)) {
-            CatalogQuery catalogQuery = createCatalogQuery(query, placeholders);
-            return new Signature(
-                    Collections.nCopies(catalogQuery.getParameterCount(), WireType.TEXT),
-                    catalog.describeQuery(catalogQuery));
-        }
-        QueryDescription description = clusterQueries.describeQuery(query.sql(), placeholders);
+        QueryDescription description = catalog.isCatalogQuery(query.sql(), relations::getVisibleSchema)
+                ? catalog.describeQuery(createCatalogQuery(query, placeholders))
+                : clusterQueries.describeQuery(query.sql(), placeholders);
         return new Signature(
                 description.parameterTypes().stream().map(WireType::of).toList(),
                 Field.fromColumns(description.columns()));
@@ -351,6 +349,7 @@ public final class Session {
                 client.user().name(),
                 client.processId(),
                 settings.getValues(false),
+                transaction.getNowMicros(service.getNowMicros()),
                 relations.getVisibleSchema());
     }
 

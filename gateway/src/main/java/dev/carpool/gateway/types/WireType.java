@@ -3,6 +3,7 @@ package dev.carpool.gateway.types;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.SqlType;
+import dev.carpool.sql.value.SystemTypes;
 import dev.carpool.sql.value.Types;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,9 @@ public record WireType(ScalarType scalar, boolean isArray, int oid) {
 
     public static WireType of(SqlType type) {
         SqlType element = type.isArray() ? type.toElementType() : type;
+        if (SystemTypes.isVector(type) || SystemTypes.isObjectId(element)) {
+            return TEXT;
+        }
         if (Types.isEnum(element)) {
             // The oid depends only on the name, so that all coordinators agree on it, also after a label is added.
             int enumOid =
@@ -46,10 +50,6 @@ public record WireType(ScalarType scalar, boolean isArray, int oid) {
         }
         throw new CarpoolException(
                 ErrorCode.FEATURE_NOT_SUPPORTED, "the type with OID %d is not supported".formatted(oid));
-    }
-
-    public int getOid() {
-        return oid;
     }
 
     public int getLength() {

@@ -108,7 +108,8 @@ final class Aggregation {
 
     /** Returns a binder for a clause that is evaluated after grouping. */
     ExpressionBinder createBinder(Stage stage, String clause) {
-        return new ExpressionBinder(queries, inputScope.mapFields(this::mapField), stage, clause).withAggregation(this);
+        return new ExpressionBinder(queries, inputScope.groupFields(this, this::mapField), stage, clause)
+                .withAggregation(this);
     }
 
     Relation attachTo(Relation input) {
@@ -207,7 +208,7 @@ final class Aggregation {
         int outerCount = inputScope.getOuterReferenceCount();
         Expression result = expand(call, inputBinder, inputOrder, builder::addCall);
         if (inputScope.getResolvedFields().size() == localCount && inputScope.getOuterReferenceCount() > outerCount) {
-            throw unsupported("an aggregate in a subquery over only the columns of an outer query");
+            throw unsupported("a subquery in an aggregate over only the columns of an outer query");
         }
         return result;
     }
@@ -248,7 +249,7 @@ final class Aggregation {
                 }
             }
         }
-        return expander.expand(name, call.arguments().stream().map(binder::bind).toList());
+        return expander.expand(name, binder.bindArguments(call));
     }
 
     Expression bindGrouping(List<Node> arguments) {

@@ -16,6 +16,7 @@ import dev.carpool.sql.function.BindingSession;
 import dev.carpool.sql.function.Casts;
 import dev.carpool.sql.parser.Node;
 import dev.carpool.sql.parser.SqlParser;
+import dev.carpool.sql.parser.SystemObjects;
 import dev.carpool.sql.value.Types;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -26,6 +27,7 @@ import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The state of binding one statement: column names, parameters and the limits on its complexity. */
 final class BindContext {
@@ -41,6 +43,7 @@ final class BindContext {
     private static final Pattern PLACEHOLDER = Pattern.compile("\\{(\\d+)}");
 
     private final Catalog catalog;
+    private final @Nullable SystemObjects systemObjects;
     private final List<QueryContext.Parameter> parameters;
     private final boolean allowsMissingParameters;
     private final BindingSession session;
@@ -53,14 +56,21 @@ final class BindContext {
 
     BindContext(
             Catalog catalog,
+            @Nullable SystemObjects systemObjects,
             List<QueryContext.Parameter> parameters,
             boolean allowsMissingParameters,
             BindingSession session) {
         this.catalog = catalog;
+        this.systemObjects = systemObjects;
         this.parameters = parameters;
         this.allowsMissingParameters = allowsMissingParameters;
         this.session = session;
         this.parameterCount = parameters.size();
+    }
+
+    /** Present only in a query on the system catalog. */
+    Optional<SystemObjects> findSystemObjects() {
+        return Optional.ofNullable(systemObjects);
     }
 
     Catalog getCatalog() {

@@ -10,16 +10,25 @@ import dev.carpool.core.query.ResultColumn;
 import dev.carpool.sql.function.BindingSession;
 import dev.carpool.sql.parser.Query;
 import dev.carpool.sql.parser.SqlParser;
+import dev.carpool.sql.parser.SystemObjects;
 import dev.carpool.sql.plan.BoundQuery;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Turns PostgreSQL SELECT text into a typed relational plan. Thread-safe. */
 public final class Binder {
     private final Catalog catalog;
 
+    private final @Nullable SystemObjects systemObjects;
+
     public Binder(Catalog catalog) {
+        this(catalog, null);
+    }
+
+    public Binder(Catalog catalog, @Nullable SystemObjects systemObjects) {
         this.catalog = catalog;
+        this.systemObjects = systemObjects;
     }
 
     /** Binds a query whose parameters all have values. Invalid SQL throws a CarpoolException with its SQLSTATE. */
@@ -34,7 +43,8 @@ public final class Binder {
 
     private BoundQuery bind(String sql, QueryContext context, boolean allowsMissingParameters) {
         BindingSession session = new BindingSession(context.timeZone(), context.nowMicros());
-        BindContext bindContext = new BindContext(catalog, context.parameters(), allowsMissingParameters, session);
+        BindContext bindContext =
+                new BindContext(catalog, systemObjects, context.parameters(), allowsMissingParameters, session);
         TableBinder tables = new TableBinder(bindContext, context.namespace(), null);
         try {
             Query query = SqlParser.parse(sql);

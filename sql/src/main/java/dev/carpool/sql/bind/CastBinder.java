@@ -18,6 +18,7 @@ import dev.carpool.sql.function.Casts;
 import dev.carpool.sql.function.Literals;
 import dev.carpool.sql.parser.Node;
 import dev.carpool.sql.value.IntervalParser;
+import dev.carpool.sql.value.SystemTypes;
 import dev.carpool.sql.value.TimeUnit;
 import dev.carpool.sql.value.Types;
 import java.util.List;
@@ -32,12 +33,16 @@ final class CastBinder {
     static Expression bind(Node.Cast cast, ExpressionBinder binder) {
         String name = cast.typeName();
         SqlType type = Types.findByName(name)
+                .or(() -> binder.queries().getContext().findSystemObjects().flatMap(objects -> objects.findType(name)))
                 .or(() -> findEnum(name, binder.queries().getContext().getCatalog()))
                 .orElseThrow(() -> fail(UNDEFINED_OBJECT, "type \"%s\" does not exist or is not supported", name));
         if (cast.isArray()) {
             return bindArray(cast, Types.toArrayType(type), binder);
         }
         Expression value = binder.bind(cast.value());
+        if (SystemTypes.isObjectId(type)) {
+            return bindObjectId(value, type, binder);
+        }
         TimeUnit unit = cast.intervalUnit();
         if (unit != null) {
             Expression interval =
@@ -64,6 +69,15 @@ final class CastBinder {
                 Casts.roundSeconds(Casts.convert(value, type), first);
             default -> throw fail(SYNTAX_ERROR, "invalid type modifiers %s for type \"%s\"", modifiers, name);
         };
+    }
+
+    private static Expression bindObjectId(Expression value, SqlType type, ExpressionBinder binder) {
+        Expression target = Casts.convert(
+                SystemTypes.isObjectId(value.type()) ? Casts.convert(value, SqlType.BIGINT) : value, SqlType.TEXT);
+        return Casts.convert(
+                binder.inlineSystemFunction("pg_resolve_object", List.of(literal(type.getPostgresName()), target))
+                        .orElseThrow(),
+                type);
     }
 
     private static Optional<SqlType> findEnum(String name, Catalog catalog) {

@@ -31,12 +31,16 @@ import dev.carpool.sql.parser.Node;
 import dev.carpool.sql.parser.WindowSpecification;
 import dev.carpool.sql.plan.Relation.SortKey;
 import dev.carpool.sql.plan.Relation.TableFunction;
+import dev.carpool.sql.rewrite.Predicates;
+import dev.carpool.sql.value.SystemTypes;
 import dev.carpool.sql.value.Types;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +58,10 @@ record ExpressionBinder(
         String clause,
         @Nullable Aggregation aggregation,
         @Nullable WindowBinder windows) {
+    private static final String SYSTEM_FUNCTION_BODY = "the body of a function";
+    private static final Set<String> JSON_ROW_FUNCTIONS =
+            Set.of("to_json", "to_jsonb", "row_to_json", "json_agg", "jsonb_agg");
+
     ExpressionBinder(QueryBinder queries, Scope scope, Stage stage, String clause) {
         this(queries, scope, stage, clause, null, null);
     }
@@ -80,15 +88,11 @@ record ExpressionBinder(
     }
 
     /** Binds a row count or a frame offset. Any number is accepted for a numeric type. */
-    Literal bindConstant(Node node, SqlType type) {
+    Expression bindAs(Node node, SqlType type) {
         Expression value = bind(node);
         boolean isNumber = Types.getCategory(value.type()) == Types.Category.NUMBER
                 && Types.getCategory(type) == Types.Category.NUMBER;
-        if ((isNumber ? Casts.convert(value, type) : Casts.convertImplicitly(value, type, clause))
-                instanceof Literal literal) {
-            return literal;
-        }
-        throw unsupported("a row count or frame offset that is not a valid constant");
+        return isNumber ? Casts.convert(value, type) : Casts.convertImplicitly(value, type, clause);
     }
 
     List<SortKey> bindSortKeys(List<Node.SortItem> items) {
@@ -211,6 +215,11 @@ record ExpressionBinder(
                             Types.describe(arguments.getFirst().type()));
                 }
                 arguments.subList(1, arguments.size()).replaceAll(index -> cast(index, SqlType.INTEGER));
+                if (SystemTypes.isVector(arguments.getFirst().type())) {
+                    arguments
+                            .subList(1, arguments.size())
+                            .replaceAll(index -> ExpressionFactory.arithmetic("+", index, literal(1)));
+                }
                 yield call(form == Node.Form.SLICE ? "$slice" : "$subscript", arguments.toArray(Expression[]::new));
             }
             case COLLATE -> {
@@ -243,12 +252,17 @@ record ExpressionBinder(
             return windows.bind(call, window);
         }
         if (AggregateExpander.isAggregate(name) || name.equals("grouping")) {
-            if (aggregation == null) {
+            Aggregation owner = scope.findOuterLevel(call)
+                    .map(
+                            level -> level.findAggregation()
+                                    .orElseThrow(
+                                            () -> unsupported(
+                                                    "an aggregate over only the columns of an outer query that has no GROUP BY or aggregate of its own")))
+                    .orElse(aggregation);
+            if (owner == null) {
                 throw fail(GROUPING_ERROR, "aggregate functions are not allowed in %s", clause);
             }
-            return name.equals("grouping")
-                    ? aggregation.bindGrouping(call.arguments())
-                    : aggregation.bindAggregate(call);
+            return name.equals("grouping") ? owner.bindGrouping(call.arguments()) : owner.bindAggregate(call);
         }
         if (WindowBinder.isWindowFunction(name)) {
             throw call.isWithinGroup()
@@ -260,10 +274,14 @@ record ExpressionBinder(
             return stage.addVolatile(
                     VolatileSubqueries.RANDOM_SQL, queries.getContext().createColumn(SqlType.DOUBLE));
         }
-        List<Expression> arguments = bindAll(call.arguments());
+        List<Expression> arguments = bindArguments(call);
         Expression result = TableFunctions.isTableFunction(name)
                 ? bindTableFunction(name, arguments)
-                : SpecialFunctions.createFunction(name, arguments, call.argumentNames());
+                : (clause.equals(SYSTEM_FUNCTION_BODY) && name.equals("pg_raise_error"))
+                        ? call("$raise_error", arguments.getFirst(), arguments.getLast())
+                        : inlineSystemFunction(name, arguments)
+                                .orElseGet(
+                                        () -> SpecialFunctions.createFunction(name, arguments, call.argumentNames()));
         if (call.isStar()
                 || call.isDistinct()
                 || call.filter() != null
@@ -283,5 +301,51 @@ record ExpressionBinder(
         }
         stage.addTableFunction(function);
         return function.output().getFirst();
+    }
+
+    Optional<Expression> inlineSystemFunction(String name, List<Expression> arguments) {
+        return queries.getContext()
+                .findSystemObjects()
+                .map(objects -> objects.functions().get(name))
+                .map(function -> {
+                    List<String> parameters = function.parameters();
+                    List<Node> defaults = function.defaults();
+                    int omittedCount = parameters.size() - arguments.size();
+                    if (omittedCount < 0 || omittedCount > defaults.size()) {
+                        throw SpecialFunctions.createUndefinedError(name, arguments);
+                    }
+                    List<Expression> values = Predicates.concat(
+                            arguments, bindAll(defaults.subList(defaults.size() - omittedCount, defaults.size())));
+                    List<Field> fields = IntStream.range(0, values.size())
+                            .mapToObj(index ->
+                                    new Field(null, parameters.get(index), values.get(index), false, List.of()))
+                            .toList();
+                    return Casts.resolveUnknown(new ExpressionBinder(
+                                    queries.withoutCommonTables(), new Scope(null, fields), stage, SYSTEM_FUNCTION_BODY)
+                            .bind(function.body()));
+                });
+    }
+
+    /** A whole row has no type here, so only the functions that convert it to JSON accept one. */
+    List<Expression> bindArguments(Node.FunctionCall call) {
+        if (JSON_ROW_FUNCTIONS.contains(call.name()) && call.arguments().size() == 1) {
+            List<String> qualifier = switch (call.arguments().getFirst()) {
+                case Node.Star star -> star.qualifier();
+                case Node.Name(List<String> parts)
+                when parts.size() == 1 && scope.findLevel(List.of(parts)).isEmpty() && scope.hasTable(parts) -> parts;
+                default -> List.of();
+            };
+            if (!qualifier.isEmpty()) {
+                return List.of(call(
+                        "$json_row",
+                        scope.expandStar(qualifier).stream()
+                                .flatMap(index -> Stream.of(
+                                        literal(scope.getFields().get(index).name()),
+                                        SpecialFunctions.createFunction(
+                                                "to_json", List.of(scope.resolve(index)), List.of())))
+                                .toArray(Expression[]::new)));
+            }
+        }
+        return bindAll(call.arguments());
     }
 }

@@ -107,6 +107,11 @@ final class FromBinder {
     private Input bindFunction(FromItem.FunctionTable function, @Nullable Scope lateral) {
         String name = function.call().name();
         FromItem.Alias alias = Objects.requireNonNullElse(function.alias(), new FromItem.Alias(name, List.of()));
+        if (context.findSystemObjects()
+                .filter(objects -> objects.views().containsKey(name + "()"))
+                .isPresent()) {
+            return bindTable(new FromItem.Table(List.of(name + "()"), alias));
+        }
         boolean returnsSet = TableFunctions.isTableFunction(name);
         Stage stage = new Stage(true);
         ExpressionBinder binder =

@@ -2,18 +2,21 @@ package dev.carpool.sql.bind;
 
 import static dev.carpool.core.ErrorCode.AMBIGUOUS_COLUMN;
 import static dev.carpool.core.ErrorCode.INVALID_COLUMN_REFERENCE;
-import static dev.carpool.core.ErrorCode.INVALID_ROW_COUNT_IN_LIMIT_CLAUSE;
-import static dev.carpool.core.ErrorCode.INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE;
 import static dev.carpool.core.ErrorCode.SYNTAX_ERROR;
+import static dev.carpool.sql.function.ExpressionFactory.and;
+import static dev.carpool.sql.function.ExpressionFactory.call;
+import static dev.carpool.sql.function.ExpressionFactory.coalesce;
 import static dev.carpool.sql.function.ExpressionFactory.compare;
 import static dev.carpool.sql.function.ExpressionFactory.literal;
+import static dev.carpool.sql.function.ExpressionFactory.or;
 import static dev.carpool.sql.value.SqlErrors.fail;
 
-import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Literal;
 import dev.carpool.sql.function.Comparisons;
+import dev.carpool.sql.function.ExpressionFactory;
+import dev.carpool.sql.function.IntegerFunctions;
 import dev.carpool.sql.function.Literals;
 import dev.carpool.sql.parser.Node;
 import dev.carpool.sql.parser.Query;
@@ -79,41 +82,42 @@ record Ordering(QueryBinder queries, Query query, @Nullable Scope outer) {
     }
 
     Relation sort(Relation input, List<SortKey> keys) {
-        long limit = bindRowCount(query.limit(), "LIMIT", INVALID_ROW_COUNT_IN_LIMIT_CLAUSE)
-                .orElse(-1L);
-        long offset = bindRowCount(query.offset(), "OFFSET", INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE)
-                .orElse(0L);
-        List<SortKey> sortKeys = Comparisons.toKeys(keys);
-        if (!query.isWithTies() || limit <= 0) {
-            return sortKeys.isEmpty() && limit < 0 && offset == 0
-                    ? input
-                    : new Relation.Sort(input, sortKeys, limit, offset);
-        }
-        if (keys.isEmpty()) {
+        if (query.isWithTies() && keys.isEmpty()) {
             throw fail(SYNTAX_ERROR, "WITH TIES cannot be specified without ORDER BY clause");
         }
+        Stage stage = new Stage(false);
+        Expression limit = bindRowCount(query.limit(), "LIMIT", stage);
+        Expression offset = coalesce(List.of(bindRowCount(query.offset(), "OFFSET", stage), literal(0)));
+        List<SortKey> sortKeys = Comparisons.toKeys(keys);
+        if (!query.isWithTies()
+                && limit instanceof Literal
+                && Literals.findValue(offset) instanceof Long skippedCount) {
+            long rowCount = Literals.findValue(limit) instanceof Long value ? value : -1;
+            return sortKeys.isEmpty() && rowCount < 0 && skippedCount == 0
+                    ? input
+                    : new Relation.Sort(input, sortKeys, rowCount, skippedCount);
+        }
         WindowCalls windows = new WindowCalls(queries.getContext());
-        Expression rank = windows.add("rank", List.of(), new WindowCalls.Over(List.of(), keys, null), SqlType.BIGINT);
-        return new Relation.Sort(
-                new Relation.Filter(windows.attachTo(input), compare("<=", rank, literal(limit + offset))),
-                sortKeys,
-                -1,
-                offset);
+        WindowCalls.Over order = new WindowCalls.Over(List.of(), keys, null);
+        Expression number = windows.add("row_number", List.of(), order, SqlType.BIGINT);
+        Expression rank = query.isWithTies() ? windows.add("rank", List.of(), order, SqlType.BIGINT) : number;
+        Expression isWithinLimit = and(List.of(
+                compare(">", limit, literal(0)),
+                compare("<=", ExpressionFactory.arithmetic("-", rank, offset), limit)));
+        Expression isKept =
+                and(List.of(compare(">", number, offset), or(List.of(ExpressionFactory.isNull(limit), isWithinLimit))));
+        return new Relation.Sort(new Relation.Filter(windows.attachTo(stage.attachTo(input)), isKept), sortKeys, -1, 0);
     }
 
-    private Optional<Long> bindRowCount(@Nullable Node node, String clause, ErrorCode negativeCode) {
+    private Expression bindRowCount(@Nullable Node node, String clause, Stage stage) {
         if (node == null) {
-            return Optional.empty();
+            return ExpressionFactory.nullOf(SqlType.BIGINT);
         }
-        Literal count = new ExpressionBinder(queries, new Scope(outer, List.of()), new Stage(false), clause)
-                .bindConstant(node, SqlType.BIGINT);
-        if (!(Literals.findValue(count) instanceof Long value)) {
-            return Optional.empty();
+        Expression count =
+                new ExpressionBinder(queries, new Scope(outer, List.of()), stage, clause).bindAs(node, SqlType.BIGINT);
+        if (Literals.findValue(count) instanceof Long constant) {
+            return Literals.of(IntegerFunctions.checkRowCount(constant, clause), SqlType.BIGINT);
         }
-        if (value < 0) {
-            throw fail(negativeCode, "%s must not be negative", clause);
-        }
-        // DuckDB rejects counts from 2^62, which no result reaches.
-        return Optional.of(Math.min(value, 1L << 60));
+        return call("$row_count", count, literal(clause));
     }
 }

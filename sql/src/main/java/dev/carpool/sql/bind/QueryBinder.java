@@ -72,6 +72,10 @@ final class QueryBinder {
         };
     }
 
+    QueryBinder withoutCommonTables() {
+        return new QueryBinder(context, tableBinder);
+    }
+
     private QueryBinder withTable(String name, Supplier<Plan> table) {
         Map<String, Supplier<Plan>> tables = new HashMap<>(commonTables);
         tables.put(name, table);

@@ -8,10 +8,12 @@ import static dev.carpool.sql.value.SqlErrors.fail;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.expression.Expression;
+import dev.carpool.sql.parser.Node;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves column names in the fields of one query level, and then in the enclosing levels. */
@@ -19,22 +21,62 @@ final class Scope {
     private final @Nullable Scope parent;
     private final List<Field> fields;
     private final Function<Field, Expression> fieldMapper;
+    private final @Nullable Aggregation aggregation;
     private final List<Field> resolvedFields = new ArrayList<>();
     private int outerReferenceCount;
 
     Scope(@Nullable Scope parent, List<Field> fields) {
-        this(parent, fields, Field::value);
+        this(parent, fields, Field::value, null);
     }
 
-    private Scope(@Nullable Scope parent, List<Field> fields, Function<Field, Expression> fieldMapper) {
+    private Scope(
+            @Nullable Scope parent,
+            List<Field> fields,
+            Function<Field, Expression> fieldMapper,
+            @Nullable Aggregation aggregation) {
+        this.aggregation = aggregation;
         this.parent = parent;
         this.fields = fields;
         this.fieldMapper = fieldMapper;
     }
 
     /** Returns a scope with the same names, whose values are those after grouping. */
-    Scope mapFields(Function<Field, Expression> mapper) {
-        return new Scope(parent, fields, mapper);
+    Scope groupFields(Aggregation grouping, Function<Field, Expression> mapper) {
+        return new Scope(parent, fields, mapper, grouping);
+    }
+
+    Optional<Aggregation> findAggregation() {
+        return Optional.ofNullable(aggregation);
+    }
+
+    boolean hasTable(List<String> qualifier) {
+        return !findFields(qualifier).isEmpty();
+    }
+
+    /** Returns the innermost level that has one of the columns. */
+    Optional<Scope> findLevel(List<List<String>> columnNames) {
+        return columnNames.stream().anyMatch(this::hasName)
+                ? Optional.of(this)
+                : Optional.ofNullable(parent).flatMap(outer -> outer.findLevel(columnNames));
+    }
+
+    /** An aggregate call that names only outer columns belongs to the innermost level that has one of them. */
+    Optional<Scope> findOuterLevel(Node.FunctionCall aggregateCall) {
+        List<Node> nodes = streamNodes(aggregateCall).toList();
+        List<List<String>> columnNames = nodes.stream()
+                .flatMap(node -> node instanceof Node.Name name ? Stream.of(name.parts()) : Stream.empty())
+                .toList();
+        boolean canBeLocal = columnNames.stream().anyMatch(this::hasName)
+                || nodes.stream().anyMatch(node -> node instanceof Node.Subquery || node instanceof Node.Star);
+        return canBeLocal ? Optional.empty() : findLevel(columnNames);
+    }
+
+    private static Stream<Node> streamNodes(Node node) {
+        return Stream.concat(Stream.of(node), node.getChildren().stream().flatMap(Scope::streamNodes));
+    }
+
+    private boolean hasName(List<String> parts) {
+        return parts.size() == 1 ? hasColumn(parts.getFirst()) : hasTable(parts.subList(0, parts.size() - 1));
     }
 
     List<Field> getFields() {
@@ -106,7 +148,11 @@ final class Scope {
     private List<Integer> findFields(List<String> qualifier) {
         String table = qualifier.isEmpty()
                 ? null
-                : findTableName(qualifier).orElseThrow(() -> createMissingTableError(qualifier));
+                : findTableName(
+                                qualifier.size() == 2 && qualifier.getFirst().matches("pg_catalog|information_schema")
+                                        ? qualifier.subList(1, 2)
+                                        : qualifier)
+                        .orElseThrow(() -> createMissingTableError(qualifier));
         List<Integer> indexes = new ArrayList<>();
         for (int index = 0; index < fields.size(); index++) {
             if (table == null

@@ -52,7 +52,7 @@ final class SelectBinder {
                 input.relation(),
                 new ExpressionBinder(queries, scope, whereStage, "WHERE").bindPredicate(select.where(), "WHERE"));
 
-        Aggregation aggregation = isAggregating() ? bindGroupBy(scope, input.order()) : null;
+        Aggregation aggregation = isAggregating(scope) ? bindGroupBy(scope, input.order()) : null;
         BiFunction<Stage, String, ExpressionBinder> createBinder = (stage, clause) -> aggregation == null
                 ? new ExpressionBinder(queries, scope, stage, clause)
                 : aggregation.createBinder(stage, clause);
@@ -111,7 +111,7 @@ final class SelectBinder {
         }
     }
 
-    private boolean isAggregating() {
+    private boolean isAggregating(Scope scope) {
         return !select.groupingSets().isEmpty()
                 || select.having() != null
                 || Stream.of(
@@ -120,20 +120,21 @@ final class SelectBinder {
                                 ordering.getItems().stream().map(Node.SortItem::value),
                                 select.windows().values().stream().flatMap(WindowSpecification::streamKeys))
                         .flatMap(Function.identity())
-                        .anyMatch(this::containsAggregate);
+                        .anyMatch(child -> containsAggregate(child, scope));
     }
 
-    private boolean containsAggregate(Node node) {
+    private boolean containsAggregate(Node node, Scope scope) {
         return context.runNested(() -> {
             if (node instanceof Node.FunctionCall call) {
                 WindowSpecification window = call.window();
                 if (window == null
                         ? AggregateExpander.isAggregate(call.name())
-                        : window.streamKeys().anyMatch(this::containsAggregate)) {
+                                && scope.findOuterLevel(call).isEmpty()
+                        : window.streamKeys().anyMatch(child -> containsAggregate(child, scope))) {
                     return true;
                 }
             }
-            return node.getChildren().stream().anyMatch(this::containsAggregate);
+            return node.getChildren().stream().anyMatch(child -> containsAggregate(child, scope));
         });
     }
 

@@ -15,7 +15,9 @@ import dev.carpool.core.query.Namespace;
 import dev.carpool.core.query.ResultColumn;
 import dev.carpool.core.query.View;
 import dev.carpool.sql.function.ExpressionFactory;
+import dev.carpool.sql.parser.Query;
 import dev.carpool.sql.parser.SqlParser;
+import dev.carpool.sql.parser.SystemObjects;
 import dev.carpool.sql.plan.Relation;
 import dev.carpool.sql.plan.Relation.ScanColumn;
 import dev.carpool.sql.rewrite.Relations;
@@ -92,6 +94,10 @@ final class TableBinder {
         if (temporary != null && (parts.size() == 1 || parts.equals(List.of("pg_temp", name)))) {
             return Optional.of(new Reference(name, false, bindRows(temporary), List.of()));
         }
+        Optional<SystemObjects> systemObjects = context.findSystemObjects();
+        if (systemObjects.isPresent()) {
+            return findSystemRelation(systemObjects.get(), parts);
+        }
         boolean isInDeclaredSchema = parts.size() == 2
                 && context.getCatalog()
                         .findDeclaredTable(name)
@@ -101,6 +107,18 @@ final class TableBinder {
         return isInDeclaredSchema
                 ? findRelation(name)
                 : Scope.findTableName(parts).flatMap(this::findRelation);
+    }
+
+    private Optional<Reference> findSystemRelation(SystemObjects objects, List<String> parts) {
+        String name = String.join(".", parts).replaceFirst("^(carpool\\.)?(pg_catalog\\.)?", "");
+        Query view = objects.views().get(name);
+        return view == null
+                ? findTable(name)
+                : Optional.of(new Reference(
+                        name,
+                        true,
+                        new QueryBinder(context, this).bind(view, null).project(context),
+                        List.of()));
     }
 
     private Optional<Reference> findRelation(String name) {

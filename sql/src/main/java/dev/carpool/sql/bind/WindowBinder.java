@@ -204,7 +204,9 @@ final class WindowBinder {
     }
 
     private Expression bindOffset(Node node, SqlType type) {
-        Literal offset = binder.bindConstant(node, type);
+        if (!(binder.bindAs(node, type) instanceof Literal offset)) {
+            throw unsupported("a frame offset that is not a valid constant");
+        }
         Object value = Literals.findValue(offset);
         if (value == null) {
             throw fail(NULL_VALUE_NOT_ALLOWED, "a frame offset must not be null");

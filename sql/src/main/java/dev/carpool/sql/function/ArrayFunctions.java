@@ -1,6 +1,7 @@
 package dev.carpool.sql.function;
 
 import dev.carpool.core.catalog.SqlType;
+import dev.carpool.sql.value.SystemTypes;
 import dev.carpool.sql.value.Types;
 import dev.carpool.sql.value.Values;
 import dev.carpool.storage.value.ArrayText;
@@ -23,8 +24,13 @@ final class ArrayFunctions {
                         "$array_element(any) text",
                         call -> call.isNull(0)
                                 ? "NULL"
-                                : ArrayText.quoteElement(Values.formatOutput(
-                                        call.get(0), call.types().getFirst(), ZoneOffset.UTC)))
+                                : ArrayText.quoteElement(
+                                        call.get(0) instanceof SystemTypes.ObjectId object
+                                                ? object.toString()
+                                                : Values.formatOutput(
+                                                        call.get(0),
+                                                        call.types().getFirst(),
+                                                        ZoneOffset.UTC)))
                 .acceptsNulls()
                 .neverFails();
         registry.define(
@@ -64,6 +70,8 @@ final class ArrayFunctions {
                                 : null)
                 .neverFails();
         registry.define("array_lower(anyarray, int4) int4", call -> hasDimension(call) ? (Object) 1L : null)
+                .neverFails();
+        registry.define("array_ndims(anyarray) int4", call -> call.getArray(0).isEmpty() ? null : (Object) 1L)
                 .neverFails();
         registry.defineAlias("array_upper", "array_length");
         registry.define(

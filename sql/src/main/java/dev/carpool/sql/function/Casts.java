@@ -10,6 +10,8 @@ import static dev.carpool.sql.function.ExpressionFactory.nullOf;
 import static dev.carpool.sql.value.SqlErrors.fail;
 import static dev.carpool.sql.value.SqlErrors.unsupported;
 
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.SqlType.Kind;
 import dev.carpool.core.expression.Expression;
@@ -18,6 +20,7 @@ import dev.carpool.core.expression.Expression.Literal;
 import dev.carpool.sql.value.DateTimes;
 import dev.carpool.sql.value.Interval;
 import dev.carpool.sql.value.Numerics;
+import dev.carpool.sql.value.SystemTypes;
 import dev.carpool.sql.value.TypedText;
 import dev.carpool.sql.value.Types;
 import dev.carpool.sql.value.Values;
@@ -55,6 +58,9 @@ public final class Casts {
                         "$round_seconds(anyelement, int8) anyelement",
                         call -> roundSeconds(call.get(0), call.getLong(1)))
                 .neverFails();
+        registry.define("$raise_error(text, text) text", call -> {
+            throw new CarpoolException(ErrorCode.valueOf(call.getText(0)), call.getText(1));
+        });
         registry.define("$output(any) text", call -> call.getOutput(0)).neverFails();
         registry.define("$sort_key(any) text", call -> Comparisons.computeSortKey(call.get(0)))
                 .neverFails();
@@ -339,6 +345,7 @@ public final class Casts {
                         : convertNumber(new BigDecimal(text), target);
             }
             case Boolean flag -> flag ? 1L : 0L;
+            case SystemTypes.ObjectId object -> object.id();
             case Long number -> convertNumber(BigDecimal.valueOf(number), target);
             case BigDecimal number -> convertNumber(number, target);
             case Double number -> convertFloat(number, source, target);

@@ -213,6 +213,11 @@ public final class Conditionals {
 
     private static Expression createVariadic(String name, List<Expression> values) {
         String template = name + "(" + Expressions.joinPlaceholders(0, values.size(), ", ") + ")";
+        if (values.stream().skip(1).anyMatch(Expressions::canFail)) {
+            // DuckDB evaluates a repeated subexpression for all rows, even one that coalesce skips, unless it is in a
+            // CASE.
+            template = "(CASE WHEN true THEN " + template + " END)";
+        }
         return new Call(name, template, values, values.getFirst().type(), false);
     }
 

@@ -1,5 +1,8 @@
 package dev.carpool.sql.function;
 
+import static dev.carpool.sql.value.SqlErrors.fail;
+
+import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Call;
@@ -10,7 +13,7 @@ import java.util.function.DoubleBinaryOperator;
 import java.util.function.LongBinaryOperator;
 
 /** The operators and functions of smallint, integer and bigint. */
-final class IntegerFunctions {
+public final class IntegerFunctions {
     /** DuckDB's division and remainder give NULL or infinity for a zero divisor. */
     private static final String CHECKED_DIVISOR =
             "(CASE WHEN {1} = 0 AND {0} IS NOT NULL THEN error('22012: division by zero') ELSE {1} END)";
@@ -70,8 +73,22 @@ final class IntegerFunctions {
                 .neverFails();
         registry.define("to_hex(int8) text", call -> Long.toHexString(call.getLong(0)))
                 .neverFails();
+        registry.define("$row_count(int8, text) int8", call -> checkRowCount(call.getLong(0), call.getText(1)));
         registry.defineAlias("mod", "%");
         registry.defineAlias("@", "abs");
+    }
+
+    /** Returns the value of the clause LIMIT or OFFSET. DuckDB rejects counts from 2^62, which no result reaches. */
+    public static long checkRowCount(long rowCount, String clause) {
+        if (rowCount < 0) {
+            throw fail(
+                    clause.equals("LIMIT")
+                            ? ErrorCode.INVALID_ROW_COUNT_IN_LIMIT_CLAUSE
+                            : ErrorCode.INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE,
+                    "%s must not be negative",
+                    clause);
+        }
+        return Math.min(rowCount, 1L << 60);
     }
 
     private static void defineChecked(

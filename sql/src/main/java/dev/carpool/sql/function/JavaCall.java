@@ -12,6 +12,7 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +56,8 @@ record JavaCall(ScalarFunction function, List<SqlType> argumentTypes, SqlType re
 
     /** The id of an enum includes its labels, since the node that evaluates a call may have another catalog version. */
     private static String toTypeId(SqlType type) {
-        return Types.isEnum(type.isArray() ? type.toElementType() : type)
+        return type.encodedType() != null
+                        && !Types.findByName(Types.getName(type)).equals(Optional.of(type))
                 ? URLEncoder.encode(Json.toText(type), StandardCharsets.UTF_8)
                 : Types.getName(type);
     }

@@ -50,11 +50,20 @@ final class JsonConstructors {
                                         call.zone()))
                                 .toList()))
                 .neverFails();
+        registry.define("array_to_json(anyarray) json", call -> toJson(call, 0)).neverFails();
+        // The binder has converted the row.
+        registry.define("row_to_json(json) json", call -> call.get(0)).withSpecialization(List::getFirst);
+        registry.define("$json_row(any...) json", call -> "{" + joinMembers(call, ":", ",") + "}")
+                .acceptsNulls();
         registry.define("$json_member(any, any) text", JsonConstructors::joinMembers)
                 .acceptsNulls();
     }
 
     private static String joinMembers(Arguments call) {
+        return joinMembers(call, " : ", ", ");
+    }
+
+    private static String joinMembers(Arguments call, String colon, String comma) {
         if (call.size() % 2 != 0) {
             throw fail(
                     INVALID_PARAMETER_VALUE,
@@ -71,9 +80,9 @@ final class JsonConstructors {
                         index + 1);
             }
             String key = toJson(call, index);
-            members.add((key.startsWith("\"") ? key : JsonText.quoteString(key)) + " : " + toJson(call, index + 1));
+            members.add((key.startsWith("\"") ? key : JsonText.quoteString(key)) + colon + toJson(call, index + 1));
         }
-        return StringFunctions.join(members, ", ");
+        return StringFunctions.join(members, comma);
     }
 
     private static String toJson(Arguments call, int index) {

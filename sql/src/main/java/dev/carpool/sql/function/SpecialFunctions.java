@@ -22,6 +22,7 @@ import dev.carpool.core.catalog.SqlType.Kind;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Call;
 import dev.carpool.core.query.CompiledQuery;
+import dev.carpool.sql.value.SystemTypes;
 import dev.carpool.sql.value.Types;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -90,6 +91,12 @@ public final class SpecialFunctions {
                     "jsonb_build_array" ->
                 FunctionRegistry.BUILT_IN.createCall(
                         name, arguments.stream().map(TextFormat::padCharacter).toList());
+            case "array_lower", "array_upper", "array_position" -> {
+                Expression subscript = FunctionRegistry.BUILT_IN.createCall(name, arguments);
+                yield SystemTypes.isVector(arguments.getFirst().type())
+                        ? arithmetic("-", subscript, literal(1))
+                        : subscript;
+            }
             case "position" -> FunctionRegistry.BUILT_IN.createCall("strpos", arguments);
             case "num_nulls", "num_nonnulls" ->
                 arguments.stream()

@@ -8,6 +8,7 @@ import dev.carpool.core.catalog.SqlType.Kind;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Call;
 import dev.carpool.core.expression.Expression.Literal;
+import dev.carpool.sql.value.SystemTypes;
 import dev.carpool.sql.value.Types;
 import java.util.List;
 import java.util.Set;
@@ -31,6 +32,12 @@ public final class TextFormat {
         SqlType type = value.type();
         if (type.isBlankPadded()) {
             return padCharacter(value);
+        }
+        if (SystemTypes.isVector(type)) {
+            return call("array_to_string", value, literal(" "));
+        }
+        if (SystemTypes.isObjectId(type.isArray() ? type.toElementType() : type)) {
+            return call("$output", value);
         }
         String template = switch (type.kind()) {
             case TEXT, VARCHAR ->

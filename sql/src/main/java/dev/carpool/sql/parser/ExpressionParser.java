@@ -320,7 +320,9 @@ final class ExpressionParser {
                     yield parseSubquery(Node.SubqueryKind.SCALAR);
                 }
                 List<Node> items = tokens.parseParenthesizedList(this::parseExpression);
-                yield items.size() == 1 ? items.getFirst() : new Node.Construct(Form.ROW, items);
+                Node value = items.size() == 1 ? items.getFirst() : new Node.Construct(Form.ROW, items);
+                // In PostgreSQL, (value).name and name(value) are interchangeable.
+                yield tokens.accept(".") ? Node.FunctionCall.of(tokens.expectLabel(), List.of(value)) : value;
             }
         };
     }

@@ -79,11 +79,11 @@ public final class SqlParser {
             "start",
             "unlisten");
 
-    private final TokenStream tokens;
-    private final ExpressionParser expressions;
+    final TokenStream tokens;
+    final ExpressionParser expressions;
     private final FromParser fromItems;
 
-    private SqlParser(String sql) {
+    SqlParser(String sql) {
         tokens = new TokenStream(sql);
         expressions = new ExpressionParser(tokens, this::parseSubquery);
         fromItems = new FromParser(tokens, expressions, this::parseSubquery);
@@ -121,7 +121,7 @@ public final class SqlParser {
         return tokens.parseNested(() -> tokens.parseParenthesized(this::parseQuery));
     }
 
-    private Query parseQuery() {
+    Query parseQuery() {
         boolean hasWith = tokens.accept("with");
         boolean isRecursive = hasWith && tokens.accept("recursive");
         List<Query.CommonTable> with = hasWith ? tokens.parseList(this::parseCommonTable) : List.of();

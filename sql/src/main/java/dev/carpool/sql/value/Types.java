@@ -199,6 +199,9 @@ public final class Types {
                     && target.isArray()
                     && convertsImplicitly(getElementType(source), getElementType(target));
         }
+        if (SystemTypes.isObjectId(source)) {
+            return target.equals(SqlType.INTEGER) || target.equals(SqlType.BIGINT);
+        }
         for (List<Kind> chain : IMPLICIT_CHAINS) {
             if (chain.contains(source.kind())) {
                 return chain.indexOf(source.kind()) < chain.indexOf(target.kind());

@@ -63,7 +63,7 @@ public final class Values {
                             : parseInput(element, elementType, zone));
         }
         if (type.encodedType() != null) {
-            return parseStored(ValueParser.LOSSLESS.parse(text, type), type);
+            return parseStored(SystemTypes.isObjectId(type) ? text : ValueParser.LOSSLESS.parse(text, type), type);
         }
         return switch (type.kind()) {
             case TEXT, VARCHAR -> text;
@@ -92,6 +92,9 @@ public final class Values {
     }
 
     public static Object parseStored(String text, SqlType type) {
+        if (SystemTypes.isObjectId(type)) {
+            return SystemTypes.parseObjectId(text, type);
+        }
         if (type.encodedType() != null && !type.isArray()) {
             return type.equals(SqlType.JSONB) || Types.isEnum(type) ? new TypedText(text, type) : text;
         }
@@ -117,6 +120,7 @@ public final class Values {
                         + DateTimes.formatOffset(DateTimes.getOffset(utc, zone));
             case LocalDateTime timestamp -> DateTimes.formatTimestamp(timestamp);
             case Interval interval -> interval.toText();
+            case SystemTypes.ObjectId object -> object.name();
             case List<?> elements ->
                 ArrayText.format(elements, element -> formatOutput(element, Types.getElementType(type), zone));
             default -> value.toString();
@@ -131,6 +135,9 @@ public final class Values {
             case BigDecimal number -> Numerics.normalize(number).toPlainString();
             case LocalDateTime timestamp -> DateTimes.formatTimestamp(timestamp);
             case Interval(int months, int days, long micros) -> months + " months " + days + " days " + micros + " us";
+            case SystemTypes.ObjectId object -> object.toString();
+            case List<?> objects
+            when SystemTypes.isObjectId(type.toElementType()) -> ArrayText.format(objects, Object::toString);
             default -> formatOutput(value, type, ZoneOffset.UTC);
         };
     }
