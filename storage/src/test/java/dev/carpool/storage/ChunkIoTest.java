@@ -3,6 +3,7 @@ package dev.carpool.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.carpool.core.SqlText;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.SqlType;
@@ -25,6 +26,7 @@ import java.util.stream.LongStream;
 import org.duckdb.DuckDBConnection;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -187,6 +189,20 @@ class ChunkIoTest {
                             List.of(SqlType.BIGINT),
                             _ -> interrupter.interruptUntilClosed()))
                     .hasMessageContaining("Interrupted");
+        }
+    }
+
+    @Test
+    @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void materializedUnionWithAJoinInItsSecondBranchStreams() {
+        try (Database serial = Database.open(new Database.Options(null, 1, 256, null))) {
+            serial.execute("CREATE TABLE big AS FROM range(200000) t(i); CREATE TABLE small AS FROM range(10) t(i)");
+            String sql = SqlText.toMaterializedSql("""
+    FROM big UNION ALL FROM (FROM big WHERE i IN (FROM small UNION FROM big)
+      UNION ALL FROM big WHERE i IN (FROM small UNION FROM small))""");
+            long rowCount =
+                    serial.call(connection -> ChunkIo.exportBatches(connection, sql, List.of(SqlType.BIGINT), _ -> {}));
+            assertThat(rowCount).isEqualTo(400_010);
         }
     }
 }

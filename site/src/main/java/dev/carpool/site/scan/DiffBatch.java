@@ -1,6 +1,7 @@
 package dev.carpool.site.scan;
 
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.SqlText;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Measure;
 import dev.carpool.core.aggregate.Rollup;
@@ -255,7 +256,12 @@ final class DiffBatch {
         };
         Selection selection =
                 new Selection(version, List.of(affected.getChangedLookups(), Optional.ofNullable(counted)));
-        addTarget(diff, selection, rowsSql, isOnChangedDates ? getAffectedDates(diff, affected) : key.dates(), operand);
+        addTarget(
+                diff,
+                selection,
+                rowsSql.andThen(SqlText::toMaterializedSql),
+                isOnChangedDates ? getAffectedDates(diff, affected) : key.dates(),
+                operand);
     }
 
     private void selectSnapshot(Diff diff, long version, IntRanges dates, Consumer<CellMap> operand) {

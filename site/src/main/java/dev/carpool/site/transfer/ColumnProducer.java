@@ -86,6 +86,8 @@ final class ColumnProducer {
     ColumnCosts getCosts(String tableName, long incarnation) {
         TableSchema table = catalog.getTable(tableName);
         long version = Math.max(store.getOldestVersion(), store.getLatestCommitVersion());
+        // The latest commit is readable only once it has been applied.
+        store.flush();
         try (StoreReader reader = SiteScanner.openReader(store, version, incarnation)) {
             String snapshotSql = reader.getSnapshotSql(tableName, version);
             TableStatistics statistics = store.getStatistics().get(tableName);

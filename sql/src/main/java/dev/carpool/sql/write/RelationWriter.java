@@ -38,6 +38,7 @@ import dev.carpool.sql.rewrite.Relations;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +57,9 @@ import java.util.stream.Stream;
  * their column names give the same text.
  */
 public final class RelationWriter {
+    /** Only the outermost of nested set operations is materialized. */
+    private final Set<Relation> setOperands = Collections.newSetFromMap(new IdentityHashMap<>());
+
     private final Catalog catalog;
     private final Map<Column, String> columnNames = new HashMap<>();
     private final Map<String, Set<String>> storedColumns = new TreeMap<>();
@@ -119,10 +123,14 @@ public final class RelationWriter {
                                 .formatted(createAlias(), sql)
                         : sql;
             }
-            case SetOperation operation ->
-                renameColumns(
+            case SetOperation operation -> {
+                String sql = renameColumns(
                         toSetSql(operation.left(), operation.kind(), operation.isAll(), operation.right()),
                         operation.output());
+                yield operation.isAll() && operation.kind() == SetKind.UNION && !setOperands.contains(operation)
+                        ? "SELECT * FROM " + SqlText.toMaterializedSql(sql)
+                        : sql;
+            }
             case Values values -> toValuesSql(values);
             case TableFunction function -> {
                 String template = function.streamTemplate();
@@ -301,6 +309,7 @@ public final class RelationWriter {
     }
 
     private String toSetSql(Relation left, SetKind kind, boolean isAll, Relation right) {
+        Collections.addAll(setOperands, left, right);
         return "(%s) %s%s (%s)"
                 .formatted(
                         renderQuery(left, List.copyOf(left.getOutput()), List.of()),
