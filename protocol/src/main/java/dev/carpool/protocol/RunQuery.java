@@ -5,6 +5,7 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.query.PartitionedResidual;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +24,7 @@ public record RunQuery(
         List<Input> inputs,
         String residualSql,
         int columnCount,
-        List<String> referenceTables,
+        Map<String, List<String>> referenceColumns,
         List<String> replicaHubs,
         @Nullable AgeLimit ageLimit,
         @Nullable Partitioning partitioning,
@@ -39,10 +40,14 @@ public record RunQuery(
     /** The form of the residual to run instead, if the inputs of its steps have at least {@code minCellCount} cells. */
     public record Partitioning(PartitionedResidual residual, long minCellCount) {}
 
+    public List<String> getReferenceTables() {
+        return referenceColumns.keySet().stream().sorted().toList();
+    }
+
     /** Returns a request that runs other SQL on other inputs, on one hub and at any snapshot age. */
     public RunQuery withResidual(List<Input> newInputs, String sql) {
         return new RunQuery(
-                term, windowId, resultId, newInputs, sql, columnCount, referenceTables, replicaHubs, null, null, null);
+                term, windowId, resultId, newInputs, sql, columnCount, referenceColumns, replicaHubs, null, null, null);
     }
 
     /**

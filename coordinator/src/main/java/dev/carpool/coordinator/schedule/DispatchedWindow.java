@@ -319,7 +319,7 @@ final class DispatchedWindow implements Attempt.Execution {
                 run.inputs,
                 compiled.residualSql(),
                 compiled.columns().size(),
-                List.copyOf(compiled.referenceColumns().keySet()),
+                compiled.referenceColumns(),
                 run.replicaHubs,
                 attempt.key.allowsRerun() && attempt.unreachableSites.isEmpty() ? ageLimit : null,
                 findPartitioning(compiled, run),

@@ -13,6 +13,7 @@ import dev.carpool.protocol.ResolveFilters.Selection;
 import dev.carpool.storage.FilterQuery;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -56,12 +57,17 @@ final class FilterEvaluator {
             ResolveFilters request, @Nullable ReferenceSnapshot snapshot) {
 
         return Replies.collectAll(request.filters().stream()
-                .map(filter -> evaluateCached(filter, request.sites(), snapshot))
+                .map(filter -> CompletableFuture.completedFuture(filter)
+                        .thenCompose(_ -> evaluateCached(filter, request.sites(), snapshot))
+                        .exceptionally(FilterEvaluator::toFailedSelection))
                 .toList());
     }
 
     private CompletableFuture<Selection> evaluateCached(
             FragmentFilter filter, IntRanges sites, @Nullable ReferenceSnapshot snapshot) {
+        filter.streamLookups()
+                .forEach(lookup -> Objects.requireNonNull(snapshot)
+                        .checkReadable(Map.of(lookup.table(), List.of(lookup.column()))));
         CacheKey key = new CacheKey(
                 filter,
                 sites,
@@ -75,21 +81,19 @@ final class FilterEvaluator {
         }
         // A window's queries all wait for its filters, so these overtake a burst.
         return WorkerPool.callWithPriority(
-                        true,
-                        () -> resources.workers().submit(0, () -> {
-                            Selection selection = new Selection(
-                                    FilterQuery.evaluate(
-                                            resources.serial(),
-                                            catalog,
-                                            filter,
-                                            sites,
-                                            table -> Objects.requireNonNull(snapshot)
-                                                    .getRelationSql(table)),
-                                    null);
-                            cache.put(key, selection);
-                            return selection;
-                        }))
-                .exceptionally(FilterEvaluator::toFailedSelection);
+                true,
+                () -> resources.workers().submit(0, () -> {
+                    Selection selection = new Selection(
+                            FilterQuery.evaluate(
+                                    resources.serial(),
+                                    catalog,
+                                    filter,
+                                    sites,
+                                    table -> Objects.requireNonNull(snapshot).getRelationSql(table)),
+                            null);
+                    cache.put(key, selection);
+                    return selection;
+                }));
     }
 
     private static Selection toFailedSelection(Throwable error) {

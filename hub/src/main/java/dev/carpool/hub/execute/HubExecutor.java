@@ -105,12 +105,7 @@ public final class HubExecutor implements AutoCloseable {
                 InstantSource.system());
         replicator = new ResultReplicator(config.name(), resultLog, peers, repairer);
         windowServices = new HubWindow.Services(
-                config.name(),
-                sources.store,
-                peers,
-                resources,
-                PartCache.createSharedCache(resources.memory),
-                settings.getLong("hub.max_fragment_mib", 512) << 20);
+                config.name(), sources.store, peers, resources, PartCache.createSharedCache(resources.memory));
         ResidualRunner runner = new ResidualRunner(
                 config.catalog(), resources.serial, resources.parallel, settings.getLong("result.max_mib", 256) << 20);
         InputLoader loader = new InputLoader(resources.memory, resources.workers);

@@ -42,8 +42,7 @@ final class HubWindow {
             AggregateStore store,
             HubCaller peers,
             HubExecutor.Resources resources,
-            Cache<PartCache.Key, List<PartCells>> parts,
-            long maxFragmentBytes) {}
+            Cache<PartCache.Key, List<PartCells>> parts) {}
 
     HubWindow(OpenWindow request, Services services) {
         this.request = request;

@@ -2,7 +2,6 @@ package dev.carpool.hub.execute;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.carpool.core.CarpoolException;
-import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.query.WindowPlan.Cover;
@@ -139,12 +138,6 @@ final class PartReader {
                         throw toSharedError(error, part.fragmentIndex());
                     }
 
-                    if (ChunkCodec.getByteCount(cells.chunks()) > services.maxFragmentBytes()) {
-                        throw new CarpoolException(
-                                ErrorCode.PROGRAM_LIMIT_EXCEEDED,
-                                "A fragment exceeds hub.max_fragment_mib=%d; add a filter or an aggregate"
-                                        .formatted(services.maxFragmentBytes() >> 20));
-                    }
                     long siteLinkBytes = lease.getTransferredBytes();
                     return PartCells.create(
                             part,

@@ -58,7 +58,12 @@ final class PartitionedMerge {
                             window,
                             hub,
                             new RunPartition(
-                                    request.term(), request.windowId(), step, inputs, request.referenceTables(), parts),
+                                    request.term(),
+                                    request.windowId(),
+                                    step,
+                                    inputs,
+                                    request.getReferenceTables(),
+                                    parts),
                             query);
                 })
                 .toList());

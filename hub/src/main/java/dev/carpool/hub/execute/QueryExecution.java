@@ -104,9 +104,7 @@ final class QueryExecution {
         try (MemoryPool.Reservation memory = task.reserve(
                 services.loader.memory(), MemoryPool.Purpose.MERGE, partCount * PartCells.MAX_INLINE_BYTES)) {
             CompletableFuture<List<List<PartCells>>> announced = window.fetcher.awaitParts(parts);
-            ReferenceSnapshot references = request.referenceTables().isEmpty()
-                    ? null
-                    : task.await(services.references.open(window.request.version()));
+            ReferenceSnapshot references = request.referenceColumns().isEmpty() ? null : openReferences();
             List<List<PartCells>> inputs = task.await(announced);
             memory.resize(inputs.stream()
                     .flatMap(List::stream)
@@ -143,6 +141,12 @@ final class QueryExecution {
                             .orElse(null),
                     profile);
         }
+    }
+
+    private ReferenceSnapshot openReferences() {
+        ReferenceSnapshot references = task.await(services.references.open(window.request.version()));
+        references.checkReadable(request.referenceColumns());
+        return references;
     }
 
     /** A newer version cannot help while a site is unreachable. */

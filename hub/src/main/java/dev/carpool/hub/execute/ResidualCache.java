@@ -57,7 +57,7 @@ final class ResidualCache {
                 request.residualSql(),
                 request.inputs().stream().map(RunQuery.Input::columns).toList(),
                 digests,
-                request.referenceTables().stream()
+                request.getReferenceTables().stream()
                         .map(table -> getLastChangeVersion(table, Objects.requireNonNull(references)))
                         .toList());
         EncodedResult result = results.getIfPresent(key);

@@ -32,7 +32,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a residual query over its fragments' chunks and the reference tables, and encodes its rows. */
 final class ResidualRunner {
-    private static final long MAX_SERIAL_CELLS = 300_000;
+    /** Below this, copying the reference tables and polling DuckDB's threads cost about as much as the threads save. */
+    private static final long MAX_SERIAL_CELLS = 2_000_000;
 
     private final Catalog catalog;
     private final Database serial;
@@ -61,7 +62,8 @@ final class ResidualRunner {
             CompletableFuture<?> query) {
         EncodedResult.Builder builder = new EncodedResult.Builder(maxResultSize);
         List<SqlType> types = Collections.nCopies(request.columnCount(), SqlType.TEXT);
-        Statement statement = new Statement(request.inputs(), request.referenceTables(), request.residualSql(), types);
+        Statement statement =
+                new Statement(request.inputs(), request.getReferenceTables(), request.residualSql(), types);
         // The rows stream, so that a result past the size limit is never materialized.
         executeStatement(statement, version, chunks, references, query, batch -> {
             for (int row = 0; row < batch.rowCount(); row++) {

@@ -332,7 +332,7 @@ class HubExecutorTest {
                 inputs,
                 sql,
                 1,
-                List.of("stores"),
+                Map.of("stores", List.of("id")),
                 List.of("hub-3", "hub-2"),
                 limit,
                 null,

@@ -17,6 +17,7 @@ import dev.carpool.storage.ChunkIo;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.schema.SchemaParser;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -84,7 +85,7 @@ class ResidualCacheTest {
 
     @Test
     void largeResidualReadsReferenceTablesOfTheOtherDatabase() {
-        assertThat(runQuery(SQL, 400_000, 5)).isEqualTo("v5:200000");
+        assertThat(runQuery(SQL, 2_400_000, 5)).isEqualTo("v5:1200000");
     }
 
     /** Returns the only value of the result. */
@@ -93,8 +94,8 @@ class ResidualCacheTest {
                 ChunkIo.export(connection, "FROM range(%d)".formatted(cellCount), List.of(SqlType.BIGINT)));
         List<List<byte[]>> chunks = List.of(cells);
         RunQuery.Input input = new RunQuery.Input(List.of(new Column("k0", SqlType.BIGINT)), List.of());
-        RunQuery request =
-                new RunQuery(1, 1, "result", List.of(input), sql, 1, List.of("stores"), List.of(), null, null, null);
+        RunQuery request = new RunQuery(
+                1, 1, "result", List.of(input), sql, 1, Map.of("stores", List.of("id")), List.of(), null, null, null);
         Snapshot snapshot = new Snapshot(changeVersion);
         EncodedResult result = cache.getResult(
                 request,
