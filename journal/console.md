@@ -30,8 +30,11 @@ and a random counter id tells it when a hub has restarted.
 
 The bytes that queries would have cost alone are never sent, so they can only be estimated. The planner estimates each
 distinct query, and the scheduler adds that estimate once for every answer, which also counts identical queries and
-reused results, and does not count a retry twice. The measured side includes everything on the links, so a cold or idle
-cluster can show a negative saving, and the console shows it as such.
+reused results, and does not count a retry twice.
+
+The first version subtracted the measured link bytes from that estimate. The difference then held the estimate's error
+and the keepalives, so an idle cluster showed a negative saving and a lone query a positive one. The saving is now the
+difference of two estimates from one cost model, and the measured bytes are a third line.
 
 The series is cumulative. When it reaches 720 samples it drops every other one, which keeps the whole term in bounded
 memory; a ring buffer would have lost the cold start.
@@ -40,3 +43,17 @@ memory; a ring buffer would have lost the cold start.
 
 Every string reaches the page through `append`, as a text node. The content security policy requires Trusted Types and
 allows no policy, so a later use of `innerHTML` throws instead of opening a hole.
+
+## Live pages
+
+The Sites page replaced its whole content every 2 s, which destroyed a selection, so it paused while text was selected.
+It then showed a dead store as healthy, and did the same under a paused coordinator, whose connections stay open. Now a
+refresh replaces only the nodes that differ, and every request has a timeout. With the coordinator under SIGSTOP, the
+alert appeared after 5.4 s.
+
+## Long lists
+
+"Show more" rebuilt the whole table, which took up to 31 s near 49,000 rows. Virtual scrolling was considered, and needs
+fixed row heights, which SQL texts do not have. Every list now holds one page in the document, and sorts and filters in
+memory. A real window of 1,222 queries and 1,037 transfers opened in 0.9 s, with each query's SQL and bytes, at a load
+average near 100 on 32 cores. The browser test enlarges a small cluster's responses to 640 sites and 2,000 queries.

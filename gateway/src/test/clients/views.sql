@@ -37,6 +37,7 @@ ROLLBACK;
 
 DROP VIEW pairs;
 DROP VIEW missing;
+DROP VIEW IF EXISTS items;
 DROP VIEW IF EXISTS missing, copy_of_pairs;
 DROP VIEW pairs CASCADE;
 SELECT * FROM "Total's";

@@ -4,13 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.carpool.bench.data.ChainSpec;
 import dev.carpool.bench.data.DataGenerator;
+import dev.carpool.cli.cluster.ClusterDirectory;
 import dev.carpool.cli.cluster.ClusterFile;
+import dev.carpool.cli.cluster.ClusterSpec;
 import dev.carpool.cli.cluster.JsonFiles;
 import dev.carpool.cli.cluster.LocalCluster;
 import dev.carpool.cli.cluster.LocalClusterOptions;
 import dev.carpool.core.Json;
+import dev.carpool.transport.security.ScramVerifier;
+import dev.carpool.transport.security.TlsContexts;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -20,6 +25,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -50,6 +56,13 @@ class OperationsIT {
         cluster = new LocalCluster(directory.resolve("cluster"), _ -> {});
         cluster.configure(
                 new LocalClusterOptions(data.resolve(DataGenerator.SCHEMA_FILE_NAME), data, 1, 1, null, Map.of()));
+        // On any host but 127.0.0.1, the coordinator serves HTTPS.
+        ClusterDirectory clusterDirectory = new ClusterDirectory(directory.resolve("cluster"));
+        Path specFile = directory.resolve("cluster/topology.json");
+        ObjectNode spec = JsonFiles.read(specFile, ObjectNode.class);
+        spec.withObject("/coordinators/0").put("host", "127.0.0.2");
+        JsonFiles.write(specFile, spec);
+        clusterDirectory.write(ClusterSpec.read(specFile));
         cluster.start();
         clusterFile = JsonFiles.read(cluster.getClusterFile(), ClusterFile.class);
         assertThat(runCarpool("query", "SELECT count(*) FROM stock").exitCode()).isZero();
@@ -66,11 +79,42 @@ class OperationsIT {
                 Map.of(), List.of("sh", "-c", "node -e \"require('playwright-core')\" && command -v chromium"));
         assumeTrue(chromium.exitCode() == 0, "The test needs chromium on PATH, and the packages of package.json");
 
+        assertThat(runCarpool(
+                                "cluster",
+                                "set-user",
+                                "--directory",
+                                directory + "/cluster",
+                                "north",
+                                "--sites",
+                                "2",
+                                "--table",
+                                "stock")
+                        .exitCode())
+                .isZero();
+        String analystToken = JsonFiles.read(directory.resolve("cluster/users.json"), JsonNode.class)
+                .at("/users/1/token")
+                .asText();
+        byte[] serverKey = sendGet("coordinator-1", "/")
+                .sslSession()
+                .orElseThrow()
+                .getPeerCertificates()[0]
+                .getPublicKey()
+                .getEncoded();
+
         ProcessOutput result = runProcess(
                 Map.of(
-                        "CARPOOL_URL", clusterFile.getNode("coordinator-1").httpUrl(),
-                        "CARPOOL_TOKEN", clusterFile.token(),
-                        "CHROMIUM", chromium.output().strip()),
+                        "CARPOOL_URL",
+                        clusterFile.getNode("coordinator-1").httpUrl(),
+                        "NODE_EXTRA_CA_CERTS",
+                        clusterFile.caFile().toString(),
+                        "SERVER_KEY_SHA256",
+                        Base64.getEncoder().encodeToString(ScramVerifier.sha256(serverKey)),
+                        "ANALYST_TOKEN",
+                        analystToken,
+                        "OPERATOR_TOKEN",
+                        clusterFile.token(),
+                        "CHROMIUM",
+                        chromium.output().strip()),
                 List.of("node", "src/test/browser/console.js"));
 
         assertThat(result.exitCode()).as(result.errors()).isZero();
@@ -178,7 +222,9 @@ class OperationsIT {
     }
 
     private static HttpResponse<String> sendGet(String nodeName, String path) throws Exception {
-        try (HttpClient client = HttpClient.newHttpClient()) {
+        try (HttpClient client = HttpClient.newBuilder()
+                .sslContext(TlsContexts.createJdkClientContext(clusterFile.caFile()))
+                .build()) {
             return client.send(
                     HttpRequest.newBuilder(
                                     URI.create(clusterFile.getNode(nodeName).httpUrl() + path))

@@ -257,6 +257,20 @@ class AccessControlTest {
     }
 
     @Test
+    void viewCannotBreakTheCatalogQueriesOfOtherUsers() throws SQLException {
+        try (Connection ann = connect("ann", "");
+                Connection bob = connect("bob", "")) {
+            for (String sql :
+                    List.of("CREATE VIEW pg_class AS SELECT 1", "CREATE VIEW v (information_schema) AS SELECT 1")) {
+                assertThatThrownBy(() -> ann.createStatement().execute(sql)).hasMessageContaining("reserved");
+            }
+            ann.createStatement().execute("CREATE VIEW banner AS SELECT 1");
+            assertThat(queryRows(bob, "SELECT version() AS banner").getFirst()).startsWith("PostgreSQL");
+            ann.createStatement().execute("DROP VIEW banner");
+        }
+    }
+
+    @Test
     void invalidChangeIsRefused() {
         List<User> configured = cluster.getConfig(0).users();
         assertThat(putUsers("ann", configured).status()).isEqualTo(403);

@@ -73,7 +73,7 @@ public final class Namespaces {
 
     /** Throws unless the requester's view changes apply to the latest views. */
     public void checkViewChanges(Requester requester) {
-        applyChanges(commit(new Command.Barrier()), requester);
+        ViewState state = commit(new Command.Barrier());
         for (ViewChange change : requester.viewChanges()) {
             if (change instanceof ViewChange.Create create
                     && catalog.findDeclaredTable(create.view().name()).isPresent()) {
@@ -82,7 +82,14 @@ public final class Namespaces {
                         "relation \"%s\" already exists",
                         create.view().name());
             }
+            for (String name : change instanceof ViewChange.Drop drop ? drop.names() : List.<String>of()) {
+                if (catalog.findDeclaredTable(name).isPresent()
+                        && !state.viewsByName().containsKey(name)) {
+                    throw SqlErrors.fail(ErrorCode.WRONG_OBJECT_TYPE, "\"%s\" is not a view", name);
+                }
+            }
         }
+        applyChanges(state, requester);
     }
 
     /** Commits all of the requester's view changes, or none. After CANNOT_CONNECT_NOW the outcome is unknown. */

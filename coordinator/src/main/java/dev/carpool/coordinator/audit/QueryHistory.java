@@ -34,6 +34,7 @@ public final class QueryHistory implements AutoCloseable {
      * One query.
      *
      * @param timeMs the time of the outcome; for a running query, the current time
+     * @param bytes the query's share of the transfers over site links
      */
     record Entry(
             long timeMs,
@@ -44,6 +45,7 @@ public final class QueryHistory implements AutoCloseable {
             String state,
             long waitMs,
             @Nullable Long rowCount,
+            @Nullable Long bytes,
             @Nullable Long snapshotVersion,
             @Nullable Long stalenessMs,
             @Nullable String errorCode,
@@ -115,6 +117,7 @@ public final class QueryHistory implements AutoCloseable {
                 state,
                 Math.max(0, timeMs - submission.submittedAtMs()),
                 answer == null ? null : answer.result().rowCount(),
+                answer == null ? null : answer.siteLinkBytes(),
                 answer == null ? null : answer.snapshotVersion(),
                 answer == null ? null : answer.stalenessMs(),
                 failure == null ? null : failure.code().getSqlState(),

@@ -79,16 +79,18 @@ public final class CatalogDatabase implements AutoCloseable {
     private static boolean isCatalogQuery(List<Token> tokens, Set<String> relationNames, Set<String> columnNames) {
         boolean hasSessionFunction = false;
         boolean hasUserTable = false;
+        boolean isAfterFrom = false;
         for (int index = 1; index < tokens.size(); index++) {
             Token token = tokens.get(index);
             String name = token.text();
+            isAfterFrom |= tokens.get(index - 1).isAnyOf("from", "table");
             if (!token.isIdentifier()) {
                 continue;
             }
             if (index + 1 < tokens.size() && tokens.get(index + 1).is("(")) {
                 hasSessionFunction |= SESSION_FUNCTION.matcher(name).matches();
             } else if (relationNames.contains(name) || columnNames.contains(name)) {
-                hasUserTable |= relationNames.contains(name);
+                hasUserTable |= isAfterFrom && relationNames.contains(name);
             } else if (name.equals("information_schema") || isCatalogRelation(name, tokens.get(index - 1))) {
                 return true;
             }
@@ -96,6 +98,11 @@ public final class CatalogDatabase implements AutoCloseable {
                     && (SESSION_KEYWORDS.contains(name) || name.matches("reg(class|type)"));
         }
         return hasSessionFunction && !hasUserTable;
+    }
+
+    /** Returns whether a relation or column of this name would keep catalog queries from being recognized. */
+    public static boolean isReservedName(String name) {
+        return name.startsWith("pg_") || name.equals("information_schema");
     }
 
     public QueryDescription describeQuery(CatalogQuery query) {

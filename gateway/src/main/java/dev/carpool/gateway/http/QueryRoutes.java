@@ -1,5 +1,6 @@
 package dev.carpool.gateway.http;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.carpool.coordinator.CoordinatorNode;
 import dev.carpool.coordinator.audit.AuditLog;
 import dev.carpool.coordinator.log.Outcome;
@@ -8,6 +9,7 @@ import dev.carpool.coordinator.log.QueryRecord;
 import dev.carpool.coordinator.query.OverloadException;
 import dev.carpool.coordinator.query.QueryRequest;
 import dev.carpool.coordinator.query.QueryService;
+import dev.carpool.coordinator.query.SchedulerReports;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.query.QueryContext;
@@ -53,6 +55,11 @@ public final class QueryRoutes {
     public void addTo(Routes routes) {
         routes.add("POST", "/v1/queries", Access.QUERY, this::submitQuery)
                 .add("GET", "/v1/queries/{query_id}", Access.QUERY, request -> respond(() -> getQuery(request)))
+                .add(
+                        "GET",
+                        "/v1/queries/{query_id}/awaited_sites",
+                        Access.QUERY,
+                        request -> respond(() -> getAwaitedSites(request)))
                 .add("DELETE", "/v1/queries/{query_id}", Access.QUERY, request -> respond(() -> cancelQuery(request)));
     }
 
@@ -97,6 +104,11 @@ public final class QueryRoutes {
             service.synchronizeIfActive(request.getUser(), queryId);
         }
         return createResponse(service.awaitQuery(request.getUser(), queryId, maxWait), pageIndex);
+    }
+
+    private JsonNode getAwaitedSites(HttpRequest request) {
+        QueryRecord query = service.awaitQuery(request.getUser(), parseQueryId(request), Duration.ZERO);
+        return service.getReports().getReport(SchedulerReports.Topic.AWAITED_SITES, query.queryId());
     }
 
     private QueryResponse cancelQuery(HttpRequest request) {

@@ -39,7 +39,7 @@ final class RelationStatementParser {
     /** Returns an empty value for any other statement, which is left to the compiler. */
     Optional<SessionStatement> parseAfter(Token first) {
         if (first.is("create")) {
-            return parseCreate();
+            return Optional.of(parseCreate());
         }
         if (first.is("drop") && cursor.peek().isAnyOf("view", "table")) {
             return Optional.of(parseDrop(cursor.next().is("view")));
@@ -54,21 +54,23 @@ final class RelationStatementParser {
         return first.is("copy") ? Optional.of(parseCopy()) : Optional.empty();
     }
 
-    private Optional<SessionStatement> parseCreate() {
+    private SessionStatement parseCreate() {
         boolean allowsReplacement = cursor.accept("or", "replace");
         if (cursor.accept("view")) {
             String name = readName("public");
             List<String> columnNames = readColumnNames();
             cursor.expect("as");
-            return Optional.of(
-                    new CreateView(name, columnNames, cursor.readQueryFrom(cursor.readToken()), allowsReplacement));
+            return new CreateView(name, columnNames, cursor.readQueryFrom(cursor.readToken()), allowsReplacement);
         }
         if (!cursor.accept("local")) {
             cursor.accept("global");
         }
-        return !allowsReplacement && (cursor.accept("temp", "table") || cursor.accept("temporary", "table"))
-                ? Optional.of(parseCreateTable())
-                : Optional.empty();
+        if (allowsReplacement || !(cursor.accept("temp", "table") || cursor.accept("temporary", "table"))) {
+            throw fail(
+                    ErrorCode.READ_ONLY_SQL_TRANSACTION,
+                    "cannot execute CREATE, except CREATE VIEW and CREATE TEMPORARY TABLE");
+        }
+        return parseCreateTable();
     }
 
     private CreateTable parseCreateTable() {

@@ -8,12 +8,14 @@ import dev.carpool.coordinator.query.QueryService;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.query.QueryContext;
 import dev.carpool.core.query.View;
+import dev.carpool.gateway.catalog.CatalogDatabase;
 import dev.carpool.gateway.session.SessionStatement.CreateView;
 import dev.carpool.gateway.session.SessionStatement.DropViews;
 import dev.carpool.gateway.session.SessionStatement.ViewStatement;
 import dev.carpool.sql.QueryDescription;
 import dev.carpool.sql.parser.SqlParser;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Turns CREATE VIEW and DROP VIEW into changes of the cluster's views. */
 public final class ViewCommands {
@@ -44,11 +46,18 @@ public final class ViewCommands {
         if (description.inputs().keySet().stream().anyMatch(requester.temporaryTables()::containsKey)) {
             throw fail(ErrorCode.FEATURE_NOT_SUPPORTED, "a view cannot read a temporary table");
         }
-        return new View(
+        View view = new View(
                 create.name(),
                 requester.user().name(),
                 sql,
                 ColumnLists.renameColumns(ColumnLists.removeModifiers(description.columns()), create.columnNames()),
                 description.inputs());
+        for (String name : Stream.concat(Stream.of(view.name()), view.getColumnNames().stream())
+                .toList()) {
+            if (CatalogDatabase.isReservedName(name)) {
+                throw fail(ErrorCode.RESERVED_NAME, "the name \"%s\" is reserved for the system catalogs", name);
+            }
+        }
+        return view;
     }
 }

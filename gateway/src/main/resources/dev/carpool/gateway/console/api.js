@@ -1,66 +1,137 @@
 // The coordinator's HTTP API. The token stays in this tab's session storage and travels only in a header.
 
-import { createAlert } from "./dom.js";
+/** @import { User } from "./types.js" */
 
-const TOKEN_KEY = "carpool.token";
-const REFRESH_INTERVAL_MS = 2000;
+const SESSION_KEY = "carpool.session";
+const DEFAULT_TIMEOUT_MS = 40_000;
+const RETRY_DELAY_MS = 500;
+const RETRY_PERIOD_MS = 15_000;
+
+/** What to tell a user instead of the API's text, by HTTP status. Status 0 stands for no response. */
+const EXPLANATIONS = new Map([
+  [0, "This coordinator does not answer. Check your connection, or open another coordinator's address."],
+  [401, "This token is not valid."],
+  [403, "Your account is not allowed to see this."],
+  [410, "The rows of this answer are no longer stored. Run the query again."],
+  [429, "The cluster is too busy to accept this request. Try again in a moment."],
+  [500, "Carpool had an internal error. Give the details to your operator."],
+  [503, "The cluster is not available at the moment, perhaps because it is electing a leader."],
+]);
 
 export class ApiError extends Error {
+  /**
+   * @param {number} status
+   * @param {{code: string, message: string, position?: number}} error
+   */
   constructor(status, error) {
-    super(`${error.code}: ${error.message}`);
+    super(EXPLANATIONS.get(error.code.startsWith("XX") ? 500 : status) ?? error.message);
     this.status = status;
+    this.details = this.message === error.message ? `SQLSTATE ${error.code}` : `${error.code} ${error.message}`;
+    this.position = error.position;
   }
 }
 
-export function isSignedIn() {
-  return sessionStorage.getItem(TOKEN_KEY) !== null;
+/** @returns {{token: string, user: User, clockOffsetMs: number} | null} */
+export function getSession() {
+  return JSON.parse(sessionStorage.getItem(SESSION_KEY));
 }
 
-/** Keeps the token if the coordinator accepts it. */
+/** @returns {boolean} */
+export function isOperator() {
+  return getSession()?.user.role === "OPERATOR";
+}
+
+/** @returns {number} the coordinator's Unix time, against which the API's times are compared */
+export function getServerTimeMs() {
+  return Date.now() + getSession().clockOffsetMs;
+}
+
+/**
+ * Keeps the token if the coordinator accepts it.
+ * @param {string} token
+ * @returns {Promise<void>}
+ */
 export async function signIn(token) {
-  await sendRequest("GET", "/v1/status", { token });
-  sessionStorage.setItem(TOKEN_KEY, token);
+  const user = await sendRequest("GET", "/v1/users/me", { token });
+  const status = await sendRequest("GET", "/v1/status", { token });
+  sessionStorage.setItem(SESSION_KEY, JSON.stringify({ token, user, clockOffsetMs: status.time_ms - Date.now() }));
 }
 
+/** @returns {void} */
 export function signOut() {
   sessionStorage.clear();
   location.reload();
 }
 
-/** Returns the response's JSON body, or throws ApiError. A network failure throws fetch's TypeError. */
-export async function sendRequest(method, path, { body, signal, token = sessionStorage.getItem(TOKEN_KEY) } = {}) {
-  const response = await fetch(path, {
-    method,
-    signal,
-    headers: { Authorization: `Bearer ${token}`, "Content-Type": "application/json" },
-    body: body && JSON.stringify(body),
-  });
-  const json = await response.json();
-  if (response.status === 401 && isSignedIn()) {
+/**
+ * @param {number} durationMs
+ * @returns {Promise<void>}
+ */
+export function sleep(durationMs) {
+  return new Promise((resolve) => setTimeout(resolve, durationMs));
+}
+
+/**
+ * Returns the response's JSON body, or throws ApiError. A paused coordinator keeps its connections open, so every
+ * request has a timeout.
+ * @param {string} method
+ * @param {string} path
+ * @param {{body?: object, timeoutMs?: number, token?: string}} [options]
+ * @returns {Promise<any>}
+ */
+export async function sendRequest(
+  method,
+  path,
+  { body, timeoutMs = DEFAULT_TIMEOUT_MS, token = getSession()?.token } = {},
+) {
+  let response, json;
+  try {
+    response = await fetch(path, {
+      method,
+      signal: AbortSignal.timeout(timeoutMs),
+      cache: "no-store",
+      headers: { Authorization: `Bearer ${encodeURI(token)}`, "Content-Type": "application/json" },
+      body: body && JSON.stringify(body),
+    });
+    json = await response.json();
+  } catch (error) {
+    throw new ApiError(0, { code: error.name, message: error.message });
+  }
+  if (response.status === 401 && getSession()) {
     signOut();
   }
   if (!response.ok) {
-    throw new ApiError(response.status, json.error);
+    // A refused statement, unlike a refused page, has a message that the user needs.
+    throw new ApiError(response.status === 403 && body ? 400 : response.status, json.error);
   }
   return json;
 }
 
-export function describeError(error) {
-  return error instanceof ApiError ? error.message : `The request failed: ${error.message}`;
+/**
+ * Repeats an idempotent request while its outcome is unknown, as during an election.
+ * @param {string} method
+ * @param {string} path
+ * @param {{body?: object, timeoutMs?: number}} [options]
+ * @returns {Promise<any>}
+ */
+export async function sendWithRetries(method, path, options) {
+  const deadlineMs = performance.now() + RETRY_PERIOD_MS;
+  for (;;) {
+    try {
+      return await sendRequest(method, path, options);
+    } catch (error) {
+      if (!isOutcomeUnknown(error) || performance.now() > deadlineMs) {
+        throw error;
+      }
+      await sleep(RETRY_DELAY_MS);
+    }
+  }
 }
 
-/** Fills container from path until signal aborts. After a failure, an alert precedes the last content. */
-export async function refreshUntilAborted(container, path, createContent, signal) {
-  let content = [];
-  while (!signal.aborted) {
-    if (!document.hidden && getSelection().isCollapsed) {
-      try {
-        content = createContent(await sendRequest("GET", path, { signal }));
-        container.replaceChildren(...content);
-      } catch (error) {
-        container.replaceChildren(createAlert(`Not updating. ${describeError(error)}`), ...content);
-      }
-    }
-    await new Promise((resolve) => setTimeout(resolve, REFRESH_INTERVAL_MS));
-  }
+/**
+ * @param {ApiError} error
+ * @returns {boolean}
+ */
+export function isOutcomeUnknown(error) {
+  return error.status === 0 || error.status === 503;
 }

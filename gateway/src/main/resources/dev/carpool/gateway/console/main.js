@@ -1,23 +1,30 @@
 // Sign-in, and the choice of a page from the URL's fragment, such as #windows/123.
 
-import { describeError, isSignedIn, signIn, signOut } from "./api.js";
-import { createAlert, createElement, createNote } from "./dom.js";
+import { getSession, isOperator, signIn, signOut } from "./api.js";
+import { createElement, createErrorAlert, createNote } from "./dom.js";
+import { showAudit, showHistory } from "./history.js";
 import { showQuery } from "./query.js";
 import { showSavings } from "./savings.js";
 import { showSites } from "./sites.js";
 import { showPlanOfQuery, showWindows } from "./windows.js";
 
-/** Each page is a function (container, signal, argument). The signal aborts when the user leaves the page. */
+/**
+ * The signal aborts when the user leaves the page.
+ * @type {Map<string, (container: HTMLElement, signal: AbortSignal, argument?: string) => unknown>}
+ */
 const PAGES = new Map([
   ["query", showQuery],
+  ["history", showHistory],
   ["windows", showWindows],
   ["query-plan", showPlanOfQuery],
   ["sites", showSites],
   ["savings", showSavings],
+  ["audit", showAudit],
 ]);
 
 let pageController = new AbortController();
 
+/** @param {HTMLElement} container */
 function showSignIn(container) {
   const input = createElement("input", { type: "password", required: "", autocomplete: "current-password" });
   const message = createElement("div");
@@ -27,7 +34,7 @@ function showSignIn(container) {
       await signIn(input.value.trim());
       showPage();
     } catch (error) {
-      message.replaceChildren(createAlert(describeError(error)));
+      message.replaceChildren(createErrorAlert(error));
     }
   };
   container.append(
@@ -38,27 +45,31 @@ function showSignIn(container) {
       createElement("label", {}, "Token", input),
       createElement("button", { class: "primary" }, "Sign in"),
       message,
-      createNote("The operator's token is in cluster.json. An analyst's token opens everything but the plans."),
+      createNote("Your operator has your token. The operator's own is in cluster.json."),
     ),
   );
   input.focus();
 }
 
+/** @returns {Promise<void>} */
 async function showPage() {
   pageController.abort();
   pageController = new AbortController();
+  const session = getSession();
   const container = createElement("div");
   document.querySelector("main").replaceChildren(container);
-  document.querySelector("nav").hidden = !isSignedIn();
+  document.querySelector("nav").hidden = !session;
+  document.querySelector("#user-name").textContent = session?.user.name;
   const [requestedName, argument] = location.hash.slice(1).split("/");
   const name = PAGES.has(requestedName) ? requestedName : "query";
   for (const link of document.querySelectorAll("nav a")) {
     link.ariaCurrent = link.hash === `#${name}` ? "page" : null;
+    link.hidden = link.hash === "#audit" && !isOperator();
   }
   try {
-    await (isSignedIn() ? PAGES.get(name) : showSignIn)(container, pageController.signal, argument);
+    await (session ? PAGES.get(name) : showSignIn)(container, pageController.signal, argument);
   } catch (error) {
-    container.append(createAlert(describeError(error)));
+    container.append(createErrorAlert(error));
   }
 }
 

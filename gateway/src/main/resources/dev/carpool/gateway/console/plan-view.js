@@ -1,17 +1,17 @@
 // Draws a window's global plan. Selecting a node narrows the picture and the tables to the paths through it.
 
-import { createElement, createNote, createSvgElement, createTable } from "./dom.js";
+import { createElement, createNote, createSvgElement } from "./dom.js";
 import { formatBytes, formatCount, formatHubs, formatNumber } from "./format.js";
-import { countQueries, createGraph, listItems, listPaths, sumBytes } from "./plan-graph.js";
+import { countQueries, createGraph, listPaths, sumBytes } from "./plan-graph.js";
+import { createPlanTables } from "./plan-tables.js";
 
-const MAX_TABLE_ROWS = 50;
-const MAX_LISTED_QUERY_IDS = 20;
+/**
+ * @import { Edge, GraphNode, Path } from "./plan-graph.js"
+ * @import { HistoryEntry, Plan, Slice } from "./types.js"
+ * @typedef {(element: Element, paths: Path[]) => Element} ElementRegistrar
+ */
 
-function formatQueryIds(queryIds, maxCount) {
-  const omittedCount = queryIds.length - maxCount;
-  return queryIds.slice(0, maxCount).join(", ") + (omittedCount > 0 ? ` and ${omittedCount} more` : "");
-}
-
+/** @type {(items: Slice[]) => string} */
 function formatDefinitions(items) {
   const definitions = new Set(items.map((item) => item.definition));
   if (definitions.size > 1) {
@@ -21,6 +21,7 @@ function formatDefinitions(items) {
   return items[0].definition.replace(/^.*? FROM (.*?)( WHERE .*?)?( GROUP BY .*)?$/s, "$1$3$2");
 }
 
+/** @type {(node: GraphNode, singleTitle: string, noun: string, plural?: string) => string} */
 function formatTitle(node, singleTitle, noun, plural) {
   const count = formatCount(node.items.length, noun, plural);
   return { single: singleTitle, group: count, remainder: `The other ${count}` }[node.kind];
@@ -70,49 +71,10 @@ const COLUMNS = [
   },
 ];
 
-const SLICE_COLUMNS = [
-  { title: "Aggregate", className: "code", getCell: (item) => item.definition },
-  { title: "Sites", className: "wrapped", getCell: (item) => item.sites },
-  { title: "Dates", className: "wrapped", getCell: (item) => item.dates },
-  { title: "Hubs", className: "wrapped", getCell: (item) => item.hubs.join(", ") },
-];
-
-function createTables(paths) {
-  const createNumberColumn = (title, getCell) => ({ title, getCell, className: "number" });
-  const transferColumns = [
-    createNumberColumn("Transfer", (transfer) => transfer.index),
-    ...SLICE_COLUMNS,
-    createNumberColumn("Queries", (transfer) => formatNumber(transfer.query_ids.length)),
-    createNumberColumn("Estimate", (transfer) => formatBytes(transfer.estimated_bytes)),
-    createNumberColumn("Transferred", (transfer) => formatBytes(transfer.actual_bytes)),
-  ];
-  const fragmentColumns = [
-    createNumberColumn("Fragment", (fragment) => fragment.index),
-    ...SLICE_COLUMNS,
-    createNumberColumn("From transfer", (fragment) => fragment.transfer_index),
-  ];
-  const queryColumns = [
-    {
-      title: "Query ids",
-      className: "wrapped",
-      getCell: (query) => formatQueryIds(query.query_ids, MAX_LISTED_QUERY_IDS),
-    },
-    { title: "Fragments", getCell: (query) => query.fragment_indexes.join(", ") },
-    { title: "Merge hub", getCell: (query) => query.merge_hub },
-    createNumberColumn("Alone (estimate)", (query) => formatBytes(query.estimated_unshared_bytes)),
-  ];
-  const transfers = listItems(paths, "transfer").sort((a, b) => b.actual_bytes - a.actual_bytes);
-  return [
-    ["Transfers", transferColumns, transfers],
-    ["Fragments", fragmentColumns, listItems(paths, "fragment")],
-    ["Queries", queryColumns, listItems(paths, "query")],
-  ].flatMap(([heading, columns, rows]) => [
-    createElement("h2", {}, heading),
-    createTable(columns, rows, MAX_TABLE_ROWS),
-  ]);
-}
-
-/** One SVG unit is one row of the grid, so the edges meet the nodes without any measuring. */
+/**
+ * One SVG unit is one row of the grid, so the edges meet the nodes without any measuring.
+ * @type {(edges: Edge[], rowCount: number, totalQueryCount: number, registerElement: ElementRegistrar) => HTMLElement}
+ */
 function createEdgeLayer(edges, rowCount, totalQueryCount, registerElement) {
   const curves = edges.map(({ fromIndex, toIndex, paths }) => {
     const [fromY, toY] = [fromIndex + 0.5, toIndex + 0.5];
@@ -130,6 +92,7 @@ function createEdgeLayer(edges, rowCount, totalQueryCount, registerElement) {
   return createElement("div", { class: "edges" }, layer);
 }
 
+/** @type {(paths: Path[], selectPaths: (title: string, subset: Path[]) => void) => HTMLElement} */
 function createPicture(paths, selectPaths) {
   const graph = createGraph(paths);
   const pathsByElement = new Map();
@@ -178,8 +141,11 @@ function createPicture(paths, selectPaths) {
   );
 }
 
-/** Starts from the whole window, or from one of its queries if queryId is not null. */
-export function createPlanView(plan, queryId) {
+/**
+ * Starts from the whole window, or from one of its queries if queryId is not null.
+ * @type {(plan: Plan, history: Map<string, HistoryEntry>, queryId: string | null) => HTMLElement}
+ */
+export function createPlanView(plan, history, queryId) {
   const container = createElement("div");
   const showSelections = (selections) => {
     const { paths } = selections.at(-1);
@@ -192,7 +158,7 @@ export function createPlanView(plan, queryId) {
         "Select a box to see only what passes through it. A line's width shows its share of the queries. " +
           "The hubs already held a transfer marked retained. A box shows an estimate if no bytes were counted for it.",
       ),
-      ...createTables(paths),
+      ...createPlanTables(paths, history),
     );
   };
   const wholeWindow = { title: "Whole window", paths: listPaths(plan) };

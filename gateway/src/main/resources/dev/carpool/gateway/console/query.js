@@ -1,133 +1,185 @@
-// The query page. Its elements outlive navigation, so a running query and its answer are there on return.
+// The query page. Its elements outlive navigation. The SQL and the latest request are in the tab's session storage, so
+// after a reload the page follows the same query again.
 
-import { ApiError, describeError, sendRequest } from "./api.js";
-import { createAlert, createElement, createFigures, createNote, createTable } from "./dom.js";
-import { formatDuration, formatNumber, formatTime } from "./format.js";
+import { createAnswer } from "./answer.js";
+import { ApiError, getServerTimeMs, isOutcomeUnknown, sendRequest, sendWithRetries } from "./api.js";
+import { createButton, createElement, createErrorAlert, createNote } from "./dom.js";
+import { formatDuration, formatSites } from "./format.js";
+import { createSchemaBrowser } from "./schema.js";
 
-const POLL_WAIT_MS = 10_000;
-const RETRY_DELAY_MS = 500;
-const MAX_ATTEMPT_COUNT = 20;
-const ROWS_PER_STEP = 1000;
-const NUMERIC_TYPE = /^(smallint|integer|bigint|numeric|real|double precision)/;
+/**
+ * @import { Answer } from "./types.js"
+ * @typedef {{sql: string, idempotencyKey: string, submittedAtMs: number, queryId?: string}} QueryRequest
+ */
 
-const editor = createElement("textarea", {
-  rows: 8,
-  required: "",
-  spellcheck: "false",
-  "aria-label": "SQL",
-  placeholder: "SELECT ...",
-  keydown: (event) => {
-    if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) {
-      runButton.click();
-    }
-  },
-});
-const runButton = createElement("button", { class: "primary", title: "Ctrl+Enter" }, "Run");
-const cancelButton = createElement("button", { type: "button", disabled: "", click: cancelQuery }, "Cancel");
-const output = createElement("section", { "aria-label": "Answer" });
-const form = createElement("form", { submit: runQuery }, editor, createElement("p", {}, runButton, " ", cancelButton));
-let runningQueryPath = null;
+const SQL_KEY = "carpool.sql";
+const REQUEST_KEY = "carpool.request";
+const POLL_WAIT_MS = 1000;
+const POLL_TIMEOUT_MS = 12_000;
+const VIEW_STATEMENT = /^(\s|--.*\n)*(create|drop)\s/i;
 
-export function showQuery(container) {
-  container.append(createElement("h1", {}, "Query"), form, output);
-  editor.focus();
-}
-
-/** Repeats a request while its outcome is unknown, as during an election. */
-async function sendWithRetries(method, path, body) {
-  for (let attemptCount = 1; ; attemptCount++) {
-    try {
-      return await sendRequest(method, path, { body });
-    } catch (error) {
-      if ((error instanceof ApiError && error.status !== 503) || attemptCount === MAX_ATTEMPT_COUNT) {
-        throw error;
+const editor = createElement(
+  "textarea",
+  {
+    rows: 8,
+    required: "",
+    spellcheck: "false",
+    "aria-label": "SQL",
+    placeholder: "SELECT ...",
+    input: () => sessionStorage.setItem(SQL_KEY, editor.value),
+    keydown: (event) => {
+      if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) {
+        runButton.click();
       }
-      await new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MS));
-    }
+    },
+  },
+  sessionStorage.getItem(SQL_KEY),
+);
+const runButton = createElement("button", { class: "primary", title: "Ctrl+Enter" }, "Run");
+const cancelButton = createButton("Cancel", cancelQuery);
+const output = createElement("section", { "aria-label": "Answer" });
+const schema = createElement("aside", { "aria-label": "Tables" });
+const form = createElement(
+  "form",
+  { submit: submitStatement },
+  editor,
+  createElement("p", { class: "toolbar" }, runButton, cancelButton),
+);
+cancelButton.disabled = true;
+
+/** @param {HTMLElement} container */
+export function showQuery(container) {
+  container.append(
+    createElement("h1", {}, "Query"),
+    createElement("div", { class: "workspace" }, createElement("div", {}, form, output), schema),
+  );
+  editor.focus();
+  loadSchema();
+  if (readRequest() && !output.hasChildNodes()) {
+    followQuery(readRequest());
   }
 }
 
-async function runQuery(event) {
+/** @returns {QueryRequest | null} */
+function readRequest() {
+  return JSON.parse(sessionStorage.getItem(REQUEST_KEY));
+}
+
+/** @param {QueryRequest | null} request */
+function storeRequest(request) {
+  sessionStorage.setItem(REQUEST_KEY, JSON.stringify(request));
+}
+
+/** @returns {Promise<void>} */
+async function loadSchema() {
+  const insertText = (text) => {
+    editor.setRangeText(text, editor.selectionStart, editor.selectionEnd, "end");
+    editor.dispatchEvent(new Event("input"));
+    editor.focus();
+  };
+  try {
+    schema.replaceChildren(...createSchemaBrowser(await sendRequest("GET", "/v1/tables"), insertText));
+  } catch (error) {
+    schema.replaceChildren(createErrorAlert(error));
+  }
+}
+
+/** @param {SubmitEvent} event */
+async function submitStatement(event) {
   event.preventDefault();
+  const sql = editor.value;
+  if (!VIEW_STATEMENT.test(sql)) {
+    const idempotencyKey = crypto.getRandomValues(new Uint32Array(4)).join("-");
+    return followQuery({ sql, idempotencyKey, submittedAtMs: getServerTimeMs() });
+  }
+  storeRequest(null);
+  try {
+    const { command } = await sendRequest("POST", "/v1/views", { body: { sql } });
+    await loadSchema();
+    output.replaceChildren(createNote(`${command} succeeded.`));
+  } catch (error) {
+    showError(error, sql);
+  }
+}
+
+/**
+ * Submits the request unless it has a query id, and shows the query's progress and outcome.
+ * @param {QueryRequest} request
+ */
+async function followQuery(request) {
   runButton.disabled = true;
   output.replaceChildren(createNote("Submitting…"));
-  const startMs = performance.now();
   try {
-    const request = { sql: editor.value, idempotency_key: crypto.getRandomValues(new Uint32Array(4)).join("-") };
-    let query = await sendWithRetries("POST", "/v1/queries", request);
-    runningQueryPath = `/v1/queries/${query.query_id}`;
+    storeRequest(request);
+    const body = { sql: request.sql, idempotency_key: request.idempotencyKey };
+    request.queryId ??= (await sendWithRetries("POST", "/v1/queries", { body })).query_id;
+    storeRequest(request);
     cancelButton.disabled = false;
-    do {
-      output.replaceChildren(createNote(`Query ${query.query_id} is ${query.state ?? "running"}…`));
-      query = await sendWithRetries("GET", `${runningQueryPath}?wait_ms=${POLL_WAIT_MS}`);
-    } while (query.state === "queued" || query.state === "running");
-    if (query.error) {
+    const query = await awaitOutcome(request);
+    if (query.state === "failed") {
       throw new ApiError(200, query.error);
     }
-    output.replaceChildren(createSummary(query, performance.now() - startMs), createRows(query));
+    output.replaceChildren(
+      query.state === "cancelled"
+        ? createNote(`Query ${query.query_id} was cancelled.`)
+        : createAnswer(query, Math.max(0, query.completed_at_ms - request.submittedAtMs)),
+    );
   } catch (error) {
-    output.replaceChildren(createAlert(describeError(error)));
+    showError(error, request.sql);
+    if (isOutcomeUnknown(error)) {
+      output.append(
+        createNote(
+          "The query may still be running. ",
+          createButton("Reconnect", () => followQuery(request)),
+        ),
+      );
+    } else {
+      storeRequest(null);
+    }
   } finally {
     runButton.disabled = false;
     cancelButton.disabled = true;
   }
 }
 
-async function cancelQuery() {
-  try {
-    await sendWithRetries("DELETE", runningQueryPath);
-  } catch (error) {
-    output.append(createAlert(describeError(error)));
+/** @type {(request: QueryRequest) => Promise<Answer>} */
+async function awaitOutcome(request) {
+  const path = `/v1/queries/${request.queryId}`;
+  let activity = "running";
+  for (;;) {
+    const elapsed = formatDuration(getServerTimeMs() - request.submittedAtMs);
+    output.replaceChildren(createNote(`Query ${request.queryId} is ${activity}… ${elapsed}`));
+    const query = await sendWithRetries("GET", `${path}?wait_ms=${POLL_WAIT_MS}`, { timeoutMs: POLL_TIMEOUT_MS });
+    if (query.state !== "queued" && query.state !== "running") {
+      return query;
+    }
+    const siteIds = await sendWithRetries("GET", `${path}/awaited_sites`, { timeoutMs: POLL_TIMEOUT_MS });
+    activity = siteIds.length > 0 ? `waiting for ${formatSites(siteIds)}` : query.state;
   }
 }
 
-function createSummary(answer, waitMs) {
-  const laggingText = answer.lagging_sites.length > 0 ? ` Lagging sites: ${answer.lagging_sites.join(", ")}.` : "";
-  return createElement(
-    "div",
-    {},
-    answer.stale ? createAlert(`This answer is stale.${laggingText}`) : null,
-    createFigures([
-      ["Rows", formatNumber(answer.row_count)],
-      ["Snapshot version", String(answer.snapshot_version)],
-      ["Snapshot time", formatTime(answer.snapshot_version / 1000)],
-      ["Staleness", `${formatDuration(answer.staleness_ms)}, ${answer.stale ? "stale" : "fresh"}`],
-      ["Wait", formatDuration(waitMs)],
-      ["Plan", createElement("a", { href: `#query-plan/${answer.query_id}` }, `Query ${answer.query_id}`)],
-    ]),
-  );
+/** @returns {Promise<void>} */
+async function cancelQuery() {
+  try {
+    await sendWithRetries("DELETE", `/v1/queries/${readRequest().queryId}`);
+  } catch (error) {
+    output.append(createErrorAlert(error));
+  }
 }
 
-/** Shows the first rows, and reads further pages only when the user asks for more. */
-function createRows(answer) {
-  const columns = answer.columns.map((column, index) => ({
-    title: [column.name, createElement("small", {}, column.type)],
-    className: NUMERIC_TYPE.test(column.type) ? "number" : "value",
-    getCell: (row) => row[index] ?? createElement("i", {}, "NULL"),
-  }));
-  const container = createElement("div");
-  let rows = answer.rows;
-  let nextUrl = answer.next_url;
-  let shownRowCount = 0;
-  const showMoreRows = async () => {
-    moreButton.disabled = true;
-    try {
-      while (nextUrl && rows.length < shownRowCount + ROWS_PER_STEP) {
-        const page = await sendWithRetries("GET", nextUrl);
-        rows = rows.concat(page.rows);
-        nextUrl = page.next_url;
-      }
-      shownRowCount += ROWS_PER_STEP;
-      container.replaceChildren(createTable(columns, rows.slice(0, shownRowCount)));
-      if (shownRowCount < answer.row_count) {
-        container.append(createNote(`Showing ${formatNumber(shownRowCount)} rows. `, moreButton));
-      }
-    } catch (error) {
-      container.append(createAlert(describeError(error)));
-    }
-    moreButton.disabled = false;
-  };
-  const moreButton = createElement("button", { type: "button", click: showMoreRows }, "Show more");
-  showMoreRows();
-  return container;
+/**
+ * Shows an error, and selects the word in the editor at which a syntax error is.
+ * @type {(error: ApiError, sql: string) => void}
+ */
+function showError(error, sql) {
+  let location = "";
+  if (error.position) {
+    const precedingText = [...sql].slice(0, error.position - 1).join("");
+    const lines = precedingText.split("\n");
+    location = `Line ${lines.length}, column ${[...lines.at(-1)].length + 1}: `;
+    const [word] = sql.slice(precedingText.length).match(/^(\w+|.?)/u);
+    editor.setSelectionRange(precedingText.length, precedingText.length + word.length);
+    editor.focus();
+  }
+  output.replaceChildren(createErrorAlert(error, location));
 }

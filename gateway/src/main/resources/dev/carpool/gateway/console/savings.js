@@ -1,32 +1,39 @@
-// The savings page: measured bytes on the site links against the planner's estimate without sharing.
+// The savings page: the planner's estimates with and without sharing, beside the measured bytes on the site links.
 
-import { refreshUntilAborted } from "./api.js";
-import { createElement, createFigures, createNote, createSvgElement } from "./dom.js";
+import { createElement, createFigures, createNote, createSvgElement, updateChildren } from "./dom.js";
 import { formatBytes, formatNumber, formatTime } from "./format.js";
+import { showLivePage } from "./refresh.js";
+
+/** @import { SavingsSample } from "./types.js" */
 
 const CHART = { width: 1100, height: 380, left: 70, right: 1090, top: 15, bottom: 350 };
 const SERIES = [
   { field: "estimated_unshared_bytes", className: "estimated", label: "Without sharing (estimate)" },
-  { field: "link_bytes", className: "measured", label: "On site links (measured)" },
+  { field: "estimated_shared_bytes", className: "planned", label: "With sharing (estimate)" },
+  { field: "link_bytes", className: "measured", label: "All traffic on site links (measured)" },
 ];
 
-/** Returns up to 6 round values from 0 to at least maxValue. */
+/**
+ * Returns up to 6 round values from 0 to at least maxValue.
+ * @type {(maxValue: number) => number[]}
+ */
 function chooseTicks(maxValue) {
   const magnitude = 10 ** Math.floor(Math.log10(maxValue / 5));
   const step = magnitude * [1, 2, 5, 10].find((factor) => 5 * factor * magnitude >= maxValue);
   return Array.from({ length: Math.ceil(maxValue / step) + 1 }, (_, index) => index * step);
 }
 
+/** @type {(samples: SavingsSample[]) => SVGElement} */
 function createChart(samples) {
   const [first, last] = [samples[0], samples.at(-1)];
-  const ticks = chooseTicks(Math.max(1000, last.link_bytes, last.estimated_unshared_bytes));
+  const ticks = chooseTicks(Math.max(1000, ...SERIES.map(({ field }) => last[field])));
   const spanMs = Math.max(1, last.time_ms - first.time_ms);
   const getX = (timeMs) => CHART.left + ((CHART.right - CHART.left) * (timeMs - first.time_ms)) / spanMs;
   const getY = (bytes) => CHART.bottom - ((CHART.bottom - CHART.top) * bytes) / ticks.at(-1);
   const getPoints = (getBytes) => samples.map((sample) => `${getX(sample.time_ms)},${getY(getBytes(sample))}`);
   const savedArea = [
-    ...getPoints((sample) => Math.max(sample.estimated_unshared_bytes, sample.link_bytes)),
-    ...getPoints((sample) => sample.link_bytes).reverse(),
+    ...getPoints((sample) => Math.max(sample.estimated_unshared_bytes, sample.estimated_shared_bytes)),
+    ...getPoints((sample) => sample.estimated_shared_bytes).reverse(),
   ];
   return createSvgElement(
     "svg",
@@ -50,15 +57,16 @@ function createChart(samples) {
   );
 }
 
+/** @type {(samples: SavingsSample[]) => Element[]} */
 function createContent(samples) {
   const totals = samples.at(-1);
-  const hasRatio = totals.link_bytes > 0 && totals.estimated_unshared_bytes > 0;
+  const savedBytes = totals.estimated_unshared_bytes - totals.estimated_shared_bytes;
+  const savedPercent = Math.floor((100 * savedBytes) / totals.estimated_unshared_bytes);
   return [
     createFigures([
       ["Answers", formatNumber(totals.answer_count)],
+      ["Saved (estimate)", savedBytes > 0 ? `${formatBytes(savedBytes)}, ${savedPercent}%` : "nothing yet"],
       ...SERIES.map(({ field, label }) => [label, formatBytes(totals[field])]),
-      ["Saved (estimate)", formatBytes(totals.estimated_unshared_bytes - totals.link_bytes)],
-      ["Ratio (estimate)", hasRatio ? `${(totals.estimated_unshared_bytes / totals.link_bytes).toFixed(1)}×` : "–"],
     ]),
     createElement(
       "p",
@@ -67,15 +75,17 @@ function createContent(samples) {
     ),
     createChart(samples),
     createNote(
-      "Cumulative since the current leader took over. The measured bytes include both directions, deltas, reference " +
-        "data, keepalives and TLS. The estimate is the planner's, of the transfers that each answered query would " +
-        "need alone. For a measured comparison, replay one trace with sharing=none and with sharing=full.",
+      "Cumulative since the current leader took over. The saving is the difference of the planner's two estimates: " +
+        "the transfers that each answered query would need alone, and those that it planned. The measured traffic " +
+        "also has deltas, reference data, keepalives and TLS, in both directions. For a measured comparison, replay " +
+        "one trace with sharing=none and with sharing=full.",
     ),
   ];
 }
 
+/** @type {(container: HTMLElement, signal: AbortSignal) => Promise<void>} */
 export function showSavings(container, signal) {
   const content = createElement("div");
-  container.append(createElement("h1", {}, "Bytes saved"), content);
-  return refreshUntilAborted(content, "/v1/savings", createContent, signal);
+  const update = (samples) => updateChildren(content, createContent(samples));
+  return showLivePage(container, { title: "Bytes saved", path: "/v1/savings", children: [content], update }, signal);
 }

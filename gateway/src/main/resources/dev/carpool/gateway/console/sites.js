@@ -1,93 +1,121 @@
-// The sites page: the leader's view of every hub and site.
+// The sites page: the leader's view of every site and hub, and the coordinators.
 
-import { refreshUntilAborted } from "./api.js";
-import { createAlert, createElement, createFigures, createNote, createTable } from "./dom.js";
-import { formatBytes, formatDuration, formatNumber } from "./format.js";
+import { ApiError, getServerTimeMs } from "./api.js";
+import { createBadge, createElement, createFigures, createNote, updateChildren } from "./dom.js";
+import { formatBytes, formatDuration, formatNumber, formatTime } from "./format.js";
+import { showLivePage } from "./refresh.js";
+import { SortableTable, createNumberColumn } from "./table.js";
+
+/**
+ * @import { Column } from "./table.js"
+ * @import { Hub, Site, Status } from "./types.js"
+ */
 
 const BYTES_PER_MEGABIT = 125_000;
 
-/** Returns the fraction of the configured bandwidth that the busier direction uses. */
+/**
+ * Returns the fraction of the configured bandwidth that the busier direction uses.
+ * @type {(site: Site) => number}
+ */
 function getUtilization(site) {
   const bytesPerSecond = Math.max(site.bytes_sent_per_second, site.bytes_received_per_second);
   return bytesPerSecond / (site.bandwidth_mbit * BYTES_PER_MEGABIT);
 }
 
-const SITE_ORDERS = new Map([
-  ["site", (site) => site.site_id],
-  ["lag", (site) => -(site.lag_ms ?? 0)],
-  ["link use", (site) => -getUtilization(site)],
-  ["bytes sent", (site) => -site.bytes_sent],
-]);
-
-function createBadge(isHealthy, text) {
-  return createElement("span", { class: isHealthy ? "badge" : "badge failed" }, text);
+/** @type {(site: Site) => "connected" | "disconnected" | "stalled"} */
+function getState(site) {
+  return site.stall_cause ? "stalled" : site.connected ? "connected" : "disconnected";
 }
 
-const SITE_COLUMNS = [
-  { title: "Site", className: "number", getCell: (site) => site.site_id },
-  { title: "Region", getCell: (site) => site.region },
-  { title: "State", getCell: (site) => createBadge(site.connected, site.connected ? "connected" : "disconnected") },
-  { title: "Hubs", getCell: (site) => site.hubs.join(", ") },
-  { title: "Lag", className: "number", getCell: (site) => (site.lag_ms === null ? "–" : formatDuration(site.lag_ms)) },
-  {
-    title: "Link use",
-    getCell: (site) => [
-      createElement("meter", { value: getUtilization(site) }),
-      ` ${(100 * getUtilization(site)).toFixed(1)}% of ${Math.round(site.bandwidth_mbit)} Mbit/s`,
-    ],
-  },
-  { title: "Sending", className: "number", getCell: (site) => `${formatBytes(site.bytes_sent_per_second)}/s` },
-  { title: "Sent", className: "number", getCell: (site) => formatBytes(site.bytes_sent) },
-  { title: "Received", className: "number", getCell: (site) => formatBytes(site.bytes_received) },
-];
-
-const HUB_COLUMNS = [
-  { title: "Hub", getCell: (hub) => hub.name },
-  { title: "State", getCell: (hub) => createBadge(hub.live, hub.live ? "live" : "unreachable") },
-  { title: "Connected sites", className: "number", getCell: (hub) => formatNumber(hub.connected_site_count) },
-  { title: "Retained slices", className: "number", getCell: (hub) => formatNumber(hub.retained_slice_count) },
-];
-
-function createContent(status, getSortKey) {
-  if (status.unavailable_reason) {
-    return [createAlert(status.unavailable_reason)];
-  }
-  const sites = status.sites.toSorted((a, b) => a.connected - b.connected || getSortKey(a) - getSortKey(b));
+/** @type {(site: Site) => HTMLElement[]} */
+function createState(site) {
+  const sinceMs = site.unavailable_since_ms;
+  const notes = [
+    sinceMs && `since ${formatTime(sinceMs)} (${formatDuration(getServerTimeMs() - sinceMs)})`,
+    site.stall_cause,
+    site.absent_tables.length > 0 && `Absent tables: ${site.absent_tables.join(", ")}`,
+  ];
   return [
-    createFigures([
-      ["Leader", status.leader],
-      ["Sharing", status.sharing],
-      ["Connected sites", `${sites.filter((site) => site.connected).length} of ${sites.length}`],
-      ["Active queries", formatNumber(status.active_query_count)],
-      ["Backlog (estimate)", formatDuration(status.backlog_ms)],
-    ]),
-    createTable(SITE_COLUMNS, sites),
-    createNote(
-      "Disconnected sites come first. Lag is the time since the site last confirmed a version; only queries ask for " +
-        "that, so it also grows while nothing reads the site. Bytes are counted at the hubs' sockets since they started.",
-    ),
-    createElement("h2", {}, "Hubs"),
-    createTable(HUB_COLUMNS, status.hubs),
+    createBadge(getState(site) === "connected", getState(site)),
+    ...notes.filter(Boolean).map((note) => createElement("small", {}, note)),
   ];
 }
 
+/** @type {Column<Site>[]} */
+const SITE_COLUMNS = [
+  createNumberColumn("Site", (site) => site.site_id, String),
+  { title: "Region", getValue: (site) => site.region },
+  { title: "State", className: "wrapped", getValue: getState, getCell: createState },
+  { title: "Hubs", getValue: (site) => site.hubs.join(", ") },
+  createNumberColumn("Lag", (site) => site.lag_ms, formatDuration),
+  {
+    ...createNumberColumn("Link use", getUtilization),
+    getCell: (site) => [
+      `${(100 * getUtilization(site)).toFixed(1)}% of ${Math.round(site.bandwidth_mbit)} Mbit/s `,
+      createElement("meter", { value: getUtilization(site) }),
+    ],
+  },
+  createNumberColumn(
+    "Sending",
+    (site) => site.bytes_sent_per_second,
+    (rate) => `${formatBytes(rate)}/s`,
+  ),
+  createNumberColumn("Sent", (site) => site.bytes_sent, formatBytes),
+  createNumberColumn("Received", (site) => site.bytes_received, formatBytes),
+];
+
+/** @type {Column<Hub>[]} */
+const HUB_COLUMNS = [
+  { title: "Hub", getValue: (hub) => hub.name },
+  {
+    title: "State",
+    getValue: (hub) => Number(hub.live),
+    getCell: (hub) => createBadge(hub.live, hub.live ? "live" : "unreachable"),
+  },
+  createNumberColumn("Connected sites", (hub) => hub.connected_site_count),
+  createNumberColumn("Retained slices", (hub) => hub.retained_slice_count),
+];
+
+/** @type {(status: Status) => HTMLElement[]} */
+function createCoordinatorBadges(status) {
+  return status.coordinators.map(({ name, reachable }) =>
+    createBadge(reachable, `${name}: ${!reachable ? "unreachable" : name === status.leader ? "leader" : "follower"}`),
+  );
+}
+
+/** @type {(status: Status) => HTMLElement} */
+function createSummary(status) {
+  return createFigures([
+    [
+      "Connected sites",
+      `${status.sites.filter((site) => getState(site) === "connected").length} of ${status.sites.length}`,
+    ],
+    ["Live hubs", `${status.hubs.filter((hub) => hub.live).length} of ${status.hubs.length}`],
+    ["Sharing", status.sharing],
+    ["Active queries", formatNumber(status.active_query_count)],
+    ["Backlog (estimate)", formatDuration(status.backlog_ms)],
+  ]);
+}
+
+/** @type {(container: HTMLElement, signal: AbortSignal) => Promise<void>} */
 export function showSites(container, signal) {
-  const content = createElement("div");
-  let latestStatus = null;
-  const createSorted = (status) => createContent((latestStatus = status), SITE_ORDERS.get(order.value));
-  const order = createElement(
-    "select",
-    { change: () => latestStatus && content.replaceChildren(...createSorted(latestStatus)) },
-    [...SITE_ORDERS.keys()].map((name) => createElement("option", {}, name)),
+  const summary = createElement("div");
+  const coordinators = createElement("section", { class: "toolbar", "aria-label": "Coordinators" });
+  const sites = new SortableTable("Sites", SITE_COLUMNS, "State", "descending");
+  const hubs = new SortableTable("Hubs", HUB_COLUMNS, "Hub", "ascending");
+  const note = createNote(
+    "Lag is the time since the site last confirmed a version, so it also grows while nothing reads the site. " +
+      "Bytes are counted at the hubs' sockets since they started.",
   );
-  container.append(
-    createElement(
-      "div",
-      { class: "title" },
-      createElement("h1", {}, "Sites"),
-      createElement("label", {}, "Sort by ", order),
-    ),
-    content,
-  );
-  return refreshUntilAborted(content, "/v1/status", createSorted, signal);
+  const update = (status) => {
+    updateChildren(coordinators, createCoordinatorBadges(status));
+    if (status.unavailable_reason) {
+      throw new ApiError(503, { code: "57P03", message: status.unavailable_reason });
+    }
+    updateChildren(summary, [createSummary(status)]);
+    sites.setRows(status.sites);
+    hubs.setRows(status.hubs);
+  };
+  const children = [summary, coordinators, sites.element, note, createElement("h2", {}, "Hubs"), hubs.element];
+  return showLivePage(container, { title: "Sites", path: "/v1/status", children, update }, signal);
 }

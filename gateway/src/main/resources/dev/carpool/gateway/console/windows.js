@@ -1,85 +1,111 @@
 // The list of recent windows, and the page of one window.
 
-import { sendRequest } from "./api.js";
-import { createElement, createFigures, createNote, createTable } from "./dom.js";
-import { formatBytes, formatDuration, formatNumber, formatTime } from "./format.js";
+import { isOperator, sendRequest } from "./api.js";
+import { createElement, createFigures, createNote } from "./dom.js";
+import { formatBytes, formatDuration, formatTime } from "./format.js";
 import { createPlanView } from "./plan-view.js";
+import { showLivePage } from "./refresh.js";
+import { SortableTable, createNumberColumn } from "./table.js";
 
-const MAX_LISTED_WINDOWS = 200;
-const WINDOW_ORDERS = new Map([
-  ["newest", (summary) => summary.window_id],
-  ["most queries", (summary) => summary.query_count],
-  ["most bytes", (summary) => summary.actual_bytes],
-]);
+/**
+ * @import { Column } from "./table.js"
+ * @import { HistoryEntry, Plan, WindowSummary } from "./types.js"
+ */
+
+const MAX_HISTORY_LIMIT = 10_000;
+const DAY_MS = 86_400_000;
+
+/** @type {Column<WindowSummary>[]} */
 const SUMMARY_COLUMNS = [
-  ["Queries", (summary) => formatNumber(summary.query_count)],
-  ["Distinct", (summary) => formatNumber(summary.distinct_query_count)],
-  ["Fragments", (summary) => formatNumber(summary.fragment_count)],
-  ["Transfers", (summary) => formatNumber(summary.transfer_count)],
-  ["Planning", (summary) => formatDuration(summary.planning_ms)],
-  ["Unshared (estimate)", (summary) => formatBytes(summary.estimated_unshared_bytes)],
-  ["Planned (estimate)", (summary) => formatBytes(summary.estimated_bytes)],
-  ["Transferred", (summary) => formatBytes(summary.actual_bytes)],
-].map(([title, getCell]) => ({ title, getCell, className: "number" }));
-const LINK_COLUMN = {
+  createNumberColumn("Queries", (summary) => summary.query_count),
+  createNumberColumn("Distinct", (summary) => summary.distinct_query_count),
+  createNumberColumn("Fragments", (summary) => summary.fragment_count),
+  createNumberColumn("Transfers", (summary) => summary.transfer_count),
+  createNumberColumn("Planning", (summary) => summary.planning_ms, formatDuration),
+  createNumberColumn("Unshared (estimate)", (summary) => summary.estimated_unshared_bytes, formatBytes),
+  createNumberColumn("Planned (estimate)", (summary) => summary.estimated_bytes, formatBytes),
+  createNumberColumn("Transferred", (summary) => summary.actual_bytes, formatBytes),
+];
+
+/** @type {Column<WindowSummary>} */
+const TIME_COLUMN = {
   title: "Closed at",
-  getCell: (summary) => createElement("a", { href: `#windows/${summary.window_id}` }, formatTime(summary.closed_at_ms)),
+  getValue: (summary) => summary.closed_at_ms,
+  getCell: ({ window_id, closed_at_ms }) =>
+    isOperator()
+      ? createElement("a", { href: `#windows/${window_id}` }, formatTime(closed_at_ms))
+      : formatTime(closed_at_ms),
 };
 
-export async function showWindows(container, signal, windowId) {
+/** @type {(container: HTMLElement, signal: AbortSignal, windowId?: string) => Promise<void>} */
+export function showWindows(container, signal, windowId) {
   if (windowId) {
-    return showWindow(container, signal, windowId, null);
+    return showWindow(container, windowId, null);
   }
-  const windows = await sendRequest("GET", "/v1/windows", { signal });
-  const content = createElement("div");
-  const showList = () => {
-    const getSortKey = WINDOW_ORDERS.get(order.value);
-    const sorted = windows.toSorted((a, b) => getSortKey(b) - getSortKey(a));
-    content.replaceChildren(
-      sorted.length === 0
-        ? createNote("The current leader has planned no window yet.")
-        : createTable([LINK_COLUMN, ...SUMMARY_COLUMNS], sorted, MAX_LISTED_WINDOWS),
-    );
-  };
-  const order = createElement(
-    "select",
-    { change: showList },
-    [...WINDOW_ORDERS.keys()].map((name) => createElement("option", {}, name)),
+  const table = new SortableTable("Windows", [TIME_COLUMN, ...SUMMARY_COLUMNS], "Closed at", "descending");
+  const note = createNote(
+    "A window is the queries that the current leader planned together.",
+    isOperator() ? " Open one to see its global plan." : null,
   );
-  container.append(
-    createElement(
-      "div",
-      { class: "title" },
-      createElement("h1", {}, "Windows"),
-      createElement("label", {}, "Sort by ", order),
-    ),
-    createNote("A window is the queries that were planned together. Open one to see its global plan."),
-    content,
+  const update = (windows) => table.setRows(windows);
+  return showLivePage(
+    container,
+    { title: "Windows", path: "/v1/windows", children: [note, table.element], update },
+    signal,
   );
-  showList();
 }
 
-/** Shows the window that planned a query. A query that was retried is in several; the last one answered it. */
+/**
+ * Shows the window that planned a query. A query that was retried is in several; the last one answered it.
+ * @type {(container: HTMLElement, signal: AbortSignal, queryId: string) => Promise<void>}
+ */
 export async function showPlanOfQuery(container, signal, queryId) {
-  const windows = await sendRequest("GET", `/v1/windows?query_id=${encodeURIComponent(queryId)}`, { signal });
-  if (windows.length > 0) {
-    return showWindow(container, signal, windows.at(-1).window_id, queryId);
+  const windows = await sendRequest("GET", `/v1/windows?query_id=${encodeURIComponent(queryId)}`);
+  if (windows.length > 0 && !signal.aborted) {
+    return showWindow(container, windows.at(-1).window_id, queryId);
   }
   container.append(
     createNote(`No recent window planned query ${queryId}. It shared an identical query's result, or it is too old.`),
   );
 }
 
-async function showWindow(container, signal, windowId, queryId) {
-  const plan = await sendRequest("GET", `/v1/windows/${encodeURIComponent(windowId)}`, { signal });
+/**
+ * Returns the history of a window's queries by id. No request covers more ids than it can return.
+ * @type {(plan: Plan) => Promise<Map<string, HistoryEntry>>}
+ */
+async function loadHistory(plan) {
+  const queryIds = plan.queries.flatMap((query) => query.query_ids).map(Number);
+  const entries = new Map();
+  for (const ids of Map.groupBy(queryIds, (id) => Math.floor(id / MAX_HISTORY_LIMIT)).values()) {
+    const parameters = new URLSearchParams({
+      min_query_id: Math.min(...ids),
+      max_query_id: Math.max(...ids),
+      from_ms: plan.window.closed_at_ms - 60_000,
+      to_ms: plan.window.closed_at_ms + DAY_MS,
+      limit: MAX_HISTORY_LIMIT,
+    });
+    const { records } = await sendRequest("GET", `/v1/history?${parameters}`);
+    records.forEach((entry) => entries.set(entry.query_id, entry));
+  }
+  return entries;
+}
+
+/** @type {(container: HTMLElement, windowId: string | number, queryId: string | null) => Promise<void>} */
+async function showWindow(container, windowId, queryId) {
+  container.append(createNote("Loading…"));
+  const plan = await sendRequest("GET", `/v1/windows/${encodeURIComponent(windowId)}`).finally(() =>
+    container.replaceChildren(),
+  );
   container.append(
     createElement("h1", {}, `Window closed at ${formatTime(plan.window.closed_at_ms)}`),
     createFigures([
       ...SUMMARY_COLUMNS.map((column) => [column.title, column.getCell(plan.window)]),
       ["Snapshot version", String(plan.window.snapshot_version)],
     ]),
+  );
+  container.append(
     plan.queries.length === 0
       ? createNote("Every query of this window shared the result of an identical, earlier query.")
-      : createPlanView(plan, queryId),
+      : createPlanView(plan, await loadHistory(plan), queryId),
   );
 }

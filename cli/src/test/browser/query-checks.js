@@ -1,0 +1,115 @@
+// The tasks of the Query, History and Audit pages.
+const assert = require("node:assert/strict");
+const { readFile } = require("node:fs/promises");
+const { clickButton, getFigure, modifyResponses, openPage, runQuery, submitStatement } = require("./pages.js");
+
+const MARKUP = "<img src=x><b>bold</b>";
+
+async function checkAnswerAndPlan(page) {
+  await runQuery(
+    page,
+    `SELECT '${MARKUP}' AS "${MARKUP}", NULL::text AS missing, count(*) > 0 AS has_rows
+     FROM sales WHERE receipt_id::text <> '${MARKUP}'`,
+  );
+  assert.deepEqual(await page.locator("td").allInnerTexts(), [MARKUP, "NULL", "t"]);
+  assert.equal(await page.locator("th").first().innerText(), `${MARKUP}\ntext`);
+  assert.match(await getFigure(page, "Snapshot version"), /^\d{16}$/);
+
+  await page.locator("dd a").click();
+  await page.locator(".plan").waitFor();
+  const [transfer, fragment, query] = await page.locator(".nodes").allInnerTexts();
+  assert.match(transfer, /Transfer 0 .*sales.*→ hub-1/s);
+  assert.match(fragment, /Fragment 0.*on hub-1/s);
+  assert.match(query, /Query \d+.*on hub-1/s);
+  assert.ok(fragment.includes(MARKUP), fragment);
+  assert.match(
+    await page.getByLabel("Queries").locator("tbody").innerText(),
+    /carpool\s+SELECT '<img.*\s[1-9][\d.]* k?B\s.*B\s/s,
+  );
+  assert.equal(await page.locator(".edges path").count(), 2);
+  assert.equal(await page.locator("main img").count(), 0);
+}
+
+async function checkErrors(page) {
+  await runQuery(page, `SELECT * FROM "${MARKUP}"`);
+  assert.equal(await page.getByRole("alert").innerText(), `relation "${MARKUP}" does not exist\nDetails`);
+
+  await runQuery(page, "SELECT '😀',\n  FROM sales");
+  assert.match(await page.getByRole("alert").innerText(), /^Line 2, column 3: syntax error/);
+  const getSelection = (editor) => editor.value.slice(editor.selectionStart, editor.selectionEnd);
+  assert.equal(await page.getByLabel("SQL").evaluate(getSelection), "FROM");
+}
+
+async function checkTablesAndViews(page) {
+  await submitStatement(page, "CREATE VIEW shelves AS SELECT sum(on_hand) AS total_on_hand FROM stock");
+  await page.getByText("CREATE VIEW succeeded").waitFor();
+  await runQuery(page, "SELECT table_name FROM information_schema.columns WHERE column_name = 'total_on_hand'");
+  assert.deepEqual(await page.locator("td").allInnerTexts(), ["shelves"]);
+
+  await page.getByLabel("SQL").fill("SELECT ");
+  await page.getByLabel("Find a table or column").fill("on_hand");
+  assert.match(await page.getByLabel("Tables").innerText(), /shelves.*total_on_hand\s+numeric.*stock/s);
+  await clickButton(page, "total_on_hand");
+  assert.equal(await page.getByLabel("SQL").inputValue(), "SELECT total_on_hand");
+}
+
+async function checkPagingAndExport(page) {
+  await runQuery(
+    page,
+    `SELECT -n AS n, '=1,"ü' AS text, NULL AS missing FROM generate_series(1, 49000) s(n) ORDER BY 1`,
+  );
+  await page.getByText("Rows 1–200 of 49,000").waitFor();
+  await clickButton(page, "Next");
+  await page.getByText("Rows 201–400 of 49,000").waitFor();
+  assert.equal(await page.locator("td").first().innerText(), "-48800");
+
+  const [download] = await Promise.all([page.waitForEvent("download"), clickButton(page, "Download all rows as CSV")]);
+  const expectedLines = Array.from({ length: 49_000 }, (_, index) => `${index - 49_000},"'=1,""ü",\r\n`);
+  assert.equal(
+    await readFile(await download.path(), "utf8"),
+    `\uFEFF"n","text","missing"\r\n${expectedLines.join("")}`,
+  );
+}
+
+async function checkAnswerAges(page) {
+  await modifyResponses(page, "**/v1/queries/*", (answer) => (answer.staleness_ms = 1));
+  await runQuery(page, "SELECT 1");
+  assert.match(await getFigure(page, "Age of the data"), /fresh$/);
+  await page.clock.setSystemTime(Date.now() + 16 * 60_000);
+  await page.getByText(/^1[67] min, stale$/).waitFor();
+  await page.clock.setSystemTime(Date.now());
+}
+
+async function checkReloadDuringQuery(page) {
+  const sql = "SELECT count(*) FROM generate_series(1, 1000000) a, generate_series(1, 1000000) b WHERE a + b = 0";
+  await submitStatement(page, sql);
+  const [, queryId] = (await page.getByText(/is running/).innerText()).match(/Query (\d+)/);
+  await modifyResponses(page, "**/awaited_sites", (siteIds) => siteIds.push(3));
+  await page.reload();
+  await page.getByText(`Query ${queryId} is waiting for site #3`).waitFor();
+  assert.equal(await page.getByLabel("SQL").inputValue(), sql);
+  await clickButton(page, "Cancel");
+  await page.getByText(`Query ${queryId} was cancelled`).waitFor();
+}
+
+async function checkAudit(page) {
+  await openPage(page, "Audit");
+  assert.match(await page.locator("tr", { hasText: "view_created" }).innerText(), /carpool.*shelves AS SELECT/s);
+}
+
+async function checkHistory(page) {
+  await openPage(page, "History");
+  assert.match(await page.locator("tbody tr").first().innerText(), /carpool\s+SELECT count.*cancelled/s);
+  assert.equal(await page.locator("main img").count(), 0);
+}
+
+module.exports = [
+  checkAnswerAndPlan,
+  checkErrors,
+  checkTablesAndViews,
+  checkPagingAndExport,
+  checkReloadDuringQuery,
+  checkAudit,
+  checkHistory,
+  checkAnswerAges,
+];
