@@ -15,6 +15,9 @@ cover can quote the same text, so queries get only its SQLSTATE.
 | A check in the scheduler or the hubs | Rejected. Each cache and each reuse of a result would need the user in its key. |
 | A conjunct in every fragment's site filter, after decomposition | Chosen. It is about 25 lines, key queries included, and the compiled query is already the key of every cache. |
 
+For 600 queries of the cold burst, a user limited to 2 of 4 sites got exactly the rows of a second cluster that had only
+those sites. An operator ran each query first, and its answer differed for 440 of them.
+
 A limited user still shares transfers, since sites only select cells. Columns are removed in the binder's one function
 that creates a scan. Wrong guess: that this would also do for views. With a column hidden, `SELECT DISTINCT *` or an
 alias list means something else, silently. A view therefore records the columns that it saw at its creation and those

@@ -60,7 +60,7 @@ export async function signIn(token) {
 /** @returns {void} */
 export function signOut() {
   sessionStorage.clear();
-  location.reload();
+  location.replace("/");
 }
 
 /**

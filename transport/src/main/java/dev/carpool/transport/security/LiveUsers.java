@@ -1,15 +1,9 @@
 package dev.carpool.transport.security;
 
-import dev.carpool.core.CarpoolException;
-import dev.carpool.core.ErrorCode;
-import dev.carpool.core.Json;
 import dev.carpool.core.config.NodeConfig;
+import dev.carpool.core.config.NodeStateFile;
 import dev.carpool.core.config.UserList;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.slf4j.Logger;
@@ -21,18 +15,17 @@ import org.slf4j.LoggerFactory;
  */
 public final class LiveUsers {
     private static final Logger LOG = LoggerFactory.getLogger(LiveUsers.class);
-    private static final int FORMAT_VERSION = 1;
 
-    private final Path file;
+    private final NodeStateFile<Content> file;
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private volatile UserList current;
     private volatile Authenticator authenticator;
 
-    record Content(int formatVersion, UserList received) {}
+    record Content(UserList received) {}
 
     public LiveUsers(NodeConfig config) {
-        file = config.bootstrapMarker().resolveSibling(config.bootstrapMarker().getFileName() + ".users.json");
-        current = Files.exists(file) ? readFile(file) : new UserList(0, config.users());
+        file = new NodeStateFile<>(config, "users", Content.class);
+        current = file.read().map(Content::received).orElseGet(() -> new UserList(0, config.users()));
         authenticator = new Authenticator(current.users());
     }
 
@@ -57,33 +50,10 @@ public final class LiveUsers {
         authenticator = new Authenticator(received.users());
         listeners.forEach(Runnable::run);
         try {
-            // createTempFile sets mode 0600.
-            Path temporaryFile = Files.createTempFile(file.toAbsolutePath().getParent(), null, null);
-            Files.write(
-                    temporaryFile,
-                    Json.MAPPER.writeValueAsBytes(new Content(FORMAT_VERSION, received)),
-                    StandardOpenOption.SYNC);
-            Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+            file.write(new Content(received));
         } catch (IOException e) {
             LOG.warn("Cannot write {}, so a restart begins with older users: {}", file, e.toString());
         }
         current = received;
-    }
-
-    private static UserList readFile(Path file) {
-        try {
-            Content content = Json.MAPPER.readValue(file.toFile(), Content.class);
-            if (content.formatVersion() != FORMAT_VERSION) {
-                throw new IOException(
-                        "format_version=%d, expected %d".formatted(content.formatVersion(), FORMAT_VERSION));
-            }
-            return content.received();
-        } catch (IOException e) {
-            throw new CarpoolException(
-                    ErrorCode.DATA_CORRUPTED,
-                    "Cannot read %s: %s. Delete it to start from the users in node.json"
-                            .formatted(file, e.getMessage()),
-                    e);
-        }
     }
 }
