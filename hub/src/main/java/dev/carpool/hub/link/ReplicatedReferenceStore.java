@@ -100,7 +100,7 @@ final class ReplicatedReferenceStore implements ReferenceStore {
         this.hubName = config.name();
         this.catalog = config.catalog();
         this.database = database;
-        this.schema = new HistorySchema(database);
+        this.schema = new HistorySchema(database, List.of());
         this.databaseExecutor = databaseExecutor;
         this.sites = sites;
         this.hubByName = hubByName;

@@ -1,5 +1,7 @@
 package dev.carpool.site.reference;
 
+import java.sql.Connection;
+import java.sql.SQLException;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.Catalog;
@@ -34,6 +36,7 @@ import org.slf4j.LoggerFactory;
 /**
  * A site's replica of the reference columns that its transfers look up. A request's stamp says when each column last
  * changed, so the site asks a hub only for a column that it lacks or that changed, and then only for the changed cells.
+ * The stamp also has the incarnation of site 0, so the replica can survive a restart without any other check.
  */
 public final class ReferenceReplica {
     /** The history that a first copy includes, so that requests at slightly older versions need no second copy. */
@@ -64,9 +67,13 @@ public final class ReferenceReplica {
             Catalog catalog, Database database, Executor databaseExecutor, LongSupplier oldestReadableVersion) {
         this.catalog = catalog;
         this.database = database;
-        this.schema = new HistorySchema(database);
+        List<StoredCopy> storedCopies = StoredCopy.readCurrentCopies(database, catalog); this.schema = new HistorySchema(database, storedCopies.stream().map(StoredCopy::tableId).toList());
         this.databaseExecutor = databaseExecutor;
         this.oldestReadableVersion = oldestReadableVersion;
+for (StoredCopy stored : storedCopies) {
+ HistoryTable table = new HistoryTable(stored.tableId(), stored.projection().getColumnSchemas(catalog));
+ slots.computeIfAbsent(stored.projection(), Slot::new).current = new Copy(stored.incarnation(), table, stored.baseVersion(), stored.toVersion());
+}
     }
 
     /** Returns the reference data of a transfer, after reading what is missing from {@code hub}. It blocks. */
@@ -202,28 +209,31 @@ public final class ReferenceReplica {
             }
             List<byte[]> chunks = new ArrayList<>(givenColumns.decodeChunks(changes.baseChunks()));
             chunks.addAll(changes.chunks());
-            HistoryTable table = database.callInTransaction(connection -> {
+            Copy copy = database.callInTransaction(connection -> {
                 HistoryTable created = schema.createTable(connection, projection.getColumnSchemas(catalog));
                 created.applyChanges(connection, chunks, 0);
-                return created;
+                return storeCopy(connection, new Copy(incarnation, created, changes.baseVersion(), changes.toVersion()));
             });
             Copy replaced = current;
             if (replaced != null) {
                 schema.retireTable(replaced.table());
             }
-            return new Copy(incarnation, table, changes.baseVersion(), changes.toVersion());
+            return copy;
         }
 
         private Copy extendCopy(Copy copy, ProjectionChanges changes) {
-            long baseVersion = copy.baseVersion();
-            long oldestVersion = Math.min(oldestReadableVersion.getAsLong(), copy.toVersion());
-            if (oldestVersion - baseVersion > PRUNE_INTERVAL_MICROS) {
-                copy.table().pruneHistory(database, oldestVersion);
-                baseVersion = oldestVersion;
-            }
-            database.runInTransaction(
-                    connection -> copy.table().applyChanges(connection, changes.chunks(), copy.toVersion()));
-            return new Copy(copy.incarnation(), copy.table(), baseVersion, changes.toVersion());
-        }
-    }
+ long oldestVersion = Math.min(oldestReadableVersion.getAsLong(), copy.toVersion());
+ long baseVersion = oldestVersion - copy.baseVersion() > PRUNE_INTERVAL_MICROS ? oldestVersion : copy.baseVersion();
+ Copy extended = database.callInTransaction(connection -> {
+   copy.table().applyChanges(connection, changes.chunks(), copy.toVersion());
+   return storeCopy(connection, new Copy(copy.incarnation(), copy.table(), baseVersion, changes.toVersion()));
+ });
+ current = extended;
+ if (baseVersion != copy.baseVersion()) { copy.table().pruneHistory(database, baseVersion); }
+ return extended;
 }
+
+private Copy storeCopy(Connection connection, Copy copy) throws SQLException {
+ new StoredCopy(projection, copy.table().getId(), copy.incarnation(), copy.baseVersion(), copy.toVersion()).write(connection);
+ return copy;
+} } }

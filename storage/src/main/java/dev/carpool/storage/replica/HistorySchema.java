@@ -1,5 +1,6 @@
 package dev.carpool.storage.replica;
 
+import java.util.Collection;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.storage.Database;
 import java.sql.Connection;
@@ -10,7 +11,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** The DuckDB schema that holds a node's replicas of reference tables. It starts empty, since they can be refetched. */
+/** The DuckDB schema that holds a node's replicas of reference tables. */
 public final class HistorySchema {
     /** Queries may still hold the SQL of a replaced table, so it is dropped only after this time. */
     private static final Duration DROP_DELAY = Duration.ofHours(1);
@@ -21,14 +22,21 @@ public final class HistorySchema {
 
     private record RetiredTable(HistoryTable table, long retiredAtNanos) {}
 
-    public HistorySchema(Database database) {
+    /** Drops the tables of an earlier process, except for {@code keptTableIds}. */
+    public HistorySchema(Database database, Collection<Long> keptTableIds) {
         this.database = database;
-        database.execute("DROP SCHEMA IF EXISTS reference CASCADE; CREATE SCHEMA reference");
+        database.execute("CREATE SCHEMA IF NOT EXISTS reference");
+        for (long id : database.query("SELECT CAST(substr(table_name, 2) AS BIGINT) FROM duckdb_tables() WHERE schema_name = 'reference' AND table_name ~ 't[0-9]+'", row -> row.getLong(1))) {
+            tableCount.accumulateAndGet(id, Math::max);
+            if (!keptTableIds.contains(id)) {
+                database.execute(new HistoryTable(id, List.of()).getDropSql());
+            }
+        }
     }
 
     /** Creates an empty table in the caller's transaction. */
     public HistoryTable createTable(Connection connection, List<ColumnSchema> columns) throws SQLException {
-        HistoryTable table = new HistoryTable("reference.t" + tableCount.incrementAndGet(), columns);
+        HistoryTable table = new HistoryTable(tableCount.incrementAndGet(), columns);
         Database.execute(connection, table.getCreateSql());
         return table;
     }

@@ -207,7 +207,7 @@ public final class MultisetCodec {
                         .findFirst()
                         .orElseGet(() -> plan.createModel(coder)));
             }
-            models = newModels;
+            newModels.forEach(model -> model.linkModels(newModels)); models = newModels;
         }
     }
 

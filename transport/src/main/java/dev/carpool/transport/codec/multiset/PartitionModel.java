@@ -1,5 +1,6 @@
 package dev.carpool.transport.codec.multiset;
 
+import java.util.List;
 import dev.carpool.transport.codec.RangeCoder;
 import java.util.Arrays;
 
@@ -27,7 +28,7 @@ abstract class PartitionModel {
     int stateIndex;
 
     int context;
-    long contextValue;
+    long key; long contextValue;
     long base = 1;
 
     /** An estimate of the bits that new keys and values have cost beyond what they will cost when they recur. */
@@ -79,7 +80,13 @@ abstract class PartitionModel {
                 0, newKeyBits - RARE_KEY_FACTOR * knownKeyBits * newKeyCount / (partitionCount - newKeyCount + 1));
     }
 
-    /** Reads both ends of a state, since Java has no prefetch instruction. The result has no meaning. */
+    /** Lets this model use what the models of the other columns have learned in earlier chunks. */
+void linkModels(List<PartitionModel> models) {}
+
+/** Returns the index of a key's state in the usual context. */
+final int findStateIndex(long keyValue) { return 2 + 2 * keys.findIndex(keyValue); }
+
+/** Reads both ends of a state, since Java has no prefetch instruction. The result has no meaning. */
     long prefetchState(int index) {
         return 0;
     }
@@ -103,7 +110,7 @@ abstract class PartitionModel {
         }
         // In one short loop the cache misses overlap.
         for (int index = 0; index < count; index++) {
-            keyValues[index] = prefetchState(stateIndexes[index]);
+            rows[index] = (int) prefetchState(stateIndexes[index]);
         }
     }
 
@@ -119,7 +126,7 @@ abstract class PartitionModel {
     /** Keys are numbered from 1. */
     private void indexKeys(int count) {
         for (int index = 0; index < count; index++) {
-            long key = keyValues[index];
+            key = keyValues[index];
             stateIndexes[index] = 2 + 2 * (keys.getSize() < MAX_KEY_COUNT ? keys.add(key) : keys.findIndex(key));
         }
     }
@@ -131,7 +138,7 @@ abstract class PartitionModel {
                 time++;
             }
             stateIndex = stateIndexes[index];
-            contextValue = contexts[index];
+            key = keyValues[index]; contextValue = contexts[index];
             context = (stateIndex & 1) * (1 + ((int) contextValue & plan.contextMask()));
             base = bases[index];
             codeNextPartition(runs, starts[first + index + 1] - starts[first + index], sorter);

@@ -1,5 +1,7 @@
 package dev.carpool.transport.codec.multiset;
 
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import dev.carpool.transport.codec.DecisionModel;
 import dev.carpool.transport.codec.Logarithms;
 import dev.carpool.transport.codec.RangeCoder;
@@ -36,7 +38,7 @@ final class RatioModel extends PartitionModel {
     private final DecisionModel decisions;
     private final BitCounters digits;
     private final NumberModel numbers;
-    private final long unit;
+    private final PercentageModel percentages; private final long unit;
     private final double inverseUnit;
     private final double rounding;
     private final boolean hasIntegerPrices;
@@ -46,7 +48,10 @@ final class RatioModel extends PartitionModel {
 
     private long sign;
 
-    private double covariance;
+    /** The model of a later column plus this one, which is the total of which this one is a part. */
+private @Nullable RatioModel totals;
+
+private double covariance;
     private double variance = 1e-3;
 
     private static final class State {
@@ -70,7 +75,7 @@ final class RatioModel extends PartitionModel {
         earlierShares = new ShareModel(coder);
         decisions = new DecisionModel(coder, (SIGN_DECISION + 1) * DECISION_SIZE, 2, 1);
         digits = new BitCounters(coder, 16, 1);
-        numbers = new NumberModel(coder);
+        numbers = new NumberModel(coder); percentages = new PercentageModel(coder);
         unit = plan.stage().base() == Stage.NONE ? 1 : plan.unit();
         inverseUnit = 1.0 / (double) unit;
         rounding = plan.stage().hasOption(TRUNCATED) ? 1e-6 : 0.5 + 1e-6;
@@ -78,6 +83,16 @@ final class RatioModel extends PartitionModel {
     }
 
     @Override
+void linkModels(List<PartitionModel> models) {
+ Stage own = plan.stage();
+ totals = null;
+ for (PartitionModel model : models) {
+   Stage stage = model.plan.stage();
+   if (model instanceof RatioModel ratios && stage.offset() == own.column() && stage.hasOption(Stage.ADD_OFFSET) && stage.key() == own.key() && stage.base() == own.base()) { totals = ratios; }
+ }
+    }
+
+@Override
     long prefetchState(int index) {
         State state = states.getState(index);
         return Double.doubleToRawLongBits(state.low) + state.commonHistory;
@@ -212,15 +227,19 @@ final class RatioModel extends PartitionModel {
         int digit = 0;
         int radix = isPrice && plan.stage().hasOption(PRICE_POINTS) ? 10 : 1;
         if (radix > 1) {
-            digit = codeDigit(Math.floorMod(target, radix));
+            digit = digits.codeSymbol(Math.floorMod(target, radix), 4, 0);
             target = Math.floorDiv(target, radix);
         }
-        boolean isNew = state.history == 0;
-        double center = ((state.ratio + (state.meanRatio - state.ratio) * getReversion()) * scale - digit) / radix;
+        
+        double totalRatio = totals == null ? 0 : totals.states.getState(totals.findStateIndex(key)).ratio;
+boolean hasTotal = totalRatio * size >= 1;
+double ratio = hasTotal ? totalRatio * percentages.codeShare(actual, totalRatio * size, contextValue, stateIndex % 2) : state.ratio + (state.meanRatio - state.ratio) * getReversion();
+boolean isNew = state.history == 0 && !hasTotal;
+double center = (ratio * scale - digit) / radix;
         long expected = Math.round(center);
         long error = target - expected;
         float sizeLog = Logarithms.log2((float) (isNew ? scale / radix : Math.abs(center) + 1));
-        int kind = isNew ? 0 : 1 + situation / 2;
+        int kind = hasTotal ? 5 : isNew ? 0 : 1 + situation / 2;
         long result = expected;
         if (!codeDecision(
                 ZERO_DECISION,
@@ -233,16 +252,10 @@ final class RatioModel extends PartitionModel {
                             : -1;
             result += direction * numbers.codeMagnitude(direction * error, sizeLog, 2 * kind + stateIndex % 2);
         }
-        return (result * radix + digit) * factor;
+        long value = (result * radix + digit) * factor; if (hasTotal) { percentages.addValue(value, totalRatio * size); } return value;
     }
 
-    private int codeDigit(int digit) {
-        int node = 1;
-        for (int shift = 3; shift >= 0; shift--) {
-            node = 2 * node + (digits.codeBit((digit >> shift & 1) != 0, node, 0) ? 1 : 0);
-        }
-        return node - 16;
-    }
+    
 
     private boolean codeDecision(int decision, boolean bit, int first, int second) {
         return decisions.codeBit(

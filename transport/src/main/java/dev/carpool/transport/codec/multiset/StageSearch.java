@@ -186,8 +186,11 @@ final class StageSearch {
     }
 
     private Stage chooseKind(int column, int key) {
-        Stage best =
-                selectBetter(createStage(column, Stage.Kind.REPEAT, key), createStage(column, Stage.Kind.DELTA, key));
+        Stage repeat = createStage(column, Stage.Kind.REPEAT, key);
+Stage delta = createStage(column, Stage.Kind.DELTA, key);
+// The model of identifiers learns more slowly than a sample shows.
+boolean isIdentifier = !measures.get(column) && !isTime(column) && profiles.get(column).isRecurring && profiles.get(key).isRecurring;
+Stage best = getCost(delta) < getCost(repeat) * (isIdentifier ? 0.85 : 1) ? delta : repeat;
         if (measures.get(column) || profiles.get(column).getFrequentValues().size() > 1) {
             Stage distribution = createStage(column, Stage.Kind.DISTRIBUTION, key);
             best = selectBetter(

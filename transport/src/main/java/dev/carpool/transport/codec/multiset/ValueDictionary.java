@@ -1,5 +1,6 @@
 package dev.carpool.transport.codec.multiset;
 
+import org.jspecify.annotations.Nullable;
 import dev.carpool.transport.codec.DecisionModel;
 import dev.carpool.transport.codec.Logarithms;
 import dev.carpool.transport.codec.RangeCoder;
@@ -43,7 +44,10 @@ public final class ValueDictionary {
         /** For the dictionary's user: the recent outcomes of predicting this value. */
         int history;
 
-        private int count;
+        /** For the dictionary's user: the value that last replaced this one. */
+@Nullable Entry successor;
+
+private int count;
         private int time;
         private int classIndex;
         private int position;
