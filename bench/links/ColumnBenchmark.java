@@ -10,6 +10,7 @@ import dev.carpool.storage.transfer.ColumnCostSampler;
 import dev.carpool.storage.transfer.ColumnTransferDecoder;
 import dev.carpool.storage.transfer.ColumnTransferEncoder;
 import dev.carpool.transport.codec.ChunkCodec;
+import dev.carpool.transport.codec.multiset.TablePlan;
 import dev.carpool.transport.protocol.ColumnCosts;
 import dev.carpool.transport.protocol.ColumnRequest;
 
@@ -45,17 +46,19 @@ void main(String[] arguments) {
                         .map(ColumnSchema::name)
                         .filter(name -> !name.equals("site_id"))
                         .toList());
+        long startNanos = getCpuNanos();
+        ColumnCostSampler.Sample sample = ColumnCostSampler.measureSample(
+                database, table, "t", new TableStatistics(rowCount, dates, Map.of(), List.of(), List.of()));
+        long sampleNanos = getCpuNanos() - startNanos;
         Segment[] segments = new Segment[ranges.size()];
         List<ColumnRequest> requests = new ArrayList<>();
         for (List<String> step : steps) {
             List<String> given = requests.isEmpty() ? List.of() : requests.getLast().getColumns();
             requests.add(new ColumnRequest("t", 1, given, step, ranges));
-            measureStep(database, table, requests.getLast(), segments, rowCount);
+            measureStep(database, table, sample.plan(), requests.getLast(), segments, rowCount);
         }
-        long startNanos = getCpuNanos();
-        ColumnCosts costs = ColumnCostSampler.measureCosts(
-                database, table, "t", new TableStatistics(rowCount, dates, Map.of(), List.of(), List.of()));
-        System.out.printf("%d rows; estimates, in %d ms:", rowCount, (getCpuNanos() - startNanos) / 1_000_000);
+        ColumnCosts costs = sample.costs();
+        System.out.printf("%d rows; plan and estimates, in %d ms:", rowCount, sampleNanos / 1_000_000);
         for (ColumnRequest request : requests) {
             double bits = costs.estimateBits(request.getColumns(), rowCount)
                     - costs.estimateBits(request.givenColumns(), rowCount);
@@ -65,10 +68,11 @@ void main(String[] arguments) {
     }
 }
 
-void measureStep(Database database, TableSchema table, ColumnRequest request, Segment[] segments, long rowCount) {
+void measureStep(
+        Database database, TableSchema table, TablePlan plan, ColumnRequest request, Segment[] segments, long rowCount) {
     long startNanos = getCpuNanos();
     List<byte[]> chunks = new ArrayList<>();
-    ColumnTransferEncoder encoder = new ColumnTransferEncoder(database, table, request, chunks::add);
+    ColumnTransferEncoder encoder = new ColumnTransferEncoder(database, table, request, plan, chunks::add);
     request.ranges().forEach(range -> encoder.encodeRange("t", range));
     long encodedNanos = getCpuNanos();
     ColumnTransferDecoder decoder = new ColumnTransferDecoder(database, table, request, chunks);

@@ -101,10 +101,11 @@ public final class HubNode implements Node {
         LiveTopology topology = new LiveTopology(config);
         RpcHandlers handlers = new RpcHandlers();
         HubConnections peers = addComponent(new HubConnections(config, topology));
-        SiteLinks links = addComponent(new SiteLinks(config, topology, database, handlers, peers::getClient));
+        MemoryPool memory = MemoryPool.create(settings);
+        SiteLinks links = addComponent(new SiteLinks(config, topology, database, memory, handlers, peers::getClient));
         ObservedSiteGateway gateway = new ObservedSiteGateway(links.getGateway());
         ReferenceStore references = gateway.observeReferences(links.getReferenceStore());
-        MemoryPool memory = MemoryPool.create(settings);
+
         WorkerPool workers = addComponent(new WorkerPool(Math.toIntExact(settings.getLong(
                 "retention.worker_count", Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 16)))));
         FragmentEvaluator evaluator =

@@ -1,14 +1,9 @@
 package dev.carpool.hub.link;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.SYNC;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Json;
+import dev.carpool.storage.version.DurableFiles;
 import dev.carpool.transport.protocol.LinkProtocol.SiteState;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -71,10 +66,7 @@ final class HighWaterMarks {
         }
         try {
             byte[] bytes = Json.MAPPER.writeValueAsBytes(new Content(FORMAT_VERSION, new TreeMap<>(states)));
-            Path temporaryPath = path.resolveSibling(path.getFileName() + ".new");
-            Files.createDirectories(path.toAbsolutePath().getParent());
-            Files.write(temporaryPath, bytes, CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
-            Files.move(temporaryPath, path, ATOMIC_MOVE);
+            DurableFiles.replaceFile(path, bytes);
         } catch (IOException e) {
             isDirty.set(true);
             throw e;

@@ -1,6 +1,7 @@
 package dev.carpool.hub.link;
 
 import dev.carpool.core.CarpoolException;
+import dev.carpool.hub.memory.MemoryPool;
 import dev.carpool.transport.protocol.SiteReply;
 import dev.carpool.transport.protocol.SiteRequest;
 import dev.carpool.transport.protocol.SiteRequest.Advance;
@@ -20,15 +21,21 @@ final class PendingRequest {
     private int recomputationCount;
     private boolean isMemoryReserved;
     private @Nullable Download download;
+    private @Nullable ChangeStreamReader changeStream;
     private @Nullable CompletableFuture<?> approval;
 
     /**
      * A complete payload.
      *
      * @param sentAtNanos an instant before the site started to compute it
+     * @param changeStream the stream to which it belongs, if any
      */
     @SuppressWarnings("ArrayRecordComponent") // Never modified, and never compared by content.
-    record Response(long incarnation, long sentAtNanos, byte[] payload) {}
+    record Response(
+            long incarnation,
+            long sentAtNanos,
+            byte[] payload,
+            @Nullable ChangeStreamReader changeStream) {}
 
     PendingRequest(SiteRequest request, LongPredicate shouldDownload) {
         this.shouldDownload = shouldDownload;
@@ -51,6 +58,10 @@ final class PendingRequest {
     void markSent(long newRequestId) {
         requestId = newRequestId;
         sentAtNanos = System.nanoTime();
+    }
+
+    void setChangeStream(ChangeStreamReader stream) {
+        changeStream = stream;
     }
 
     boolean isDelta() {
@@ -91,12 +102,14 @@ final class PendingRequest {
     }
 
     /** Reserves heap for a bulk download until the response completes. Deltas and single segments never wait. */
-    boolean tryReserveMemory(DownloadBudget budget, long byteCount) {
+    boolean tryReserveMemory(MemoryPool memory, long byteCount) {
         if (!isMemoryReserved && !isDelta() && byteCount > SiteReply.SEGMENT_BYTES) {
-            if (!budget.tryReserve(byteCount, isBackground())) {
+            MemoryPool.Reservation reservation =
+                    memory.tryReserve(MemoryPool.Purpose.DOWNLOAD, byteCount).orElse(null);
+            if (reservation == null) {
                 return false;
             }
-            var _ = response.whenComplete((_, _) -> budget.release(byteCount, isBackground()));
+            var _ = response.whenComplete((_, _) -> reservation.close());
         }
         isMemoryReserved = true;
         return true;
@@ -108,7 +121,7 @@ final class PendingRequest {
 
     /** Completes on another thread, so that no callback runs under the channel's lock. */
     void complete(long incarnation, byte[] payload) {
-        Response result = new Response(incarnation, sentAtNanos, payload);
+        Response result = new Response(incarnation, sentAtNanos, payload, changeStream);
         Thread.startVirtualThread(() -> response.complete(result));
     }
 

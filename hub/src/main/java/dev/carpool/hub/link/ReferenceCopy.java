@@ -19,13 +19,14 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +40,9 @@ final class ReferenceCopy {
     private final ReferenceLayout layout;
     private final long incarnation;
     private final Map<String, HistoryTable> tables = new LinkedHashMap<>();
-    private final Map<ReferenceProjection, NavigableSet<Long>> changeVersions = new HashMap<>();
+    private final Map<ReferenceProjection, NavigableSet<Long>> changeVersions =
+            new TreeMap<>(Comparator.comparing(ReferenceProjection::table)
+                    .thenComparing(projection -> projection.columns().getLast()));
     private volatile long baseVersion;
     private volatile long toVersion;
 
@@ -107,6 +110,22 @@ final class ReferenceCopy {
                 .mapToLong(column -> getLastChangeVersion(projection.table(), column, version))
                 .max()
                 .orElseThrow();
+    }
+
+    /** Returns each column's last change up to a base version, which an exported copy does not show. */
+    List<Long> getBaseChangeVersions(long version) {
+        return changeVersions.values().stream()
+                .map(versions -> Objects.requireNonNullElse(versions.floor(version), version))
+                .toList();
+    }
+
+    /** Restores these before any report. A site that holds a column which has long been unchanged then needs no new copy. */
+    void restoreBaseChangeVersions(List<Long> baseChangeVersions) {
+        Iterator<Long> restored = baseChangeVersions.iterator();
+        for (NavigableSet<Long> versions : changeVersions.values()) {
+            versions.clear();
+            versions.add(restored.next());
+        }
     }
 
     /** Returns the first version after {@code version} that changed any table, or Long.MAX_VALUE. */

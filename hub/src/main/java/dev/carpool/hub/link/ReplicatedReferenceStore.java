@@ -24,6 +24,7 @@ import dev.carpool.transport.protocol.SiteRequest;
 import dev.carpool.transport.protocol.TransferKey.ReferenceStamp;
 import dev.carpool.transport.rpc.Empty;
 import dev.carpool.transport.rpc.RpcCaller;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -78,6 +79,7 @@ final class ReplicatedReferenceStore implements ReferenceStore {
     private final Function<String, ? extends RpcCaller> hubByName;
     private final LiveTopology topology;
     private final long historyMicros;
+    private final ReferenceFiles files;
     private final Map<Long, CompletableFuture<Snapshot>> pendingOpens = new ConcurrentHashMap<>();
     private final ConcurrentNavigableMap<Long, Freshness> confirmations = new ConcurrentSkipListMap<>();
 
@@ -100,13 +102,54 @@ final class ReplicatedReferenceStore implements ReferenceStore {
         this.hubName = config.name();
         this.catalog = config.catalog();
         this.database = database;
-        this.schema = new HistorySchema(database, List.of());
+        this.schema = new HistorySchema(database);
         this.databaseExecutor = databaseExecutor;
         this.sites = sites;
         this.hubByName = hubByName;
         this.historyMicros = TimeUnit.SECONDS.toMicros(config.settings().getLong("reference.retention_s", 24 * 3600));
         this.topology = topology;
+        this.files = new ReferenceFiles(config.dataDirectory().resolve("reference"));
         catalog.subscribe(this::applyCatalog);
+    }
+
+    /** Loads the copy of an earlier process, unless the catalog or site 0's incarnation has changed since. */
+    synchronized void restoreCopy(long latestIncarnation) {
+        CatalogSnapshot snapshot = catalog.getSnapshot();
+        List<ReferenceFiles.Part> parts = files.readParts();
+        if (!hasTables || parts.isEmpty()) {
+            return;
+        }
+        ReferenceFiles.Part first = parts.getFirst();
+        ReferenceLayout layout = Objects.requireNonNull(first.report().layout());
+        if (first.incarnation() >= latestIncarnation
+                && layout.columnsDigest() == ReferenceLayout.computeDigest(snapshot)) {
+            ReferenceCopy restored = new ReferenceCopy(
+                    database,
+                    schema,
+                    snapshot,
+                    layout,
+                    first.incarnation(),
+                    first.report().baseVersion());
+            restored.restoreBaseChangeVersions(first.baseChangeVersions());
+            parts.forEach(part -> restored.applyReport(part.report(), part.toVersion()));
+            copy = restored;
+            lastCreatedCopy = restored;
+            LOG.info(
+                    "Restored the reference tables: incarnation={}, version={}",
+                    first.incarnation(),
+                    restored.getToVersion());
+        }
+    }
+
+    void storeCopy() {
+        ReferenceCopy current = copy;
+        try {
+            if (current != null && hasTables) {
+                files.storeCopy(current);
+            }
+        } catch (IOException | CarpoolException e) {
+            LOG.warn("Cannot store the reference tables: {}", e.toString());
+        }
     }
 
     /** Discards a copy with other columns. The next one has the same history, so what was derived from it stays valid. */
@@ -278,13 +321,14 @@ final class ReplicatedReferenceStore implements ReferenceStore {
         }
     }
 
-    /** Takes the first copy from another hub, if one has it. Nothing crosses the link of site 0. */
+    /** Takes the copy, or a later one, from another hub, if one has it. Nothing crosses the link of site 0. */
     void copyFromPeers() {
+        long heldVersion = getToVersion();
         getSourceHubs().stream()
                 .filter(hub -> !hub.equals(hubName))
                 .limit(BOOTSTRAP_PEER_COUNT)
                 .forEach(hub -> {
-                    if (copy == null) {
+                    if (getToVersion() <= heldVersion) {
                         updateFromPeer(hub, 0);
                     }
                 });
@@ -304,9 +348,12 @@ final class ReplicatedReferenceStore implements ReferenceStore {
             if (isConfirmed(version) || !sites.isConnected(REFERENCE_SITE_ID)) {
                 return;
             }
-            // A hub that has restarted takes the tables from the backbone if it can.
-            copyFromPeers();
             Confirmation confirmation = requestChanges(version)
+                    .or(() -> {
+                        // A hub without a copy, or with a very old one, takes the tables from the backbone if it can.
+                        copyFromPeers();
+                        return requestChanges(version);
+                    })
                     .orElseGet(() -> sites.requestConfirmation(
                                     REFERENCE_SITE_ID, new SiteRequest.CopyReferenceTables(version), version)
                             .join());

@@ -3,6 +3,7 @@ package dev.carpool.hub.link;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.hub.link.PendingRequest.Response;
+import dev.carpool.hub.memory.MemoryPool;
 import dev.carpool.transport.protocol.LinkProtocol;
 import dev.carpool.transport.protocol.SiteReply;
 import dev.carpool.transport.protocol.SiteRequest;
@@ -24,14 +25,14 @@ final class SiteChannel {
             CompletableFuture.delayedExecutor(2, TimeUnit.MILLISECONDS, Thread::startVirtualThread);
 
     private final int siteId;
-    private final DownloadBudget budget;
+    private final MemoryPool memory;
     private final Set<PendingRequest> unsentRequests = new LinkedHashSet<>();
     private @Nullable SiteSession session;
     private long disconnectedAtNanos = System.nanoTime();
     private boolean isFlushScheduled;
 
-    SiteChannel(int siteId, DownloadBudget budget) {
-        this.budget = budget;
+    SiteChannel(int siteId, MemoryPool memory) {
+        this.memory = memory;
         this.siteId = siteId;
     }
 
@@ -69,7 +70,7 @@ final class SiteChannel {
             detachConnection(replaced);
             replaced.close();
         }
-        session = new SiteSession(this, connection, incarnation, budget, this::enqueueRequest);
+        session = new SiteSession(this, connection, incarnation, memory, this::enqueueRequest);
         flushRequests();
     }
 

@@ -10,11 +10,10 @@ import dev.carpool.core.config.SiteLink;
 import dev.carpool.core.config.Topology;
 import dev.carpool.core.statistics.TableStatistics;
 import dev.carpool.hub.link.PendingRequest.Response;
-import dev.carpool.hub.memory.HeapShare;
+import dev.carpool.hub.memory.MemoryPool;
 import dev.carpool.transport.protocol.CatalogOffer;
 import dev.carpool.transport.protocol.ChangeReport;
 import dev.carpool.transport.protocol.LinkProtocol;
-import dev.carpool.transport.protocol.LinkProtocol.Bytes;
 import dev.carpool.transport.protocol.LinkProtocol.Handshake;
 import dev.carpool.transport.protocol.LinkProtocol.SiteState;
 import dev.carpool.transport.protocol.SiteReply;
@@ -61,7 +60,7 @@ final class SiteConnections implements ConnectionListener {
     private final Set<RpcConnection> connections = ConcurrentHashMap.newKeySet();
     private final LiveTopology topology;
     private final SourceHealthReports sourceHealth = new SourceHealthReports();
-    private final DownloadBudget budget = new DownloadBudget(HeapShare.DOWNLOADS.getMib() << 20);
+    private final MemoryPool memory;
     private final Map<Integer, StatisticsRequest> statisticsRequests = new ConcurrentHashMap<>();
     private volatile Map<Integer, Map<String, TableStatistics>> statistics = Map.of();
 
@@ -74,7 +73,9 @@ final class SiteConnections implements ConnectionListener {
             NodeConfig config,
             LiveTopology topology,
             HighWaterMarks highWaterMarks,
-            HighWaterMarkExchange markExchange) {
+            HighWaterMarkExchange markExchange,
+            MemoryPool memory) {
+        this.memory = memory;
         this.catalog = config.catalog();
         this.highWaterMarks = highWaterMarks;
         this.markExchange = markExchange;
@@ -92,7 +93,7 @@ final class SiteConnections implements ConnectionListener {
     private void applyTopology(Topology current) {
         IntRanges siteIds = current.getSiteIds();
         siteIds.stream().forEach(siteId -> {
-            channels.computeIfAbsent(siteId, _ -> new SiteChannel(siteId, budget));
+            channels.computeIfAbsent(siteId, _ -> new SiteChannel(siteId, memory));
             siteIdsByName.put(SiteLink.getNodeName(siteId), siteId);
         });
         for (int siteId : List.copyOf(channels.keySet())) {
@@ -148,7 +149,10 @@ final class SiteConnections implements ConnectionListener {
     /** Submits a request whose payload is a {@link ChangeReport}. */
     CompletableFuture<Confirmation> requestConfirmation(int siteId, SiteRequest request, long toVersion) {
         return submitRequest(siteId, request, response -> {
-            ChangeReport report = ChangeReport.decode(response.payload(), catalog, toVersion);
+            ChangeStreamReader stream = response.changeStream();
+            ChangeReport report = stream == null
+                    ? ChangeReport.decode(response.payload(), catalog, toVersion)
+                    : stream.decode(response.payload(), (SiteRequest.Advance) request, catalog);
             observeState(siteId, new SiteState(response.incarnation(), report.latestCommitVersion()));
             closedVersion.accumulateAndGet(toVersion, Math::max);
             refreshStatistics(siteId, response.incarnation());
@@ -184,11 +188,10 @@ final class SiteConnections implements ConnectionListener {
         return latestCommitVersion.get();
     }
 
-    Empty handleReplies(Bytes packet, RpcCall call) {
+    Empty handleReplies(byte[] packet, RpcCall call) {
         try {
             findChannel(call.getConnection())
-                    .ifPresent(
-                            channel -> channel.handleReplies(call.getConnection(), SiteReply.decode(packet.bytes())));
+                    .ifPresent(channel -> channel.handleReplies(call.getConnection(), SiteReply.decode(packet)));
         } catch (RuntimeException e) {
             LOG.warn("Closing the connection to {}", call.getPeerName(), e);
             call.getConnection().close();

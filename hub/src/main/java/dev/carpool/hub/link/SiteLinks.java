@@ -2,6 +2,8 @@ package dev.carpool.hub.link;
 
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeConfig;
+import dev.carpool.core.config.SiteLink;
+import dev.carpool.hub.memory.MemoryPool;
 import dev.carpool.storage.Database;
 import dev.carpool.transport.protocol.LinkProtocol;
 import dev.carpool.transport.rpc.RpcCaller;
@@ -24,7 +26,7 @@ public final class SiteLinks implements AutoCloseable {
     private final ExecutorService databaseExecutor = Executors.newFixedThreadPool(
             2, Thread.ofPlatform().name("hub-reference-", 0).daemon().factory());
     private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(
-            2, Thread.ofPlatform().name("hub-links-", 0).daemon().factory());
+            3, Thread.ofPlatform().name("hub-links-", 0).daemon().factory());
     private final HighWaterMarks highWaterMarks;
     private final SiteConnections sites;
     private final ReplicatedReferenceStore references;
@@ -36,13 +38,16 @@ public final class SiteLinks implements AutoCloseable {
             NodeConfig config,
             LiveTopology topology,
             Database database,
+            MemoryPool memory,
             RpcHandlers handlers,
             Function<String, ? extends RpcCaller> hubByName) {
         highWaterMarks = new HighWaterMarks(config.dataDirectory().resolve("high-water-marks.json"));
         HighWaterMarkExchange markExchange =
                 new HighWaterMarkExchange(config.name(), topology, highWaterMarks, hubByName);
-        sites = new SiteConnections(config, topology, highWaterMarks, markExchange);
+        sites = new SiteConnections(config, topology, highWaterMarks, markExchange, memory);
         references = new ReplicatedReferenceStore(config, topology, database, databaseExecutor, sites, hubByName);
+        references.restoreCopy(
+                highWaterMarks.getState(SiteLink.REFERENCE_SITE_ID).incarnation());
         prefetcher = new ReferencePrefetcher(references, sites, highWaterMarks);
         gateway = new RemoteSiteGateway(config.catalog(), sites, references);
         ProjectionServer projections = new ProjectionServer(database, config.catalog(), databaseExecutor);
@@ -59,6 +64,7 @@ public final class SiteLinks implements AutoCloseable {
                 .register(ReferenceProtocol.READ_CHANGES, (request, _) -> references.serveChanges(request));
         handlers.addListener(sites);
         var _ = timer.scheduleWithFixedDelay(sites::checkTimeouts, 0, TIMEOUT_CHECK_INTERVAL_MS, TimeUnit.MILLISECONDS);
+        var _ = timer.scheduleWithFixedDelay(references::storeCopy, 1, 1, TimeUnit.SECONDS);
         var _ = timer.scheduleWithFixedDelay(this::flushHighWaterMarks, 1, 1, TimeUnit.SECONDS);
         var _ = timer.scheduleWithFixedDelay(
                 () -> markExchange.copyPeerMarks(sites::refreshHighWaterMark), 1, 1, TimeUnit.SECONDS);
@@ -87,6 +93,7 @@ public final class SiteLinks implements AutoCloseable {
         timer.close();
         sites.close();
         databaseExecutor.shutdown();
+        references.storeCopy();
         flushHighWaterMarks();
     }
 

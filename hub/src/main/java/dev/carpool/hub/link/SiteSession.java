@@ -2,13 +2,13 @@ package dev.carpool.hub.link;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.hub.memory.MemoryPool;
 import dev.carpool.transport.protocol.LinkProtocol;
-import dev.carpool.transport.protocol.LinkProtocol.Bytes;
-import dev.carpool.transport.protocol.LinkProtocol.RequestPacket;
 import dev.carpool.transport.protocol.LinkProtocol.SegmentRequest;
 import dev.carpool.transport.protocol.RequestCodec;
 import dev.carpool.transport.protocol.SiteReply;
 import dev.carpool.transport.protocol.SiteRequest;
+import dev.carpool.transport.protocol.WireWriter;
 import dev.carpool.transport.rpc.CallOptions;
 import dev.carpool.transport.rpc.Empty;
 import dev.carpool.transport.rpc.Priority;
@@ -41,7 +41,7 @@ final class SiteSession {
     private final Object lock;
     private final RpcConnection connection;
     private final long incarnation;
-    private final DownloadBudget budget;
+    private final MemoryPool memory;
     private final Consumer<PendingRequest> resubmitter;
     private final RequestCodec codec = new RequestCodec();
     private final Map<Long, PendingRequest> sentRequests = new LinkedHashMap<>();
@@ -49,6 +49,7 @@ final class SiteSession {
     private final Window bulkWindow = new Window(Priority.BULK);
     private final Window backgroundWindow = new Window(Priority.BULK);
     private final LinkMeter meter;
+    private ChangeStreamReader changeStream = new ChangeStreamReader();
     private long nextRequestId;
     private long nextSequenceNumber;
     private long silentSinceNanos;
@@ -58,12 +59,12 @@ final class SiteSession {
             Object lock,
             RpcConnection connection,
             long incarnation,
-            DownloadBudget budget,
+            MemoryPool memory,
             Consumer<PendingRequest> resubmitter) {
         this.lock = lock;
         this.connection = connection;
         this.incarnation = incarnation;
-        this.budget = budget;
+        this.memory = memory;
         this.meter = new LinkMeter(connection.getPeerName());
         this.resubmitter = resubmitter;
     }
@@ -87,13 +88,13 @@ final class SiteSession {
             }
         }
         byte[] bytes =
-                codec.encode(requests.stream().map(PendingRequest::getRequest).toList());
+                codec.encode(requests.stream().map(this::assignChangeStream).toList());
         LinkMeter.addPayload("requests", bytes.length);
+        WireWriter packet = new WireWriter();
+        packet.writeUnsigned(nextSequenceNumber++);
+        packet.writeRawBytes(bytes);
         var _ = connection
-                .send(
-                        LinkProtocol.REQUESTS,
-                        new RequestPacket(nextSequenceNumber++, bytes),
-                        CallOptions.of(CALL_TIMEOUT))
+                .send(LinkProtocol.REQUESTS, packet.toByteArray(), CallOptions.of(CALL_TIMEOUT))
                 .whenComplete((_, error) -> closeOnError(error));
     }
 
@@ -135,7 +136,7 @@ final class SiteSession {
         resumeDownloads();
     }
 
-    /** Spends the available credit, also on downloads that waited for the hub's memory budget. */
+    /** Spends the available credit, also on downloads that waited for the hub's memory pool. */
     void resumeDownloads() {
         deltaWindow.requestSegments();
         bulkWindow.requestSegments();
@@ -179,6 +180,17 @@ final class SiteSession {
                 .toList();
         deltas.forEach(this::removeRequest);
         return deltas;
+    }
+
+    /** Returns the request as it is sent on this connection. */
+    private SiteRequest assignChangeStream(PendingRequest pending) {
+        if (!(pending.getRequest() instanceof SiteRequest.Advance advance && advance.transfersRows())) {
+            return pending.getRequest();
+        }
+        boolean isContinued = changeStream.tryContinue();
+        changeStream = isContinued ? changeStream : new ChangeStreamReader();
+        pending.setChangeStream(changeStream);
+        return isContinued ? advance.continueStream() : advance;
     }
 
     private void startDownloadIfApproved(PendingRequest pending, SiteReply.Spooled reply) {
@@ -255,7 +267,7 @@ final class SiteSession {
                 Download download = candidate.getValue();
                 while (requestedBytes < creditBytes
                         && download.getUnrequestedBytes() > 0
-                        && candidate.getKey().tryReserveMemory(budget, download.getUnrequestedBytes())) {
+                        && candidate.getKey().tryReserveMemory(memory, download.getUnrequestedBytes())) {
                     requestSegment(candidate.getKey(), download);
                 }
             }
@@ -295,14 +307,14 @@ final class SiteSession {
                 PendingRequest pending,
                 Download download,
                 int index,
-                @Nullable Bytes segment,
+                byte @Nullable [] segment,
                 @Nullable Throwable error) {
             try {
                 if (segment == null) {
                     throw CarpoolException.from(Objects.requireNonNull(error));
                 }
-                meter.addSegment(segment.bytes().length);
-                download.addSegment(index, segment.bytes()).ifPresent(payload -> completeRequest(pending, payload));
+                meter.addSegment(segment.length);
+                download.addSegment(index, segment).ifPresent(payload -> completeRequest(pending, payload));
             } catch (CarpoolException e) {
                 if (e.getCode() == ErrorCode.CONNECTION_FAILURE) {
                     connection.close();

@@ -19,6 +19,7 @@ import dev.carpool.site.ledger.ByteLedger;
 import dev.carpool.storage.version.Change;
 import dev.carpool.storage.version.TableLoader;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -106,6 +107,71 @@ class ReferenceStoreTest {
         assertThat(copyBytes).isLessThan(PRODUCT_COUNT);
         assertThat(unchangedBytes).isLessThan(250);
         assertThat(changedBytes).isLessThan(250);
+    }
+
+    @Test
+    void restartingEveryNodeCostsOnlyChangesAndNeedsNoSource() {
+        Random random = new Random(1);
+        cluster.commit(
+                0,
+                IntStream.range(0, PRODUCT_COUNT)
+                        .mapToObj(id -> upsert("products", id, "c" + random.nextInt(), 1, "name"))
+                        .toList());
+        long copyBytes =
+                measureBytesToSite(0, cluster.commit(1, List.of(upsert("sales", 1, 1, 1, "2026-01-01", 3, "1.00"))));
+        waitUntil(() -> Files.exists(cluster.getHubDirectory(0).resolve("reference/copy")));
+        long version = cluster.commit(0, List.of(upsert("products", 3, "tea", 1, "name")));
+        open(0, version);
+        long laterVersion = cluster.commit(0, List.of(upsert("products", 3, "milk", 1, "name")));
+
+        List.of(0, 1).forEach(cluster::stopSite);
+        List.of(0, 1, 2).forEach(cluster::stopHub);
+        List.of(0, 1, 2).forEach(cluster::startHub);
+        cluster.startSite(1);
+        waitUntil(() -> cluster.getGateway(0).getStatistics().containsKey(1));
+
+        assertThat(measureBytesToSite(0, version)).isLessThan(copyBytes / 20);
+        assertThat(fetchCategories(0, version)).containsExactly(List.of("tea", "1"));
+        Freshness freshness = open(0, version).getFreshness();
+        assertThat(freshness.unreachableSites()).isEqualTo(IntRanges.of(0));
+        assertThat(Duration.ofNanos(System.nanoTime() - freshness.completeAtNanos()))
+                .isGreaterThan(Duration.ofHours(1));
+        assertThatThrownBy(() -> open(0, laterVersion)).hasCauseInstanceOf(SitesUnavailableException.class);
+
+        cluster.startSite(0);
+        ByteLedger ledger = cluster.getSite(0).links().getLedger();
+        long sentBytes = ledger.getTotals().transferBytesSent();
+        waitUntil(() -> cluster.getGateway(0).getConnectedSites().contains(0));
+        assertThat(fetchCategories(0, laterVersion)).containsExactly(List.of("milk", "1"));
+        assertThat(ledger.getTotals().transferBytesSent() - sentBytes).isLessThan(1000);
+    }
+
+    @Test
+    void aDamagedStoredCopyIsReplaced() throws IOException {
+        long version = commitProducts();
+        List<List<String>> expected = readRows(0, "products", version);
+        cluster.stopHub(0);
+        Path file = cluster.getHubDirectory(0).resolve("reference/copy");
+        byte[] content = Files.readAllBytes(file);
+        content[content.length / 2] ^= 1;
+        Files.write(file, content);
+        cluster.startHub(0);
+        waitUntil(() -> cluster.getGateway(0).getConnectedSites().contains(0));
+
+        assertThat(readRows(0, "products", version)).hasSameElementsAs(expected);
+    }
+
+    @Test
+    void aStoredCopyOfAnEarlierIncarnationIsReplaced() {
+        open(0, cluster.commit(0, List.of(upsert("suppliers", 1, "NL"))));
+        List.of(0, 1, 2).forEach(cluster::stopHub);
+        cluster.getSite(0).store().fence("test");
+        cluster.getSite(0).store().recover(TableLoader.EMPTY);
+        long version = cluster.commit(0, List.of(upsert("suppliers", 2, "BE")));
+        cluster.startHub(0);
+        waitUntil(() -> cluster.getGateway(0).getConnectedSites().contains(0));
+
+        assertThat(readRows(0, "suppliers", version)).containsExactly(List.of("2", "BE"));
     }
 
     @Test

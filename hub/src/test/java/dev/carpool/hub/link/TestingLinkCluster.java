@@ -9,6 +9,7 @@ import dev.carpool.core.config.Settings;
 import dev.carpool.core.config.SiteLink;
 import dev.carpool.core.config.Topology;
 import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.hub.memory.MemoryPool;
 import dev.carpool.site.transfer.HubLinks;
 import dev.carpool.storage.ChunkScan;
 import dev.carpool.storage.Database;
@@ -101,6 +102,10 @@ final class TestingLinkCluster implements AutoCloseable {
         return sites.get(siteId);
     }
 
+    Path getHubDirectory(int hubIndex) {
+        return directory.resolve(HUB_NAMES.get(hubIndex));
+    }
+
     Path getSiteDirectory(int siteId) {
         return directory.resolve(SiteLink.getNodeName(siteId));
     }
@@ -114,7 +119,12 @@ final class TestingLinkCluster implements AutoCloseable {
         Database database = Database.openInMemory();
         RpcHandlers handlers = new RpcHandlers();
         SiteLinks links = new SiteLinks(
-                config, new LiveTopology(config), database, handlers, peer -> getPeerClient(config, peer));
+                config,
+                new LiveTopology(config),
+                database,
+                new MemoryPool(1 << 30),
+                handlers,
+                peer -> getPeerClient(config, peer));
         RpcServer server = RpcServer.start("127.0.0.1", 0, RpcOptions.of(config), handlers);
         hubs.put(hubIndex, new Hub(database, links, server));
         proxies.forEach(siteProxies -> siteProxies.get(hubIndex).setHubPort(server.getPort()));

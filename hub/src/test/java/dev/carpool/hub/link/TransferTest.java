@@ -26,6 +26,7 @@ import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.hub.link.SiteGateway.Transfer;
 import dev.carpool.site.ledger.ByteLedger;
 import dev.carpool.storage.Database;
+import dev.carpool.storage.replica.HistoryTable;
 import dev.carpool.storage.segment.Segment;
 import dev.carpool.storage.transfer.ColumnTransferDecoder;
 import dev.carpool.storage.version.StoreReader;
@@ -41,7 +42,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -123,6 +126,46 @@ class TransferTest {
         ColumnCosts costs = cluster.getGateway(0).getColumnCosts(1, "sales").join();
         assertThat(costs.columns()).containsOnlyKeys("receipt_id", "line_number", "sale_date", "product_id", "amount");
         assertThat(costs.columns().get("amount").bitsPerRow()).isGreaterThan(1);
+    }
+
+    @Test
+    void changeLogsSurviveCancelledConcurrentAndRepeatedRequests() throws IOException {
+        Map<String, List<String>> columns = Map.of("stock", List.of("on_hand", "product_id"));
+        List<Column> signedColumns =
+                List.of(HistoryTable.VERSION, HistoryTable.WEIGHT, new Column("on_hand", SqlType.INTEGER), PRODUCT);
+        SiteGateway gateway = cluster.getGateway(0);
+        TestingProxy proxy = cluster.getProxy(1, 0);
+        long version = cluster.commit(1, List.of(upsert("stock", 1, 7, 0)));
+        long lowestByteCount = Long.MAX_VALUE;
+        for (int step = 1; step <= 24; step++) {
+            long laterVersion = cluster.commit(1, List.of(upsert("stock", 1, 7, step)));
+            if (step == 4 || step == 8) {
+                CompletableFuture<?> other = gateway.advance(1, version, laterVersion, columns, List.of());
+                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(step == 4 ? 0 : 5));
+                if (step == 8) {
+                    other.cancel(false);
+                }
+            } else if (step == 12) {
+                proxy.stallAfter(1);
+            }
+            long startBytes = proxy.getBytesToSite() + proxy.getBytesFromSite();
+            CompletableFuture<SiteGateway.SiteAdvance> advance =
+                    gateway.advance(1, version, laterVersion, columns, List.of());
+            if (step == 12) {
+                waitUntil(proxy::isStalled);
+                proxy.disconnect();
+            }
+
+            assertThat(advance.join().latestCommitVersion()).isEqualTo(laterVersion);
+            assertThat(cluster.decodeRows(
+                            signedColumns, advance.join().changes().get("stock").chunks()))
+                    .containsExactlyInAnyOrder(
+                            List.of("" + laterVersion, "-1", "" + (step - 1), "7"),
+                            List.of("" + laterVersion, "1", "" + step, "7"));
+            lowestByteCount = Math.min(lowestByteCount, proxy.getBytesToSite() + proxy.getBytesFromSite() - startBytes);
+            version = laterVersion;
+        }
+        assertThat(lowestByteCount).isLessThan(135);
     }
 
     @Test

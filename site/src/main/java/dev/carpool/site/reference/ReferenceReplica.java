@@ -1,7 +1,5 @@
 package dev.carpool.site.reference;
 
-import java.sql.Connection;
-import java.sql.SQLException;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.Catalog;
@@ -15,6 +13,8 @@ import dev.carpool.transport.protocol.LinkProtocol.ProjectionChanges;
 import dev.carpool.transport.protocol.LinkProtocol.ProjectionRequest;
 import dev.carpool.transport.protocol.ReferenceProjection;
 import dev.carpool.transport.protocol.TransferKey;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -67,13 +67,17 @@ public final class ReferenceReplica {
             Catalog catalog, Database database, Executor databaseExecutor, LongSupplier oldestReadableVersion) {
         this.catalog = catalog;
         this.database = database;
-        List<StoredCopy> storedCopies = StoredCopy.readCurrentCopies(database, catalog); this.schema = new HistorySchema(database, storedCopies.stream().map(StoredCopy::tableId).toList());
+        List<StoredCopy> storedCopies = StoredCopy.readCurrentCopies(database, catalog);
+        this.schema = new HistorySchema(
+                database, storedCopies.stream().map(StoredCopy::tableId).toList());
         this.databaseExecutor = databaseExecutor;
         this.oldestReadableVersion = oldestReadableVersion;
-for (StoredCopy stored : storedCopies) {
- HistoryTable table = new HistoryTable(stored.tableId(), stored.projection().getColumnSchemas(catalog));
- slots.computeIfAbsent(stored.projection(), Slot::new).current = new Copy(stored.incarnation(), table, stored.baseVersion(), stored.toVersion());
-}
+        for (StoredCopy stored : storedCopies) {
+            HistoryTable table =
+                    new HistoryTable(stored.tableId(), stored.projection().getColumnSchemas(catalog));
+            slots.computeIfAbsent(stored.projection(), Slot::new).current =
+                    new Copy(stored.incarnation(), table, stored.baseVersion(), stored.toVersion());
+        }
     }
 
     /** Returns the reference data of a transfer, after reading what is missing from {@code hub}. It blocks. */
@@ -212,7 +216,8 @@ for (StoredCopy stored : storedCopies) {
             Copy copy = database.callInTransaction(connection -> {
                 HistoryTable created = schema.createTable(connection, projection.getColumnSchemas(catalog));
                 created.applyChanges(connection, chunks, 0);
-                return storeCopy(connection, new Copy(incarnation, created, changes.baseVersion(), changes.toVersion()));
+                return storeCopy(
+                        connection, new Copy(incarnation, created, changes.baseVersion(), changes.toVersion()));
             });
             Copy replaced = current;
             if (replaced != null) {
@@ -222,18 +227,25 @@ for (StoredCopy stored : storedCopies) {
         }
 
         private Copy extendCopy(Copy copy, ProjectionChanges changes) {
- long oldestVersion = Math.min(oldestReadableVersion.getAsLong(), copy.toVersion());
- long baseVersion = oldestVersion - copy.baseVersion() > PRUNE_INTERVAL_MICROS ? oldestVersion : copy.baseVersion();
- Copy extended = database.callInTransaction(connection -> {
-   copy.table().applyChanges(connection, changes.chunks(), copy.toVersion());
-   return storeCopy(connection, new Copy(copy.incarnation(), copy.table(), baseVersion, changes.toVersion()));
- });
- current = extended;
- if (baseVersion != copy.baseVersion()) { copy.table().pruneHistory(database, baseVersion); }
- return extended;
-}
+            long oldestVersion = Math.min(oldestReadableVersion.getAsLong(), copy.toVersion());
+            long baseVersion =
+                    oldestVersion - copy.baseVersion() > PRUNE_INTERVAL_MICROS ? oldestVersion : copy.baseVersion();
+            Copy extended = database.callInTransaction(connection -> {
+                copy.table().applyChanges(connection, changes.chunks(), copy.toVersion());
+                return storeCopy(
+                        connection, new Copy(copy.incarnation(), copy.table(), baseVersion, changes.toVersion()));
+            });
+            current = extended;
+            if (baseVersion != copy.baseVersion()) {
+                copy.table().pruneHistory(database, baseVersion);
+            }
+            return extended;
+        }
 
-private Copy storeCopy(Connection connection, Copy copy) throws SQLException {
- new StoredCopy(projection, copy.table().getId(), copy.incarnation(), copy.baseVersion(), copy.toVersion()).write(connection);
- return copy;
-} } }
+        private Copy storeCopy(Connection connection, Copy copy) throws SQLException {
+            new StoredCopy(projection, copy.table().getId(), copy.incarnation(), copy.baseVersion(), copy.toVersion())
+                    .write(connection);
+            return copy;
+        }
+    }
+}

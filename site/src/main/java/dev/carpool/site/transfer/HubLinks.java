@@ -20,7 +20,6 @@ import dev.carpool.transport.http.Routes;
 import dev.carpool.transport.protocol.CatalogOffer;
 import dev.carpool.transport.protocol.LinkProtocol;
 import dev.carpool.transport.protocol.LinkProtocol.Handshake;
-import dev.carpool.transport.protocol.LinkProtocol.RequestPacket;
 import dev.carpool.transport.protocol.LinkProtocol.SiteState;
 import dev.carpool.transport.rpc.ByteListener;
 import dev.carpool.transport.rpc.ConnectionListener;
@@ -240,7 +239,7 @@ public final class HubLinks implements AutoCloseable {
         return state;
     }
 
-    private Empty handlePacket(RequestPacket packet, RpcCall call) {
+    private Empty handlePacket(byte[] packet, RpcCall call) {
         try {
             getSession(call).handlePacket(packet);
         } catch (RuntimeException e) {

@@ -3,11 +3,10 @@ package dev.carpool.site.transfer;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.site.ledger.ByteLedger;
+import dev.carpool.transport.protocol.ChangeStream;
 import dev.carpool.transport.protocol.LinkProtocol;
-import dev.carpool.transport.protocol.LinkProtocol.Bytes;
 import dev.carpool.transport.protocol.LinkProtocol.ProjectionChanges;
 import dev.carpool.transport.protocol.LinkProtocol.ProjectionRequest;
-import dev.carpool.transport.protocol.LinkProtocol.RequestPacket;
 import dev.carpool.transport.protocol.LinkProtocol.SegmentRequest;
 import dev.carpool.transport.protocol.RequestCodec;
 import dev.carpool.transport.protocol.SiteReply;
@@ -17,6 +16,7 @@ import dev.carpool.transport.protocol.SiteRequest.Cancel;
 import dev.carpool.transport.protocol.SiteRequest.CopyReferenceTables;
 import dev.carpool.transport.protocol.SiteRequest.Fetch;
 import dev.carpool.transport.protocol.SiteRequest.GetStatistics;
+import dev.carpool.transport.protocol.WireReader;
 import dev.carpool.transport.rpc.Priority;
 import dev.carpool.transport.rpc.RpcCall;
 import dev.carpool.transport.rpc.RpcConnection;
@@ -50,6 +50,7 @@ final class HubSession {
     private final LinkedHashMap<Long, LongConsumer> spooledByteCounters = new LinkedHashMap<>();
     private long nextSequenceNumber;
     private long nextRequestId;
+    private ChangeStream changeStream = ChangeStream.createEncoder();
     private volatile long lastActivityNanos = System.nanoTime();
 
     HubSession(RpcConnection connection, long incarnation, PayloadProducer producer, Spool spool, ByteLedger ledger) {
@@ -67,32 +68,37 @@ final class HubSession {
     }
 
     /** Starts the requests of a packet, after those of all earlier packets. */
-    synchronized void handlePacket(RequestPacket packet) {
+    synchronized void handlePacket(byte[] packet) {
         lastActivityNanos = System.nanoTime();
-        earlyPackets.put(packet.sequenceNumber(), packet.bytes());
+        WireReader input = new WireReader(packet);
+        earlyPackets.put(input.readUnsigned(), input.readRemainingBytes());
         for (byte[] bytes; (bytes = earlyPackets.remove(nextSequenceNumber)) != null; nextSequenceNumber++) {
-            Map<Long, SiteRequest> requests = new LinkedHashMap<>();
+            Map<SessionRequester, SiteRequest> requests = new LinkedHashMap<>();
             for (SiteRequest request : codec.decode(bytes)) {
                 long requestId = nextRequestId++;
                 if (request instanceof Cancel cancel) {
                     pendingRequestIds.remove(cancel.requestId());
                 } else {
                     pendingRequestIds.add(requestId);
-                    requests.put(requestId, request);
+                    if (request instanceof Advance advance && advance.transfersRows() && !advance.continuesStream()) {
+                        changeStream = ChangeStream.createEncoder();
+                    }
+                    requests.put(new SessionRequester(requestId, changeStream), request);
                 }
             }
-            requests.forEach((requestId, request) -> Thread.startVirtualThread(() -> serveRequest(requestId, request)));
+            requests.forEach((requester, request) -> Thread.startVirtualThread(() -> serveRequest(requester, request)));
         }
     }
 
-    Bytes readSegment(SegmentRequest request, RpcCall call) {
+    byte[] readSegment(SegmentRequest request, RpcCall call) {
         lastActivityNanos = System.nanoTime();
         byte[] segment = spool.readSegment(request.attemptId(), request.index());
         call.setResponseMeter(getSpooledByteCounter(request.requestId()));
-        return new Bytes(segment);
+        return segment;
     }
 
-    private void serveRequest(long requestId, SiteRequest request) {
+    private void serveRequest(SessionRequester requester, SiteRequest request) {
+        long requestId = requester.requestId;
         boolean isScan = request instanceof SiteRequest.FetchColumns
                 || (request instanceof Fetch fetch && !fetch.key().isDiff());
         ReplySender sender = isScan ? scanSender : deltaSender;
@@ -100,7 +106,7 @@ final class HubSession {
         SiteReply reply;
         try {
             producer.checkReadable(request);
-            PayloadProducer.Result result = produceResult(requestId, request);
+            PayloadProducer.Result result = produceResult(requester, request);
             // Closing the version may have revealed that the source has lost a column.
             producer.checkReadable(request);
             sender.awaitResponsiveHub();
@@ -123,10 +129,9 @@ final class HubSession {
         }
     }
 
-    private PayloadProducer.Result produceResult(long requestId, SiteRequest request) {
-        PayloadProducer.Requester requester = new SessionRequester(requestId);
+    private PayloadProducer.Result produceResult(SessionRequester requester, SiteRequest request) {
         return switch (request) {
-            case Advance advance -> producer.produceAdvance(advance, requester);
+            case Advance advance -> producer.produceAdvance(advance, requester, requester.stream);
             case Fetch fetch -> producer.produceCells(fetch, requester);
             case CopyReferenceTables copy -> producer.produceReferenceCopy(copy.toVersion(), requester);
             case SiteRequest.FetchColumns fetch -> producer.produceColumns(fetch, requester);
@@ -165,9 +170,7 @@ final class HubSession {
         String hub = connection.getPeerName();
         return switch (request) {
             case Advance advance
-            when advance.fromVersion() != advance.toVersion()
-                    && !advance.changeColumns().isEmpty() ->
-                ledger.openTransfer(advance.toVersion(), hub, advance.queryIds());
+            when advance.transfersRows() -> ledger.openTransfer(advance.toVersion(), hub, advance.queryIds());
             case Fetch fetch -> ledger.openTransfer(fetch.key().toVersion(), hub, fetch.queryIds());
             case CopyReferenceTables copy -> ledger.openTransfer(copy.toVersion(), hub, List.of());
             case SiteRequest.FetchColumns fetch ->
@@ -178,8 +181,10 @@ final class HubSession {
 
     private final class SessionRequester implements PayloadProducer.Requester {
         private final long requestId;
+        private final ChangeStream stream;
 
-        SessionRequester(long requestId) {
+        SessionRequester(long requestId, ChangeStream stream) {
+            this.stream = stream;
             this.requestId = requestId;
         }
 

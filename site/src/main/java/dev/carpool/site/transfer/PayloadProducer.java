@@ -20,6 +20,7 @@ import dev.carpool.storage.version.VersionedStore;
 import dev.carpool.transport.codec.Compression;
 import dev.carpool.transport.protocol.ChangeReport;
 import dev.carpool.transport.protocol.ChangeReport.TableReport;
+import dev.carpool.transport.protocol.ChangeStream;
 import dev.carpool.transport.protocol.ColumnRequest;
 import dev.carpool.transport.protocol.LinkProtocol.ProjectionChanges;
 import dev.carpool.transport.protocol.LinkProtocol.ProjectionRequest;
@@ -106,7 +107,7 @@ final class PayloadProducer {
         return spoolBytes(callOn(pools.getTableExecutor(), () -> StatisticsCodec.encode(store.getStatistics())));
     }
 
-    Result produceAdvance(Advance advance, Requester requester) {
+    Result produceAdvance(Advance advance, Requester requester, ChangeStream stream) {
         ClosedVersion closed = closeVersion(advance.toVersion());
         long omittedAgeMs = getOmittedAgeMs(closed);
         ReferenceLayout layout =
@@ -115,8 +116,11 @@ final class PayloadProducer {
                 ? List.of()
                 : callOn(pools.getChangeExecutor(), () -> readChanges(advance, requester));
         SiteScanner.checkIncarnation(closed.incarnation(), requester.getIncarnation());
-        return spoolBytes(new ChangeReport(closed.latestCommitVersion(), omittedAgeMs, 0, layout, tables)
-                .encode(catalog, advance.toVersion()));
+        ChangeReport report = new ChangeReport(closed.latestCommitVersion(), omittedAgeMs, 0, layout, tables);
+        return spoolBytes(
+                advance.transfersRows()
+                        ? callOn(pools.getChangeExecutor(), () -> stream.encode(report, advance, catalog))
+                        : report.encode(catalog, advance.toVersion()));
     }
 
     Result produceReferenceCopy(long toVersion, Requester requester) {
@@ -232,7 +236,7 @@ final class PayloadProducer {
                                 columns.stream()
                                         .map(catalog.getTable(table)::getColumn)
                                         .toList(),
-                                Compression.COMPACT);
+                                Compression.FAST);
                 reports.add(new TableReport(table, dates, chunks));
             });
             return reports;

@@ -1,7 +1,6 @@
 package dev.carpool.site.transfer;
 
 import dev.carpool.transport.protocol.LinkProtocol;
-import dev.carpool.transport.protocol.LinkProtocol.Bytes;
 import dev.carpool.transport.protocol.SiteReply;
 import dev.carpool.transport.protocol.WireWriter;
 import dev.carpool.transport.rpc.CallOptions;
@@ -96,7 +95,7 @@ final class ReplySender {
         CallOptions options = CallOptions.of(TIMEOUT)
                 .withPriority(priority)
                 .withMeter(socketBytes -> divideBytes(socketBytes, sentShares));
-        var _ = sendPacket(new Bytes(bytes), options).whenComplete((_, error) -> {
+        var _ = sendPacket(bytes, options).whenComplete((_, error) -> {
             unsentBytes.addAndGet(-bytes.length);
             if (error != null) {
                 connection.close();
@@ -104,8 +103,8 @@ final class ReplySender {
         });
     }
 
-    private CompletableFuture<?> sendPacket(Bytes bytes, CallOptions options) {
-        bytesSinceAcknowledgement += bytes.bytes().length;
+    private CompletableFuture<?> sendPacket(byte[] bytes, CallOptions options) {
+        bytesSinceAcknowledgement += bytes.length;
         if (!isAcknowledged || bytesSinceAcknowledgement < ACKNOWLEDGED_BYTES || !acknowledgement.isDone()) {
             return connection.send(LinkProtocol.REPLIES, bytes, options);
         }

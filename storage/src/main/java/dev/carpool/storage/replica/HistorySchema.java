@@ -1,12 +1,12 @@
 package dev.carpool.storage.replica;
 
-import java.util.Collection;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.storage.Database;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -22,11 +22,18 @@ public final class HistorySchema {
 
     private record RetiredTable(HistoryTable table, long retiredAtNanos) {}
 
+    /** Starts empty. */
+    public HistorySchema(Database database) {
+        this(database, List.of());
+    }
+
     /** Drops the tables of an earlier process, except for {@code keptTableIds}. */
     public HistorySchema(Database database, Collection<Long> keptTableIds) {
         this.database = database;
         database.execute("CREATE SCHEMA IF NOT EXISTS reference");
-        for (long id : database.query("SELECT CAST(substr(table_name, 2) AS BIGINT) FROM duckdb_tables() WHERE schema_name = 'reference' AND table_name ~ 't[0-9]+'", row -> row.getLong(1))) {
+        for (long id : database.query(
+                "SELECT CAST(substr(table_name, 2) AS BIGINT) FROM duckdb_tables() WHERE schema_name = 'reference' AND table_name ~ 't[0-9]+'",
+                row -> row.getLong(1))) {
             tableCount.accumulateAndGet(id, Math::max);
             if (!keptTableIds.contains(id)) {
                 database.execute(new HistoryTable(id, List.of()).getDropSql());

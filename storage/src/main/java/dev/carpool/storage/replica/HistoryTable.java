@@ -28,11 +28,14 @@ public final class HistoryTable {
     public static final Column VERSION = new Column("$version", SqlType.BIGINT);
     public static final Column WEIGHT = new Column("$weight", SqlType.BIGINT);
 
-    private final long id; private final String nameSql;
+    private final long id;
+    private final String nameSql;
     private final List<ColumnSchema> columns;
 
     /** Refers to a table that {@link HistorySchema} has created. */
-public HistoryTable(long id, List<ColumnSchema> columns) { this.id = id; this.nameSql = "reference.t" + id;
+    public HistoryTable(long id, List<ColumnSchema> columns) {
+        this.id = id;
+        this.nameSql = "reference.t" + id;
         this.columns = List.copyOf(columns);
     }
 
@@ -80,9 +83,11 @@ public HistoryTable(long id, List<ColumnSchema> columns) { this.id = id; this.na
                 UNION ALL BY NAME SELECT * FROM %s AS c)""".formatted(baseVersion, snapshotSql, changesSql);
     }
 
-    public long getId() { return id; }
+    public long getId() {
+        return id;
+    }
 
-public String getSnapshotSql(long version) {
+    public String getSnapshotSql(long version) {
         return "(SELECT %s FROM %s WHERE \"$start\" <= %3$d AND \"$end\" > %3$d)"
                 .formatted(joinColumns("%s", ", "), nameSql, version);
     }

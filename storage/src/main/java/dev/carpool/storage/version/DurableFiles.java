@@ -4,7 +4,9 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 
 /** File operations that stored formats share. */
@@ -16,6 +18,19 @@ public final class DurableFiles {
         try (FileChannel channel = FileChannel.open(file.toAbsolutePath().getParent(), StandardOpenOption.READ)) {
             channel.force(true);
         }
+    }
+
+    /** Writes a file so that a crash leaves either its old or its new content. It creates the directory. */
+    public static void replaceFile(Path file, byte[] content) throws IOException {
+        Path temporaryFile = file.resolveSibling(file.getFileName() + ".new");
+        Files.createDirectories(file.toAbsolutePath().getParent());
+        Files.write(
+                temporaryFile,
+                content,
+                StandardOpenOption.CREATE,
+                StandardOpenOption.TRUNCATE_EXISTING,
+                StandardOpenOption.SYNC);
+        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     }
 
     public static CarpoolException translate(IOException error, Path file) {

@@ -21,17 +21,17 @@ public final class LinkProtocol {
     public static final RpcMethod<Handshake, SiteState> HANDSHAKE =
             new RpcMethod<>(MethodId.LINK_HANDSHAKE, Handshake.class, SiteState.class, Priority.CONTROL);
 
-    /** Hub to site: requests encoded by {@link RequestCodec}. */
-    public static final RpcMethod<RequestPacket, Empty> REQUESTS =
-            new RpcMethod<>(MethodId.LINK_REQUESTS, RequestPacket.class, Empty.class, Priority.CONTROL);
+    /** Hub to site: the packet's number on its connection, from 0, and requests encoded by {@link RequestCodec}. */
+    public static final RpcMethod<byte[], Empty> REQUESTS =
+            new RpcMethod<>(MethodId.LINK_REQUESTS, byte[].class, Empty.class, Priority.CONTROL);
 
     /** Site to hub: encoded {@link SiteReply} values. */
-    public static final RpcMethod<Bytes, Empty> REPLIES =
-            new RpcMethod<>(MethodId.LINK_REPLIES, Bytes.class, Empty.class, Priority.CONTROL);
+    public static final RpcMethod<byte[], Empty> REPLIES =
+            new RpcMethod<>(MethodId.LINK_REPLIES, byte[].class, Empty.class, Priority.CONTROL);
 
     /** Hub to site. It fails with DATA_CORRUPTED if the attempt is corrupt or no longer spooled. */
-    public static final RpcMethod<SegmentRequest, Bytes> READ_SEGMENT =
-            new RpcMethod<>(MethodId.LINK_READ_SEGMENT, SegmentRequest.class, Bytes.class, Priority.BULK);
+    public static final RpcMethod<SegmentRequest, byte[]> READ_SEGMENT =
+            new RpcMethod<>(MethodId.LINK_READ_SEGMENT, SegmentRequest.class, byte[].class, Priority.BULK);
 
     /** Hub to site, when the site has been silent with requests outstanding. */
     public static final RpcMethod<Empty, Empty> PROBE =
@@ -63,14 +63,6 @@ public final class LinkProtocol {
 
     /** A history of a site, and its last commit. */
     public record SiteState(long incarnation, long latestCommitVersion) {}
-
-    /** A batch of requests. Packets are numbered from 0 on each connection. */
-    @SuppressWarnings("ArrayRecordComponent") // Never modified, and never compared by content.
-    public record RequestPacket(long sequenceNumber, byte[] bytes) {}
-
-    /** A message that is encoded already. */
-    @SuppressWarnings("ArrayRecordComponent") // Never modified, and never compared by content.
-    public record Bytes(byte[] bytes) {}
 
     /** One segment of the payload that a {@link SiteReply.Spooled} announced. */
     public record SegmentRequest(long requestId, long attemptId, int index) {}

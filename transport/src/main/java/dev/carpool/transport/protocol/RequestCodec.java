@@ -21,7 +21,8 @@ public final class RequestCodec {
     private static final int GET_STATISTICS = 3;
     private static final int FETCH_COLUMNS = 4;
     private static final int GET_COLUMN_COSTS = 5;
-    private static final int CANCEL = 6;
+    private static final int CONTINUED_ADVANCE = 6;
+    private static final int CANCEL = 7;
     private static final int CAPACITY = 1024;
 
     private final DefinitionCodec definitions = new DefinitionCodec();
@@ -52,7 +53,7 @@ public final class RequestCodec {
     private void writeRequest(WireWriter output, SiteRequest request) {
         switch (request) {
             case Advance advance -> {
-                output.writeUnsigned(ADVANCE);
+                output.writeUnsigned(advance.continuesStream() ? CONTINUED_ADVANCE : ADVANCE);
                 versions.write(output, advance.fromVersion());
                 versions.write(output, advance.toVersion());
                 definitions.writeColumnMap(output, advance.changeColumns());
@@ -92,13 +93,15 @@ public final class RequestCodec {
     }
 
     private SiteRequest readRequest(WireReader input) {
-        return switch (input.readIndex(CANCEL + 1)) {
-            case ADVANCE ->
+        int kind = input.readIndex(CANCEL + 1);
+        return switch (kind) {
+            case ADVANCE, CONTINUED_ADVANCE ->
                 new Advance(
                         versions.read(input),
                         versions.read(input),
                         definitions.readColumnMap(input),
-                        readQueryIds(input));
+                        readQueryIds(input),
+                        kind == CONTINUED_ADVANCE);
             case FETCH -> {
                 AggregateDefinition definition = definitions.readDefinition(input);
                 IntRanges dates = dateRanges.read(input);

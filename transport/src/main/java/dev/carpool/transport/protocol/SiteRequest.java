@@ -17,9 +17,28 @@ public sealed interface SiteRequest {
      * Closes toVersion. The payload is a {@link ChangeReport} of the commits after fromVersion.
      *
      * @param changeColumns the tables whose changed rows are transferred, each with the columns to transfer
+     * @param continuesStream whether the payload continues the connection's last {@link ChangeStream}
      */
-    record Advance(long fromVersion, long toVersion, Map<String, List<String>> changeColumns, List<Long> queryIds)
-            implements SiteRequest {}
+    record Advance(
+            long fromVersion,
+            long toVersion,
+            Map<String, List<String>> changeColumns,
+            List<Long> queryIds,
+            boolean continuesStream)
+            implements SiteRequest {
+        public Advance(long fromVersion, long toVersion, Map<String, List<String>> changeColumns, List<Long> queryIds) {
+            this(fromVersion, toVersion, changeColumns, queryIds, false);
+        }
+
+        /** Returns whether the report can have rows. Its payload is then part of a {@link ChangeStream}. */
+        public boolean transfersRows() {
+            return fromVersion != toVersion && !changeColumns.isEmpty();
+        }
+
+        public Advance continueStream() {
+            return new Advance(fromVersion, toVersion, changeColumns, queryIds, true);
+        }
+    }
 
     /**
      * Closes toVersion. The payload is a {@link ChangeReport} with all columns of the reference tables: their rows at

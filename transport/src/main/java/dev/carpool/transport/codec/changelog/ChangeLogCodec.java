@@ -23,7 +23,7 @@ import java.util.stream.LongStream;
  * model, so the models and the recent rows persist, and batches must be decoded exactly once, in order.
  */
 public final class ChangeLogCodec {
-    private static final int MAX_VALUE_COUNT = 1 << 14;
+    static final int MAX_VALUE_COUNT = 1 << 14;
     private static final long DIGEST_MASK = (1 << 24) - 1;
 
     private final RangeCoder coder;

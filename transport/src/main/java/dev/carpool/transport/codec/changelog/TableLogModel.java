@@ -14,6 +14,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -84,7 +85,10 @@ final class TableLogModel {
             }
         }
         hasRows = true;
-        long[][] rows = new long[(int) rowCounts.codeMagnitude(batch.rowCount(), 0, 0)][models.size()];
+        long[][] rows = new long
+                [(int) Objects.checkIndex(
+                        rowCounts.codeMagnitude(batch.rowCount(), 0, 0), ChangeLogCodec.MAX_VALUE_COUNT)]
+                [models.size()];
         if (!coder.isDecoder()) {
             readRows(batch, rows);
         }

@@ -30,13 +30,15 @@ final class BitCounters {
     }
 
     /** Codes a value of some bits down a binary tree, whose nodes are the decisions from 1 on. */
-int codeSymbol(int symbol, int bitCount, int context) {
- int node = 1;
- for (int shift = bitCount - 1; shift >= 0; shift--) { node = 2 * node + (codeBit((symbol >> shift & 1) != 0, node, context) ? 1 : 0); }
- return node - (1 << bitCount);
+    int codeSymbol(int symbol, int bitCount, int context) {
+        int node = 1;
+        for (int shift = bitCount - 1; shift >= 0; shift--) {
+            node = 2 * node + (codeBit((symbol >> shift & 1) != 0, node, context) ? 1 : 0);
+        }
+        return node - (1 << bitCount);
     }
 
-boolean codeBit(boolean bit, int decision, int context) {
+    boolean codeBit(boolean bit, int decision, int context) {
         int index = decision * contextCount + context;
         int count = counters[index] & MAX_COUNT;
         int probability = count == 0 ? HALF + lastProbabilities[decision] * 7 / 8 : counters[index] >>> COUNT_BITS;

@@ -207,7 +207,8 @@ public final class MultisetCodec {
                         .findFirst()
                         .orElseGet(() -> plan.createModel(coder)));
             }
-            newModels.forEach(model -> model.linkModels(newModels)); models = newModels;
+            newModels.forEach(model -> model.linkModels(newModels));
+            models = newModels;
         }
     }
 

@@ -1,8 +1,8 @@
 package dev.carpool.transport.codec.multiset;
 
-import java.util.List;
 import dev.carpool.transport.codec.RangeCoder;
 import java.util.Arrays;
+import java.util.List;
 
 /** Codes the multiset of one column's values in each partition, in either direction. It learns across chunks. */
 abstract class PartitionModel {
@@ -28,7 +28,8 @@ abstract class PartitionModel {
     int stateIndex;
 
     int context;
-    long key; long contextValue;
+    long key;
+    long contextValue;
     long base = 1;
 
     /** An estimate of the bits that new keys and values have cost beyond what they will cost when they recur. */
@@ -81,12 +82,14 @@ abstract class PartitionModel {
     }
 
     /** Lets this model use what the models of the other columns have learned in earlier chunks. */
-void linkModels(List<PartitionModel> models) {}
+    void linkModels(List<PartitionModel> models) {}
 
-/** Returns the index of a key's state in the usual context. */
-final int findStateIndex(long keyValue) { return 2 + 2 * keys.findIndex(keyValue); }
+    /** Returns the index of a key's state in the usual context. */
+    final int findStateIndex(long keyValue) {
+        return 2 + 2 * keys.findIndex(keyValue);
+    }
 
-/** Reads both ends of a state, since Java has no prefetch instruction. The result has no meaning. */
+    /** Reads both ends of a state, since Java has no prefetch instruction. The result has no meaning. */
     long prefetchState(int index) {
         return 0;
     }
@@ -138,7 +141,8 @@ final int findStateIndex(long keyValue) { return 2 + 2 * keys.findIndex(keyValue
                 time++;
             }
             stateIndex = stateIndexes[index];
-            key = keyValues[index]; contextValue = contexts[index];
+            key = keyValues[index];
+            contextValue = contexts[index];
             context = (stateIndex & 1) * (1 + ((int) contextValue & plan.contextMask()));
             base = bases[index];
             codeNextPartition(runs, starts[first + index + 1] - starts[first + index], sorter);

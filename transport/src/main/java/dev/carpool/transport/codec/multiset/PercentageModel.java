@@ -1,6 +1,7 @@
 package dev.carpool.transport.codec.multiset;
 
 import dev.carpool.transport.codec.RangeCoder;
+
 /** Codes which whole percentage of a total a value is nearest to, such as a discount of a gross amount. */
 final class PercentageModel {
     private static final int PERCENTAGE_BITS = 7;
@@ -26,7 +27,8 @@ final class PercentageModel {
         double exact = 100 * (double) value / total;
         int percentage = lastPercentages[slot] - 1;
         // The total is from an earlier chunk, and may have changed a little since.
-        if (percentage < 0 || !counters.codeBit(Math.abs(exact - percentage) < 0.5 + 0.1 * context * percentage, 0, context)) {
+        if (percentage < 0
+                || !counters.codeBit(Math.abs(exact - percentage) < 0.5 + 0.1 * context * percentage, 0, context)) {
             percentage = counters.codeSymbol(Math.clamp(Math.round(exact), 0, 100), PERCENTAGE_BITS, context);
             lastPercentages[slot] = (byte) (percentage + 1);
         }

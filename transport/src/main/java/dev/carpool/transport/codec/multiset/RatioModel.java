@@ -1,10 +1,10 @@
 package dev.carpool.transport.codec.multiset;
 
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import dev.carpool.transport.codec.DecisionModel;
 import dev.carpool.transport.codec.Logarithms;
 import dev.carpool.transport.codec.RangeCoder;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Codes a value that is the rounded product of its base and a ratio that rarely changes for a key, such as an amount
@@ -38,7 +38,8 @@ final class RatioModel extends PartitionModel {
     private final DecisionModel decisions;
     private final BitCounters digits;
     private final NumberModel numbers;
-    private final PercentageModel percentages; private final long unit;
+    private final PercentageModel percentages;
+    private final long unit;
     private final double inverseUnit;
     private final double rounding;
     private final boolean hasIntegerPrices;
@@ -49,9 +50,9 @@ final class RatioModel extends PartitionModel {
     private long sign;
 
     /** The model of a later column plus this one, which is the total of which this one is a part. */
-private @Nullable RatioModel totals;
+    private @Nullable RatioModel totals;
 
-private double covariance;
+    private double covariance;
     private double variance = 1e-3;
 
     private static final class State {
@@ -75,7 +76,8 @@ private double covariance;
         earlierShares = new ShareModel(coder);
         decisions = new DecisionModel(coder, (SIGN_DECISION + 1) * DECISION_SIZE, 2, 1);
         digits = new BitCounters(coder, 16, 1);
-        numbers = new NumberModel(coder); percentages = new PercentageModel(coder);
+        numbers = new NumberModel(coder);
+        percentages = new PercentageModel(coder);
         unit = plan.stage().base() == Stage.NONE ? 1 : plan.unit();
         inverseUnit = 1.0 / (double) unit;
         rounding = plan.stage().hasOption(TRUNCATED) ? 1e-6 : 0.5 + 1e-6;
@@ -83,16 +85,22 @@ private double covariance;
     }
 
     @Override
-void linkModels(List<PartitionModel> models) {
- Stage own = plan.stage();
- totals = null;
- for (PartitionModel model : models) {
-   Stage stage = model.plan.stage();
-   if (model instanceof RatioModel ratios && stage.offset() == own.column() && stage.hasOption(Stage.ADD_OFFSET) && stage.key() == own.key() && stage.base() == own.base()) { totals = ratios; }
- }
+    void linkModels(List<PartitionModel> models) {
+        Stage own = plan.stage();
+        totals = null;
+        for (PartitionModel model : models) {
+            Stage stage = model.plan.stage();
+            if (model instanceof RatioModel ratios
+                    && stage.offset() == own.column()
+                    && stage.hasOption(Stage.ADD_OFFSET)
+                    && stage.key() == own.key()
+                    && stage.base() == own.base()) {
+                totals = ratios;
+            }
+        }
     }
 
-@Override
+    @Override
     long prefetchState(int index) {
         State state = states.getState(index);
         return Double.doubleToRawLongBits(state.low) + state.commonHistory;
@@ -230,12 +238,14 @@ void linkModels(List<PartitionModel> models) {
             digit = digits.codeSymbol(Math.floorMod(target, radix), 4, 0);
             target = Math.floorDiv(target, radix);
         }
-        
+
         double totalRatio = totals == null ? 0 : totals.states.getState(totals.findStateIndex(key)).ratio;
-boolean hasTotal = totalRatio * size >= 1;
-double ratio = hasTotal ? totalRatio * percentages.codeShare(actual, totalRatio * size, contextValue, stateIndex % 2) : state.ratio + (state.meanRatio - state.ratio) * getReversion();
-boolean isNew = state.history == 0 && !hasTotal;
-double center = (ratio * scale - digit) / radix;
+        boolean hasTotal = totalRatio * size >= 1;
+        double ratio = hasTotal
+                ? totalRatio * percentages.codeShare(actual, totalRatio * size, contextValue, stateIndex % 2)
+                : state.ratio + (state.meanRatio - state.ratio) * getReversion();
+        boolean isNew = state.history == 0 && !hasTotal;
+        double center = (ratio * scale - digit) / radix;
         long expected = Math.round(center);
         long error = target - expected;
         float sizeLog = Logarithms.log2((float) (isNew ? scale / radix : Math.abs(center) + 1));
@@ -252,10 +262,12 @@ double center = (ratio * scale - digit) / radix;
                             : -1;
             result += direction * numbers.codeMagnitude(direction * error, sizeLog, 2 * kind + stateIndex % 2);
         }
-        long value = (result * radix + digit) * factor; if (hasTotal) { percentages.addValue(value, totalRatio * size); } return value;
+        long value = (result * radix + digit) * factor;
+        if (hasTotal) {
+            percentages.addValue(value, totalRatio * size);
+        }
+        return value;
     }
-
-    
 
     private boolean codeDecision(int decision, boolean bit, int first, int second) {
         return decisions.codeBit(

@@ -11,15 +11,16 @@ final class RepeatModel extends PartitionModel {
     private static final ValueDictionary.@Nullable Entry[] NO_CANDIDATES = new ValueDictionary.Entry[CANDIDATE_COUNT];
     private static final int MAX_HOP_COUNT = 3;
 
-/** The history of a value that has failed for its last eight keys. */
-private static final int EXPIRED = 0x5555;
+    /** The history of a value that has failed for its last eight keys. */
+    private static final int EXPIRED = 0x5555;
 
-private static final int HISTORY_MASK = ShareModel.CONTEXT_COUNT - 1;
+    private static final int HISTORY_MASK = ShareModel.CONTEXT_COUNT - 1;
 
     private final StateTable<State> states = new StateTable<>(State::new);
     private final ShareModel commonShares;
     private final ShareModel firstShares;
-    private final ShareModel laterShares; private final ShareModel successorShares;
+    private final ShareModel laterShares;
+    private final ShareModel successorShares;
     private final ValueDictionary dictionary;
 
     private static final class State {
@@ -28,14 +29,16 @@ private static final int HISTORY_MASK = ShareModel.CONTEXT_COUNT - 1;
 
         int history;
         int time;
-        int hitTime; int triedValue;
+        int hitTime;
+        int triedValue;
     }
 
     RepeatModel(RangeCoder coder, StagePlan plan) {
         super(coder, plan);
         commonShares = new ShareModel(coder);
         firstShares = new ShareModel(coder);
-        laterShares = new ShareModel(coder); successorShares = new ShareModel(coder);
+        laterShares = new ShareModel(coder);
+        successorShares = new ShareModel(coder);
         dictionary = new ValueDictionary(coder, MAX_VALUE_COUNT);
     }
 
@@ -52,18 +55,30 @@ private static final int HISTORY_MASK = ShareModel.CONTEXT_COUNT - 1;
         int outcome = 1;
         ValueDictionary.Entry latest = state.candidates[0];
         // A value that has expired, such as a promotion, gives way to the one that has replaced it for other keys.
-int hopCount = 0;
-for (; latest != null && latest.history == EXPIRED; hopCount++) { latest = hopCount < MAX_HOP_COUNT ? latest.successor : null; }
-if (latest != null && stateIndex >= 2) {
-  boolean isRepeated = state.triedValue == (int) latest.value;
-  int situation = hopCount == 0 ? getBucket(time - state.hitTime) : BUCKET_COUNT + (isRepeated ? 1 : 0);
-  int count = (hopCount == 0 ? firstShares : successorShares).codeCandidate(runs, latest.value, remaining, latest.history & HISTORY_MASK, state.history, situation * CONTEXT_COUNT + context);
-  outcome = ShareModel.getOutcome(count, remaining);
-  state.triedValue = (int) latest.value;
-  if (hopCount == 0) { latest.history = (4 * latest.history + outcome) & 0xFFFF; }
-  else if (count > 0) { moveToFront(state, latest, CANDIDATE_COUNT - 1); }
-  remaining -= count;
-}
+        int hopCount = 0;
+        for (; latest != null && latest.history == EXPIRED; hopCount++) {
+            latest = hopCount < MAX_HOP_COUNT ? latest.successor : null;
+        }
+        if (latest != null && stateIndex >= 2) {
+            boolean isRepeated = state.triedValue == (int) latest.value;
+            int situation = hopCount == 0 ? getBucket(time - state.hitTime) : BUCKET_COUNT + (isRepeated ? 1 : 0);
+            int count = (hopCount == 0 ? firstShares : successorShares)
+                    .codeCandidate(
+                            runs,
+                            latest.value,
+                            remaining,
+                            latest.history & HISTORY_MASK,
+                            state.history,
+                            situation * CONTEXT_COUNT + context);
+            outcome = ShareModel.getOutcome(count, remaining);
+            state.triedValue = (int) latest.value;
+            if (hopCount == 0) {
+                latest.history = (4 * latest.history + outcome) & 0xFFFF;
+            } else if (count > 0) {
+                moveToFront(state, latest, CANDIDATE_COUNT - 1);
+            }
+            remaining -= count;
+        }
         for (int index = 0; index < commonValues.length && remaining > 0; index++) {
             remaining -= commonShares.codeCandidate(
                     runs,
@@ -121,7 +136,12 @@ if (latest != null && stateIndex >= 2) {
         if (state.candidates[0] == null) {
             state.candidates = NO_CANDIDATES.clone();
         }
-        for (ValueDictionary.Entry earlier : state.candidates) { if (earlier != null && earlier.history == EXPIRED) { earlier.successor = entry; } } System.arraycopy(state.candidates, 0, state.candidates, 1, rank);
+        for (ValueDictionary.Entry earlier : state.candidates) {
+            if (earlier != null && earlier.history == EXPIRED) {
+                earlier.successor = entry;
+            }
+        }
+        System.arraycopy(state.candidates, 0, state.candidates, 1, rank);
         state.candidates[0] = entry;
         entry.history = (4 * entry.history + 3) & 0xFFFF;
     }

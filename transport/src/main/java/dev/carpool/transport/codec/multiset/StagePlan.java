@@ -35,7 +35,8 @@ record StagePlan(Stage stage, List<Long> commonValues, long unit, long usualCont
     StagePlan code(RangeCoder coder, int columnCount) {
         Stage codedStage = stage.code(coder, columnCount);
         List<Long> values = new ArrayList<>();
-        while (coder.codeFlag(values.size() < commonValues.size())) {
+        int valueCount = coder.codeIndex(commonValues.size(), DistributionModel.MAX_COMMON_VALUES + 1);
+        while (values.size() < valueCount) {
             values.add(coder.codeNumber(coder.isDecoder() ? 0 : commonValues.get(values.size())));
         }
         return new StagePlan(

@@ -24,10 +24,17 @@ final class StageSearch {
     /** An input makes a column depend on another and costs time, so it must save this many bits per row, and 2%. */
     private static final double INPUT_BITS = 0.015;
 
+    /** A context from under another key makes a hub fetch that key too, so it must save this share of the key's bits. */
+    private static final double FOREIGN_KEY_SHARE = 0.1;
+
     private final List<SqlType> types;
     private final List<ColumnProfile> profiles;
     private final StageEstimator estimator;
     private final int date;
+
+    /** For each column, its most distant ancestor by keys. */
+    private final int[] roots;
+
     private final BitSet measures = new BitSet();
     private final List<Integer> knownColumns = new ArrayList<>();
     private final List<Stage> chosenStages = new ArrayList<>();
@@ -37,6 +44,7 @@ final class StageSearch {
         this.profiles = profiles;
         this.estimator = new StageEstimator(profiles);
         this.date = date;
+        this.roots = IntStream.range(0, types.size()).toArray();
     }
 
     static List<Stage> chooseStages(List<SqlType> types, List<ColumnProfile> profiles, int givenCount, int date) {
@@ -65,10 +73,10 @@ final class StageSearch {
      * no assignment to rows, and each further group needs one.
      */
     private List<Stage> groupByRoot(int givenCount) {
-        int[] roots = IntStream.range(0, types.size()).toArray();
+
         int[] sizes = new int[roots.length];
         for (Stage stage : chosenStages) {
-            roots[stage.column()] = stage.key() == Stage.NONE ? stage.column() : roots[stage.key()];
+
             sizes[roots[stage.column()]] += measures.get(stage.column()) ? 2 : 1;
         }
         List<Stage> pending = new ArrayList<>(chosenStages);
@@ -91,6 +99,7 @@ final class StageSearch {
 
     private void addStage(Stage stage) {
         chosenStages.add(stage);
+        roots[stage.column()] = stage.key() == Stage.NONE ? stage.column() : roots[stage.key()];
         knownColumns.add(stage.column());
     }
 
@@ -178,19 +187,24 @@ final class StageSearch {
             if (getCost(best) < 0.15 * profile.entropyBits + INPUT_BITS) {
                 break;
             }
-            // An earlier key may determine this one, and is then the better choice whatever the samples say.
+            // An earlier key that determines this one is the better choice, unless the samples differ clearly.
+            boolean isDetermined =
+                    best.key() != Stage.NONE && (roots[key] == best.key() || !profiles.get(key).isRecurring);
             Stage keyed = chooseKind(column, key);
-            best = getCost(keyed) < getCost(best) * (best.key() == Stage.NONE ? 1 : 0.8) ? keyed : best;
+            best = getCost(keyed) < getCost(best) * (isDetermined ? 0.8 : 1) ? keyed : best;
         }
         return best;
     }
 
     private Stage chooseKind(int column, int key) {
         Stage repeat = createStage(column, Stage.Kind.REPEAT, key);
-Stage delta = createStage(column, Stage.Kind.DELTA, key);
-// The model of identifiers learns more slowly than a sample shows.
-boolean isIdentifier = !measures.get(column) && !isTime(column) && profiles.get(column).isRecurring && profiles.get(key).isRecurring;
-Stage best = getCost(delta) < getCost(repeat) * (isIdentifier ? 0.85 : 1) ? delta : repeat;
+        Stage delta = createStage(column, Stage.Kind.DELTA, key);
+        // The model of identifiers learns more slowly than a sample shows.
+        boolean isIdentifier = !measures.get(column)
+                && !isTime(column)
+                && profiles.get(column).isRecurring
+                && profiles.get(key).isRecurring;
+        Stage best = getCost(delta) < getCost(repeat) * (isIdentifier ? 0.85 : 1) ? delta : repeat;
         if (measures.get(column) || profiles.get(column).getFrequentValues().size() > 1) {
             Stage distribution = createStage(column, Stage.Kind.DISTRIBUTION, key);
             best = selectBetter(
@@ -221,7 +235,14 @@ Stage best = getCost(delta) < getCost(repeat) * (isIdentifier ? 0.85 : 1) ? delt
 
     private double getCost(Stage stage) {
         int inputCount = stage.getInputs().size() - (stage.date() == Stage.NONE ? 0 : 1);
-        return estimator.estimateBits(stage) * (1 + 0.02 * inputCount) + INPUT_BITS * inputCount;
+        boolean hasForeignContext = stage.context() != Stage.NONE
+                && (stage.key() == Stage.NONE || roots[stage.context()] != roots[stage.key()]);
+        double foreignBits = hasForeignContext && roots[stage.context()] != stage.context()
+                ? profiles.get(roots[stage.context()]).entropyBits
+                : 0;
+        return estimator.estimateBits(stage) * (1 + 0.02 * inputCount)
+                + INPUT_BITS * inputCount
+                + FOREIGN_KEY_SHARE * foreignBits;
     }
 
     private List<Integer> findKeys() {

@@ -1,6 +1,5 @@
 package dev.carpool.transport.codec.multiset;
 
-import org.jspecify.annotations.Nullable;
 import dev.carpool.transport.codec.DecisionModel;
 import dev.carpool.transport.codec.Logarithms;
 import dev.carpool.transport.codec.RangeCoder;
@@ -8,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Codes identifiers that recur, such as customers and promotions. Known values are in classes by their frequency and
@@ -45,9 +45,10 @@ public final class ValueDictionary {
         int history;
 
         /** For the dictionary's user: the value that last replaced this one. */
-@Nullable Entry successor;
+        @Nullable
+        Entry successor;
 
-private int count;
+        private int count;
         private int time;
         private int classIndex;
         private int position;

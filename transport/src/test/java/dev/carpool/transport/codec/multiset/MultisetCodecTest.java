@@ -37,6 +37,15 @@ class MultisetCodecTest {
             List<Stage> stages = IntStream.range(0, columnCount)
                     .mapToObj(column -> createRandomStage(random, column))
                     .toList();
+            if (columnCount == 5 && seed % 2 == 1) {
+                // A part, and the remainder of its total.
+                stages = List.of(
+                        stages.get(0),
+                        stages.get(1),
+                        stages.get(2),
+                        new Stage(3, Stage.Kind.RATIO, random.nextInt(8), Stage.NONE, 0, 2, 1, Stage.NONE),
+                        new Stage(4, Stage.Kind.RATIO, Stage.ADD_OFFSET, Stage.NONE, 0, Stage.NONE, 1, 3));
+            }
             int[] shapes = random.ints(columnCount, 0, 9).toArray();
             List<ColumnBatch> chunks = new ArrayList<>();
             for (int chunk = 0; chunk < 3; chunk++) {
