@@ -7,7 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** The work that brings one partition of an aggregate to a version. Its readers share it, and the first one runs it. */
+/** The work that brings one partition of an aggregate to a version. Its readers share it, and one of them runs it. */
 final class AggregateUpdate {
     final IntRanges dates;
     final IntRanges servedDates;
@@ -32,10 +32,13 @@ final class AggregateUpdate {
         }
     }
 
-    /** Returns whether the caller is the first reader, which must start the work. */
-    boolean addReader() {
+    /**
+     * Returns whether the caller must start the work. A reader at another version only waits for it, since the revision
+     * would otherwise be labelled with that reader's version of the reference tables.
+     */
+    boolean addReader(long readerVersion) {
         readerCount.incrementAndGet();
-        return !isStarted.getAndSet(true);
+        return readerVersion == version && !isStarted.getAndSet(true);
     }
 
     /** Releases an unfinished transfer once no reader is left. */

@@ -145,7 +145,7 @@ final class SiteReader {
                 new Route.Finder(state, inputs, missingDates, context.version(), access.updater().referenceVersion),
                 services.getNanos());
         for (AggregateUpdate update : updates) {
-            if (update.addReader()) {
+            if (update.addReader(context.version())) {
                 access.updater()
                         .startUpdate(
                                 site.store(),
