@@ -70,7 +70,8 @@ final class ClusterClient implements AutoCloseable {
         Optional<String> reason = Stream.concat(
                         status.path("hubs")
                                 .valueStream()
-                                .filter(hub -> !hub.path("live").asBoolean())
+                                .filter(hub -> !hub.path("live").asBoolean()
+                                        && !hub.path("excluded").asBoolean())
                                 .map(hub -> hub.path("name").asText()),
                         status.path("sites")
                                 .valueStream()

@@ -19,12 +19,14 @@ record ClusterStatus(Topology topology, List<HubSnapshot> hubs) {
     record HubSnapshot(
             String name,
             boolean isLive,
+            boolean isExcluded,
             IntRanges connectedSites,
             int retainedSliceCount,
             Map<Integer, Long> confirmationAgesMs,
             Map<Integer, SourceHealth> sourceHealth) {}
 
-    record HubStatus(String name, boolean live, long connectedSiteCount, int retainedSliceCount) {}
+    /** An excluded hub is reachable, but gets no work because it is slow or has returned during a burst. */
+    record HubStatus(String name, boolean live, boolean excluded, long connectedSiteCount, int retainedSliceCount) {}
 
     /** {@code lagMs} is the time since the site last confirmed a version; it also grows while nothing is queried. */
     record SiteStatus(
@@ -45,7 +47,8 @@ record ClusterStatus(Topology topology, List<HubSnapshot> hubs) {
 
     List<HubStatus> describeHubs() {
         return hubs.stream()
-                .map(hub -> new HubStatus(hub.name, hub.isLive, hub.connectedSites.getSize(), hub.retainedSliceCount))
+                .map(hub -> new HubStatus(
+                        hub.name, hub.isLive, hub.isExcluded, hub.connectedSites.getSize(), hub.retainedSliceCount))
                 .toList();
     }
 

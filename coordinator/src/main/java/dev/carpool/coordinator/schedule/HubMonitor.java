@@ -276,6 +276,7 @@ final class HubMonitor {
             }
         }
         List<HubState> excluded = removeAvoidedHubs(connected);
+        hubs.values().forEach(hub -> hub.isExcluded = excluded.contains(hub));
         for (HubState hub : connected) {
             if (!hub.isLive) {
                 LOG.info("Hub is live: hub={}", hub.name);
@@ -394,6 +395,7 @@ final class HubMonitor {
                         .map(hub -> new ClusterStatus.HubSnapshot(
                                 hub.name,
                                 hub.isLive,
+                                hub.isExcluded,
                                 hub.connectedSites,
                                 retained.getSliceCount(hub.name),
                                 hub.confirmationAgesMs,
@@ -406,6 +408,7 @@ final class HubMonitor {
         boolean isResponsive;
         long responsiveSinceNanos;
         boolean isLive;
+        boolean isExcluded;
         boolean hasFailed;
         boolean isRemoved;
         long reachedVersion;

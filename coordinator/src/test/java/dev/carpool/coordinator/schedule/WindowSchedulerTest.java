@@ -92,6 +92,9 @@ class WindowSchedulerTest {
         simulation.hubs.recoverHub("hub-1");
         simulation.runFor(Duration.ofSeconds(2));
         assertThat(getLiveHubs()).containsExactly("hub-2", "hub-3");
+        assertThat(((List<?>) simulation.scheduler.getStatus().get("hubs"))
+                        .stream().map(hub -> ((ClusterStatus.HubStatus) hub).excluded()))
+                .containsExactly(true, false, false);
 
         simulation.runFor(Duration.ofSeconds(4));
         assertThat(getLiveHubs()).hasSize(3);
