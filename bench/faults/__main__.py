@@ -4,22 +4,29 @@ import argparse
 import sys
 import tempfile
 import traceback
+from collections.abc import Callable, Iterator
+from functools import partial
 from pathlib import Path
 
 from clock_faults import run_clock_faults
 from cluster import DEFAULT_LAUNCHER, Environment
 from hub_faults import run_hub_faults
 from link_faults import run_head_office_faults, run_long_outage_faults, run_offline_faults, run_slow_link_faults
+from membership_faults import run_membership_faults
 from replay import Case
 from restart_faults import run_coordinator_faults, run_disk_faults
+from retention_faults import run_retention_faults
 from slow_node_faults import run_slow_node_faults
 from smoke_faults import run_smoke_faults
 
-SCENARIOS = {
+SCENARIOS: dict[str, Callable[[Environment], Iterator[Case]]] = {
     "smoke": run_smoke_faults,
     "hub": run_hub_faults,
     "coordinator": run_coordinator_faults,
     "disk": run_disk_faults,
+    "columns": partial(run_retention_faults, name="columns", materialization="always"),
+    "aggregates": partial(run_retention_faults, name="aggregates", materialization="never"),
+    "membership": run_membership_faults,
     "offline": run_offline_faults,
     "head-office": run_head_office_faults,
     "long-outage": run_long_outage_faults,
@@ -48,6 +55,7 @@ def main() -> int:
     parser.add_argument("--burst-size", type=int, default=1000, help="distinct queries in a burst; default: 1000")
     parser.add_argument("--sample", type=float, default=1, help="share of answers compared with the oracle; default: 1")
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a cluster setting")
     arguments = parser.parse_args()
     for name in set(arguments.scenarios) - set(SCENARIOS):
         parser.error(f"scenario={name} is not one of {', '.join(SCENARIOS)}")
@@ -63,6 +71,7 @@ def main() -> int:
         burst_size=arguments.burst_size,
         sample_fraction=arguments.sample,
         seed=arguments.seed,
+        settings=arguments.set,
     )
     miss_count = 0
     for name in arguments.scenarios or SCENARIOS:

@@ -28,6 +28,7 @@ class Environment:
     burst_size: int
     sample_fraction: float
     seed: int
+    settings: Sequence[str] = ()
     queries_per_hour: int = 25_000
 
 
@@ -78,7 +79,7 @@ def start_cluster(
 ) -> Iterator[Cluster]:
     """Starts 3 coordinators, 3 hubs, the head office, the stores 1 to 4 and the warehouse 5. It keeps the logs."""
     cluster = create_cluster(environment, name, 4, max(min_lines_per_day, environment.lines_per_day))
-    all_settings = {"hub.threads": "2", "retention.worker_count": "4"} | parse_settings(settings)
+    all_settings = {"hub.threads": "2", "retention.worker_count": "4"} | parse_settings([*settings, *environment.settings])
     with cluster.run_nodes(all_settings, "--hubs=3", f"--wan={LINK_PROFILE}"):
         yield cluster
     shutil.rmtree(cluster.directory / "nodes")

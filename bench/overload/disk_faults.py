@@ -103,7 +103,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     add_cluster_arguments(parser)
     cluster = LocalCluster(parser.parse_args())
-    with cluster.run_nodes({"raft.snapshot_entries": 100, "hub.memory_mib": 128, "retention.fragment_cache_mib": 1}):
+    with cluster.run_nodes({"raft.snapshot_entries": 100, "hub.memory_mib": 128}):
         cluster.run_command("down")
         for name in ("hub-1", "site-1", "coordinator-1"):
             move_to_tmpfs(cluster, name)
@@ -114,7 +114,7 @@ def main() -> int:
         run_case(cluster, "site-1", None)
         run_case(cluster, "coordinator-1", None)
         run_case(cluster, "site-1", "spool/*")
-        run_case(cluster, "hub-1", "cells/*")
+        run_case(cluster, "hub-1", "retained/*/*")
         run_case(cluster, "hub-1", "results/*")
         exit_code = replay.wait()
         corrupt_site_database(cluster)

@@ -19,6 +19,7 @@ from faults import FaultInjector
 from load import Load, LoadOptions
 from queries import QUERY_MIXES
 from record import Recorder, read_record
+from retention_faults import RetentionFaultInjector
 
 NODE_COUNT_PER_ROLE = 3
 
@@ -93,9 +94,14 @@ def run_locally(arguments: argparse.Namespace) -> bool:
     with cluster.run_nodes(settings, f"--hubs={NODE_COUNT_PER_ROLE}", schema_file=directory / "schema.sql"):
         api = ClusterApi(cluster.cluster_file)
         recorder = Recorder(directory / "record.jsonl")
-        load_thread = threading.Thread(target=create_load(api, recorder, arguments).run, daemon=True)
+        load = create_load(api, recorder, arguments)
+        load_thread = threading.Thread(target=load.run, daemon=True)
         load_thread.start()
-        injector = FaultInjector(cluster, api, recorder, arguments.seed)
+        injector = (
+            RetentionFaultInjector(cluster, api, recorder, arguments.seed, load)
+            if arguments.faults == "retention"
+            else FaultInjector(cluster, api, recorder, arguments.seed)
+        )
         if arguments.upgrade_from:
             time.sleep(arguments.seconds / 3)
             injector.run_fault("upgrade", upgrade_cluster, [])
@@ -123,6 +129,7 @@ def create_parser() -> argparse.ArgumentParser:
     commands = parser.add_subparsers(required=True)
     run = commands.add_parser("run", parents=[data, setup, traffic], help="run everything on this machine")
     run.add_argument("--launcher", type=Path, default=DEFAULT_LAUNCHER, help="the bin/carpool to check")
+    run.add_argument("--faults", choices=("nodes", "retention"), default="nodes")
     run.add_argument("--no-faults", action="store_true")
     run.add_argument("--upgrade-from", type=Path, help="start on this older bin/carpool; the only fault is the upgrade")
     run.add_argument("--crash", action="store_true", help="kill the older version instead of stopping it")

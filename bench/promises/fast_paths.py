@@ -11,16 +11,12 @@ SETTINGS = {
     "site.preaggregate_min_rows": "1000",
     "planner.min_reduction_bytes": "-1",
     "hub.min_partitioned_cells": "200",
-    "retention.min_rollup_cells": "200",
-    "retention.memory_mib": "4",
     "raft.snapshot_entries": "500",
 }
 COUNTER_PATTERN = re.compile(
-    r"^carpool_((?:site_scan_inputs|store_updates|store_scanned_cells|store_sql_rollups|hub_residuals"
-    r"|hub_partitioned_residuals|columnar_statements|scheduler_\w+)_total\S*|store_rollups_seconds_count\S*) (\S+)$",
+    r"^carpool_((?:site_scan_inputs|store_\w+|compute_\w+|hub_\w+|columnar_statements|scheduler_\w+)_total\S*) (\S+)$",
     re.MULTILINE,
 )
-GAUGE_PATTERN = re.compile(r"^carpool_(store_(?:held|heap)_bytes) (\S+)$", re.MULTILINE)
 PLAN_PATTERNS = {
     "top N in rounds": r"Key query.*the candidates",
     "semi-join reduction": r"Key query.*other input",
@@ -35,7 +31,7 @@ PLAN_PATTERNS = {
 
 
 def parse_metrics(text: str) -> dict[str, float]:
-    return {name: float(value) for name, value in COUNTER_PATTERN.findall(text) + GAUGE_PATTERN.findall(text)}
+    return {name: float(value) for name, value in COUNTER_PATTERN.findall(text)}
 
 
 def count_fast_paths(record: list[Exchange]) -> dict[str, int]:
@@ -44,10 +40,7 @@ def count_fast_paths(record: list[Exchange]) -> dict[str, int]:
     last_values: dict[str, dict[str, float]] = {}
     for exchange in record:
         if exchange.kind == "metrics":
-            values = dict(exchange.reply)
-            spilled_bytes = values.pop("store_held_bytes", 0) - values.pop("store_heap_bytes", 0)
-            counts["samples with spilled cells"] += spilled_bytes > 2**20
-            for name, value in values.items():
+            for name, value in exchange.reply.items():
                 last_value = last_values.get(exchange.node, {}).get(name, 0)
                 counts[name] += round(value - last_value if value >= last_value else value)
             last_values[exchange.node] = exchange.reply

@@ -14,6 +14,9 @@ from record import Exchange, Recorder
 RESULT_REPAIR_S = 60
 LONG_OUTAGE_S = 70
 
+# An action on the names of nodes, and the kinds of those nodes.
+Fault = tuple[Callable[[list[str]], None], tuple[str, ...]]
+
 
 class FaultInjector:
     """Injects one fault at a time, and waits for the nodes to be healthy before the next."""
@@ -27,7 +30,17 @@ class FaultInjector:
 
     def inject_faults(self, end_time: float) -> None:
         """Runs every fault once in a random order, again and again until end_time."""
-        faults: list[tuple[Callable[[list[str]], None], tuple[str, ...]]] = [
+        faults = self._list_faults()
+        while True:
+            for action, targets in self._random.sample(faults, len(faults)):
+                time.sleep(self._random.uniform(2, 8))
+                if time.time() > end_time:
+                    return
+                names = [self._choose_node(target) for target in targets]
+                self.run_fault(" ".join((action.__name__.lstrip("_"), *targets)), partial(action, names), names)
+
+    def _list_faults(self) -> list[Fault]:
+        return [
             *(
                 (action, (target,))
                 for action in (self._kill, self._pause)
@@ -40,13 +53,6 @@ class FaultInjector:
             (self._pause_long, ("store",)),
             (self._kill_all, ()),
         ]
-        while True:
-            for action, targets in self._random.sample(faults, len(faults)):
-                time.sleep(self._random.uniform(2, 8))
-                if time.time() > end_time:
-                    return
-                names = [self._choose_node(target) for target in targets]
-                self.run_fault(" ".join((action.__name__.lstrip("_"), *targets)), partial(action, names), names)
 
     def run_fault(self, description: str, action: Callable[[], None], names: list[str]) -> None:
         print(time.strftime("%H:%M:%S"), description, *names, flush=True)

@@ -7,8 +7,9 @@ import random
 import threading
 import time
 import traceback
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from dataclasses import asdict, dataclass
 from functools import partial
 
@@ -22,6 +23,7 @@ from record import ACTIVE_STATES, UNKNOWN_OUTCOME_STATUSES, Exchange, Recorder
 RETRY_DELAY_S = 0.25
 DRAIN_TIMEOUT_S = 300
 MAX_ACTIVE_QUERIES = 600
+WRITERS_PER_SITE = 2
 
 
 @dataclass(frozen=True)
@@ -43,6 +45,7 @@ class Load:
         self._ids = itertools.count(1)
         self._threads: list[threading.Thread] = []
         self._query_slots = threading.Semaphore(MAX_ACTIVE_QUERIES)
+        self._write_slots = {site_id: threading.Semaphore(WRITERS_PER_SITE) for site_id in api.site_names}
         self._acknowledged_queries: list[tuple[str, model.Row]] = []
         self._commits: list[Exchange] = []
         self._site_changes = {
@@ -77,6 +80,16 @@ class Load:
         self._sample_nodes()
         self._recorder.write_exchange(Exchange("end"))
 
+    @contextmanager
+    def suspend_writes(self, site_id: int) -> Iterator[None]:
+        """Waits until the site has acknowledged every transaction, and sends it no new one inside the block."""
+        for _ in range(WRITERS_PER_SITE):
+            self._write_slots[site_id].acquire()
+        try:
+            yield
+        finally:
+            self._write_slots[site_id].release(WRITERS_PER_SITE)
+
     def _start_thread(self, target: Callable[[], None]) -> None:
         def run_target() -> None:
             try:
@@ -104,12 +117,13 @@ class Load:
     def _commit_changes(self, site_id: int, changes: list[model.Row], min_version: int = 0) -> int:
         key = f"t{next(self._ids)}"
         body = {"idempotency_key": key, "min_version": min_version, "changes": changes}
-        while True:
-            commit = self._send(Exchange("commit", self._api.site_names[site_id], key, body), "/v1/transactions")
-            if commit.status == 200:
-                self._commits.append(commit)
-                return int(commit.reply["commit_version"])
-            time.sleep(RETRY_DELAY_S)
+        with self._write_slots[site_id]:
+            while True:
+                commit = self._send(Exchange("commit", self._api.site_names[site_id], key, body), "/v1/transactions")
+                if commit.status == 200:
+                    self._commits.append(commit)
+                    return int(commit.reply["commit_version"])
+                time.sleep(RETRY_DELAY_S)
 
     def _create_event(self, site_id: int, kind: str, handover_id: int | None = None) -> model.Row:
         return create_upsert("events", model.create_event(site_id, next(self._ids), kind, handover_id))
