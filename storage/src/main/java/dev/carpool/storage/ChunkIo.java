@@ -16,6 +16,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -83,13 +84,21 @@ public final class ChunkIo {
         return rowCount;
     }
 
-    /** Encodes all cells of a transfer as one chunk, in the row order that compresses best. */
-    public static byte[] encodeCells(ColumnBatch cells, AggregateDefinition definition, Compression compression) {
+    /** Encodes all cells of a transfer, in the row order that compresses best. */
+    public static void encodeCells(
+            ColumnBatch cells, AggregateDefinition definition, Compression compression, Consumer<byte[]> consumer) {
+        if (cells.rowCount() == 0) {
+            return;
+        }
         List<Expression> keys = definition.keys();
-        return ChunkCodec.encode(
-                CellOrder.sortCells(
-                        cells, keys.size(), key -> keys.get(key).type().equals(SqlType.DATE)),
-                compression);
+        int[] rows = CellOrder.sortRows(
+                cells, keys.size(), key -> keys.get(key).type().equals(SqlType.DATE));
+        int chunkRows = Math.ceilDiv(rows.length, Math.max(1, Math.round((float) rows.length / CHUNK_ROWS)));
+        for (int start = 0; start < rows.length; start += chunkRows) {
+            consumer.accept(ChunkCodec.encode(
+                    cells.selectRows(Arrays.copyOfRange(rows, start, Math.min(rows.length, start + chunkRows))),
+                    compression));
+        }
     }
 
     /** Exports a query with the columns of {@link Cells} in the row order that compresses best, for a site link. */
@@ -113,7 +122,7 @@ public final class ChunkIo {
         });
         if (unsorted.isEmpty()) {
             // Most transfers are one batch, which sorts in less time than DuckDB takes to plan a statement.
-            lastBatch.forEach(batch -> consumer.accept(encodeCells(batch, definition, compression)));
+            lastBatch.forEach(batch -> encodeCells(batch, definition, compression, consumer));
             return rowCount;
         }
         unsorted.add(ChunkCodec.encode(lastBatch.remove(), Compression.FAST));

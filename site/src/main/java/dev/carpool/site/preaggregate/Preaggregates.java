@@ -22,7 +22,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 
 /**
  * A site's pre-aggregates as scans see them: it matches definitions, and records the demand that none serves.
@@ -179,6 +181,14 @@ public final class Preaggregates {
                 .sorted(Comparator.comparingLong(Preaggregate::getCellCount))
                 .map(Preaggregate::id)
                 .toList();
+    }
+
+    /** Returns the keys of all pre-aggregates of a table. */
+    public Set<Expression> getKeys(String table) {
+        return getAll().stream()
+                .filter(preaggregate -> preaggregate.getTable().equals(table))
+                .flatMap(preaggregate -> preaggregate.definition().keys().stream())
+                .collect(Collectors.toSet());
     }
 
     /** Opens the cells at the version that they hold. */

@@ -108,7 +108,7 @@ final class AffectedRows {
                 : dates;
     }
 
-    /** A derived source is computed again in full, so it pays to exclude updates of columns that it does not read. */
+    /** A derived source is computed again in full, so this excludes updates of columns that it does not read. */
     private IntRanges findDatesWithReadChanges(Source.Derived derived, TableSchema table) {
         String date = table.findDateColumn().orElseThrow().name();
         String sql = "SELECT DISTINCT %s - DATE '1970-01-01' FROM %s AS c GROUP BY %s HAVING sum(\"$weight\") <> 0"

@@ -4,8 +4,8 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.site.preaggregate.Preaggregates.OpenCells;
-import dev.carpool.site.scan.BlockFile.Extent;
-import dev.carpool.storage.columnar.ColumnBlock;
+import dev.carpool.site.scan.BlockFile.StoredBlock;
+import dev.carpool.storage.columnar.Block;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.ArrayList;
@@ -13,6 +13,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -28,6 +29,7 @@ final class BlockCache implements AutoCloseable {
 
     private final Path directory;
     private final long maxBytes;
+    private final AtomicLong usedBytes = new AtomicLong();
     private final Map<Long, Entry> entriesById = new ConcurrentHashMap<>();
 
     /** The stored cells of some dates of one pre-aggregate, up to a version. Its monitor guards the changing fields. */
@@ -35,7 +37,7 @@ final class BlockCache implements AutoCloseable {
         final BlockSource source;
         private final long id;
         private final BlockFile file;
-        private final List<Extent> extents = new ArrayList<>();
+        private final List<StoredBlock> blocks = new ArrayList<>();
         private volatile IntRanges dates = IntRanges.EMPTY;
         private volatile int appendCount;
         private long version;
@@ -43,19 +45,17 @@ final class BlockCache implements AutoCloseable {
         private Entry(long id, BlockSource source) {
             this.id = id;
             this.source = source;
-            this.file = new BlockFile(directory, source.layout());
+            this.file = createFile();
         }
 
         /** Passes on blocks whose rows of some dates add up to the cells. They may have rows of other dates too. */
-        void readBlocks(Connection connection, OpenCells cells, IntRanges readDates, Consumer<ColumnBlock> output) {
+        void readBlocks(Connection connection, OpenCells cells, IntRanges readDates, Consumer<Block> output) {
             try {
                 Snapshot snapshot = load(connection, cells, readDates);
-                file.readBlocks(
-                        snapshot.extents().stream()
-                                .filter(extent ->
-                                        !extent.dates().intersect(readDates).isEmpty())
-                                .toList(),
-                        output);
+                snapshot.blocks().stream()
+                        .filter(block -> block.dates().intersects(readDates))
+                        .map(file::openBlock)
+                        .forEach(output);
                 IntRanges missingDates = readDates.subtract(snapshot.dates());
                 if (!missingDates.isEmpty()) {
                     source.streamBlocks(connection, cells.getStoredSql(0, snapshot.version(), missingDates), output);
@@ -84,20 +84,11 @@ final class BlockCache implements AutoCloseable {
                 addCells(connection, cells.getStoredSql(0, version, missingDates));
                 dates = dates.union(missingDates);
             }
-            return new Snapshot(List.copyOf(extents), dates, version);
+            return new Snapshot(List.copyOf(blocks), dates, version);
         }
 
-        /** After a failure, such as an interrupt or a full disk, the file has its previous size. */
         private void addCells(Connection connection, String cellsSql) {
-            List<Extent> added = new ArrayList<>();
-            long previousByteCount = file.getByteCount();
-            try {
-                source.streamBlocks(connection, cellsSql, block -> added.add(file.appendBlock(block)));
-            } catch (RuntimeException | Error e) {
-                file.truncate(previousByteCount);
-                throw e;
-            }
-            extents.addAll(added);
+            blocks.addAll(file.appendBlocks(output -> source.streamBlocks(connection, cellsSql, output)));
         }
 
         /** A pass that still reads the file fails, and its tasks run in SQL. */
@@ -107,7 +98,7 @@ final class BlockCache implements AutoCloseable {
         }
     }
 
-    record Snapshot(List<Extent> extents, IntRanges dates, long version) {}
+    record Snapshot(List<StoredBlock> blocks, IntRanges dates, long version) {}
 
     BlockCache(Path directory, long maxBytes) {
         this.directory = directory;
@@ -122,12 +113,17 @@ final class BlockCache implements AutoCloseable {
     boolean canHold(OpenCells cells, IntRanges dates) {
         Entry entry = entriesById.get(cells.getId());
         IntRanges missingDates = entry == null ? dates : dates.subtract(entry.dates);
-        long usedBytes = entriesById.values().stream()
-                .mapToLong(other -> other.file.getByteCount())
-                .sum();
-        long addedBytes =
-                cells.estimateCellCount(missingDates) * cells.getColumns().size() * ESTIMATED_VALUE_BYTES;
-        return missingDates.isEmpty() || usedBytes + addedBytes <= maxBytes;
+        return missingDates.isEmpty()
+                || cells.estimateCellCount(missingDates) * cells.getColumns().size() < estimateFreeValueCount();
+    }
+
+    /** Returns an empty file, whose size counts towards the cache's limit. */
+    BlockFile createFile() {
+        return new BlockFile(directory, usedBytes);
+    }
+
+    long estimateFreeValueCount() {
+        return Math.max(0, maxBytes - usedBytes.get()) / ESTIMATED_VALUE_BYTES;
     }
 
     /** Drops the entries of all other pre-aggregates, and those with many appends. */

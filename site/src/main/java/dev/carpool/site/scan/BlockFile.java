@@ -4,8 +4,12 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.Checksums;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
-import dev.carpool.storage.columnar.BlockLayout;
+import dev.carpool.storage.columnar.Block;
 import dev.carpool.storage.columnar.ColumnBlock;
+import dev.carpool.storage.columnar.ColumnForm;
+import dev.carpool.storage.columnar.DateRuns;
+import dev.carpool.storage.columnar.PackedColumn;
+import dev.carpool.storage.columnar.ValueDictionary;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -13,28 +17,44 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Packed blocks in a file without a name, which the operating system caches. They refer to the dictionaries of their
- * layout, so the file ends with the process. One thread at a time appends, and any number read.
+ * Packed columns in a file without a name, which the operating system caches. They refer to dictionaries on the heap, so
+ * the file ends with the process. One thread at a time appends, and any number read.
  */
 final class BlockFile implements AutoCloseable {
     /** Each thread's temporary native buffer grows to the largest transfer. */
     private static final int MAX_TRANSFER_BYTES = 256 << 10;
 
     private final Path directory;
-    private final BlockLayout layout;
+    private final AtomicLong totalByteCount;
     private final FileChannel channel;
     private volatile long byteCount;
 
-    /** The position of a block, and the dates of its rows. */
-    record Extent(long offset, int length, int checksum, IntRanges dates) {}
+    /** The position of one column of a block. */
+    record Extent(
+            long offset, int length, int checksum, @Nullable ValueDictionary dictionary) {}
 
-    BlockFile(Path directory, BlockLayout layout) {
+    /** A block in the file, and the dates of its rows. */
+    record StoredBlock(int siteId, DateRuns dateRuns, IntRanges dates, Map<String, Extent> extents) {
+        long getByteCount() {
+            return extents.values().stream().mapToLong(Extent::length).sum();
+        }
+    }
+
+    /** {@code totalByteCount} includes the size of this file until it is closed. */
+    BlockFile(Path directory, AtomicLong totalByteCount) {
         this.directory = directory;
-        this.layout = layout;
+        this.totalByteCount = totalByteCount;
         try {
             channel = FileChannel.open(
                     Files.createTempFile(directory, "blocks", ".tmp"),
@@ -50,9 +70,56 @@ final class BlockFile implements AutoCloseable {
         return byteCount;
     }
 
-    Extent appendBlock(ColumnBlock block) {
-        ByteBuffer bytes = block.toBytes();
-        Extent extent = new Extent(byteCount, bytes.remaining(), Checksums.computeCrc32c(bytes), block.getDates());
+    boolean isOpen() {
+        return channel.isOpen();
+    }
+
+    /** Appends the blocks that a producer passes on. After a failure, such as a full disk, the file has its previous size. */
+    List<StoredBlock> appendBlocks(Consumer<Consumer<ColumnBlock>> producer) {
+        List<StoredBlock> blocks = new ArrayList<>();
+        long previousByteCount = byteCount;
+        try {
+            producer.accept(block -> {
+                Map<String, Extent> extents = new HashMap<>();
+                block.getStoredColumns().forEach((name, column) -> extents.put(name, appendColumn(column.packRuns())));
+                blocks.add(
+                        new StoredBlock(block.getSiteId(), block.getDateRuns(), block.getDates(), Map.copyOf(extents)));
+            });
+        } catch (RuntimeException | Error e) {
+            truncate(previousByteCount);
+            throw e;
+        }
+        return blocks;
+    }
+
+    /** Returns a block that reads each column on its first use, and throws IO_ERROR if the file is closed or corrupt. */
+    Block openBlock(StoredBlock stored) {
+        Map<ColumnForm, PackedColumn> columns = new ConcurrentHashMap<>();
+        return new Block() {
+            @Override
+            public int getSiteId() {
+                return stored.siteId();
+            }
+
+            @Override
+            public DateRuns getDateRuns() {
+                return stored.dateRuns();
+            }
+
+            @Override
+            public PackedColumn getColumn(ColumnForm form) {
+                return columns.computeIfAbsent(
+                        form,
+                        _ -> form.convert(readColumn(
+                                Objects.requireNonNull(stored.extents().get(form.name())))));
+            }
+        };
+    }
+
+    private Extent appendColumn(PackedColumn column) {
+        ByteBuffer bytes = column.toBytes();
+        Extent extent =
+                new Extent(byteCount, bytes.remaining(), Checksums.computeCrc32c(bytes), column.getDictionary());
         try {
             for (int done = 0; done < extent.length(); ) {
                 done += channel.write(sliceTransfer(bytes, done), extent.offset() + done);
@@ -60,28 +127,29 @@ final class BlockFile implements AutoCloseable {
         } catch (IOException e) {
             throw createIoError(e);
         }
-        byteCount = extent.offset() + extent.length();
+        setByteCount(extent.offset() + extent.length());
         return extent;
     }
 
     /** Removes the blocks from an offset on. No reader may have their extents. */
-    void truncate(long offset) {
+    private void truncate(long offset) {
         try {
             channel.truncate(offset);
         } catch (IOException e) {
             throw createIoError(e);
         }
-        byteCount = offset;
+        setByteCount(offset);
     }
 
-    /** Throws IO_ERROR if the file is closed or the bytes are corrupt. */
-    void readBlocks(List<Extent> extents, Consumer<ColumnBlock> output) {
-        ByteBuffer buffer = ByteBuffer.allocate(
-                extents.stream().mapToInt(Extent::length).max().orElse(0));
-        extents.forEach(extent -> output.accept(readBlock(extent, buffer.slice(0, extent.length()))));
+    /** Another thread may close the file during an append, after which it counts as empty. */
+    private synchronized void setByteCount(long newByteCount) {
+        long countedBytes = isOpen() ? newByteCount : 0;
+        totalByteCount.addAndGet(countedBytes - byteCount);
+        byteCount = countedBytes;
     }
 
-    private ColumnBlock readBlock(Extent extent, ByteBuffer bytes) {
+    private PackedColumn readColumn(Extent extent) {
+        ByteBuffer bytes = ByteBuffer.allocate(extent.length());
         try {
             for (int done = 0; done < extent.length(); ) {
                 int count = channel.read(sliceTransfer(bytes, done), extent.offset() + done);
@@ -96,13 +164,14 @@ final class BlockFile implements AutoCloseable {
         } catch (IOException e) {
             throw createIoError(e);
         }
-        return layout.readBlock(bytes);
+        return PackedColumn.fromBytes(bytes, extent.dictionary());
     }
 
     @Override
     public void close() {
         try {
             channel.close();
+            setByteCount(0);
         } catch (IOException e) {
             throw createIoError(e);
         }

@@ -1,5 +1,6 @@
 package dev.carpool.site.scan;
 
+import dev.carpool.core.IntRanges;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.storage.ChunkIo;
 import dev.carpool.storage.DuckDbErrors;
@@ -13,6 +14,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +30,7 @@ record BlockSource(int siteId, RowProjection projection, BlockLayout layout, Run
     private static final int BLOCK_ROWS = 16_384;
 
     private static final int HELD_BLOCK_COUNT = 48;
+    private static final int MAX_STATEMENT_COUNT = 16;
 
     /**
      * Holds back the first blocks, which add most values to new dictionaries. Each growth of a dictionary between two
@@ -46,7 +49,16 @@ record BlockSource(int siteId, RowProjection projection, BlockLayout layout, Run
         firstBlocks.forEach(output);
     }
 
-    void streamBlocks(Connection connection, String relationSql, Consumer<ColumnBlock> output) {
+    /** Returns the dates of each statement. DuckDB skips row groups only outside the hull of a statement's ranges. */
+    static List<IntRanges> splitRanges(IntRanges dates) {
+        return dates.getRangeCount() > MAX_STATEMENT_COUNT
+                ? List.of(dates)
+                : IntStream.range(0, dates.getRangeCount())
+                        .mapToObj(index -> IntRanges.range(dates.getStart(index), dates.getEnd(index)))
+                        .toList();
+    }
+
+    void streamBlocks(Connection connection, String relationSql, Consumer<? super ColumnBlock> output) {
         Collection<Column> columns = projection.getColumnsByExpression().values();
         try {
             long rowCount = ChunkIo.exportBatches(

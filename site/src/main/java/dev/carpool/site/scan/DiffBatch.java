@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -46,7 +47,9 @@ final class DiffBatch {
     /** Rows at a version. Two diffs with equal {@code criteria} select the same rows on their common dates. */
     private record Selection(long version, List<?> criteria) {}
 
-    private record SelectedRows(ScanInputs inputs, Function<IntRanges, String> rowsSql, List<Target> targets) {}
+    /** {@code rowsSql} is null for all rows of the targets' dates. */
+    private record SelectedRows(
+            ScanInputs inputs, @Nullable Function<IntRanges, String> rowsSql, List<Target> targets) {}
 
     /** One task's operands. An operand stays null if its pass could not compute it. */
     private static final class Diff {
@@ -77,6 +80,7 @@ final class DiffBatch {
     /** What the batches of one site share. */
     record Context(
             SharedPasses passes,
+            RowScans rowScans,
             CellCache cache,
             Preaggregates preaggregates,
             LookupVersions lookupVersions,
@@ -156,17 +160,22 @@ final class DiffBatch {
 
     void run() {
         diffsByPreaggregate.forEach(this::scanPreaggregate);
-        selections
-                .values()
-                .forEach(rows -> passes.run(
-                        rows.inputs().connection(),
-                        new Relation(
-                                batch.scope(),
-                                rows.rowsSql(),
-                                rows.inputs().findDateColumn().orElse(null)),
-                        rows.targets()));
+        selections.forEach(this::scanSelection);
         for (Diff diff : diffs) {
             computeCells(diff).ifPresent(cells -> output.accept(diff.task, cells));
+        }
+    }
+
+    private void scanSelection(Selection selection, SelectedRows rows) {
+        ScanInputs inputs = rows.inputs();
+        Function<IntRanges, String> rowsSql = rows.rowsSql();
+        if (rowsSql == null) {
+            context.rowScans().scanRows(batch.scope(), inputs, selection.version(), rows.targets());
+        } else {
+            passes.run(
+                    inputs.connection(),
+                    new Relation(batch.scope(), rowsSql, inputs.findDateColumn().orElse(null)),
+                    rows.targets());
         }
     }
 
@@ -265,20 +274,14 @@ final class DiffBatch {
     }
 
     private void selectSnapshot(Diff diff, long version, IntRanges dates, Consumer<CellMap> operand) {
-        List<Expression> keys = Expressions.toCanonicalList(RowProjection.findKeys(
-                diff.inputs.definition(), diff.inputs.findDateColumn().orElse(null)));
-        addTarget(
-                diff,
-                new Selection(version, List.of(keys)),
-                selectedDates -> diff.inputs.getRowsSql(version, selectedDates),
-                dates,
-                operand);
+        Set<Expression> keys = context.rowScans().getPassKey(diff.inputs.definition(), diff.inputs.catalog());
+        addTarget(diff, new Selection(version, List.of(keys)), null, dates, operand);
     }
 
     private void addTarget(
             Diff diff,
             Selection selection,
-            Function<IntRanges, String> rowsSql,
+            @Nullable Function<IntRanges, String> rowsSql,
             IntRanges dates,
             Consumer<CellMap> operand) {
         selections

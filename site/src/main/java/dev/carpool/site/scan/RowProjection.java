@@ -27,9 +27,9 @@ final class RowProjection {
     private final Map<Expression, Column> columnsByExpression = new LinkedHashMap<>();
 
     /** Streams all columns of a relation as they are. */
-    RowProjection(int siteId, List<Column> columns, int keyCount) {
+    RowProjection(int siteId, List<Column> columns, Collection<? extends Expression> keys) {
         this.siteId = siteId;
-        keys = Set.copyOf(columns.subList(0, keyCount));
+        this.keys = Set.copyOf(keys);
         columns.forEach(this::addColumn);
     }
 

@@ -9,9 +9,16 @@ import org.jspecify.annotations.Nullable;
  * How a task is computed, and what that costs.
  *
  * @param batch tasks with equal batches share their passes; null for a task that runs by itself in SQL
- * @param isHeavy whether the task may take far longer than a roll-up
+ * @param estimatedNanos the CPU time of the task
  */
-public record ScanRoute(@Nullable Batch batch, long estimatedRowCount, boolean isHeavy) {
+public record ScanRoute(@Nullable Batch batch, long estimatedNanos) {
+    private static final long MAX_LIGHT_NANOS = 250_000_000;
+
+    /** Returns whether the task may take far longer than a roll-up. */
+    public boolean isHeavy() {
+        return estimatedNanos > MAX_LIGHT_NANOS;
+    }
+
     /** The tasks that read one input at the same versions. {@code fromVersion} is 0 for full scans. */
     public record Batch(Scope scope, long fromVersion, long toVersion, Input input) {}
 
@@ -23,8 +30,8 @@ public record ScanRoute(@Nullable Batch batch, long estimatedRowCount, boolean i
         /** The cells of a pre-aggregate. */
         record Cells(long preaggregateId) implements Input {}
 
-        /** Rows of the source. Scans by other keys mostly read other dates, so they get a pass of their own. */
-        record Rows(Set<Expression> keys, boolean isHeavy) implements Input {}
+        /** Rows of the source. Outside the row cache, scans by other keys get a pass of their own. */
+        record Rows(Set<Expression> keys) implements Input {}
 
         /** The rows that differ between the versions. */
         record Changes(boolean isAdditive) implements Input {}

@@ -1,29 +1,43 @@
 package dev.carpool.site.scan;
 
 import dev.carpool.core.aggregate.AggregateDefinition;
-import dev.carpool.core.aggregate.Measure;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.core.statistics.TableStatistics;
+import dev.carpool.core.statistics.TableStatistics.ColumnStatistics;
 import dev.carpool.site.preaggregate.Preaggregates;
 import dev.carpool.site.scan.ScanRoute.Batch;
 import dev.carpool.site.scan.ScanRoute.Input;
 import dev.carpool.site.scan.ScanRoute.Scope;
 import dev.carpool.transport.protocol.TransferKey;
+import java.util.Map;
 import java.util.Optional;
 
 /** Chooses each task's input and batch. It runs no statement, and is thread-safe. */
 final class ScanRouter {
-    /** A pass over this many rows takes about a second. */
-    private static final long MAX_LIGHT_ROW_COUNT = 16_000_000;
+    // Measured CPU times on one core. journal/cold-burst.md has the profile.
+    private static final long PASS_NANOS_PER_CELL = 5;
+    private static final long PASS_NANOS_PER_ROW = 10;
+    private static final long SQL_NANOS_PER_ROW = 40;
+    private static final long STATEMENT_NANOS = 10_000_000;
+    private static final long NANOS_PER_OUTPUT_CELL = 500;
+
+    /** The assumed number of values of a key that is not a column. */
+    private static final int COMPUTED_KEY_VALUE_COUNT = 16;
 
     /** Above this, updating an extremum from the affected rows in SQL costs less than computing it again. */
     private static final long MAX_RECOMPUTED_ROW_COUNT = 1_000_000;
 
     private final Catalog catalog;
     private final Preaggregates preaggregates;
+    private final RowScans rowScans;
     private volatile long latestReferenceIncarnation;
 
-    ScanRouter(Catalog catalog, Preaggregates preaggregates) {
+    ScanRouter(Catalog catalog, Preaggregates preaggregates, RowScans rowScans) {
+        this.rowScans = rowScans;
         this.catalog = catalog;
         this.preaggregates = preaggregates;
     }
@@ -37,14 +51,11 @@ final class ScanRouter {
                 .map(statistics -> (long) (share * (double) statistics.rowCount()))
                 .orElse(0L);
         if (definition.source() instanceof Source.Derived derived) {
-            long inputRowCount = SummedRows.findDefinition(derived, catalog)
+            long scanNanos = SummedRows.findDefinition(derived, catalog)
                     .flatMap(sums -> preaggregates.findMatch(incarnation, sums))
-                    .map(match -> (long) (share * (double) match.cellCount()))
-                    .orElse(rowCount);
-            return new ScanRoute(
-                    null,
-                    inputRowCount,
-                    derived.maxRowCount() == Long.MAX_VALUE || inputRowCount > MAX_LIGHT_ROW_COUNT);
+                    .map(match -> (long) (share * (double) match.cellCount() * PASS_NANOS_PER_CELL))
+                    .orElse(rowCount * SQL_NANOS_PER_ROW);
+            return new ScanRoute(null, STATEMENT_NANOS + scanNanos);
         }
         if (key.isDiff()) {
             boolean isAdditive = definition.isAdditive();
@@ -55,24 +66,41 @@ final class ScanRouter {
                             || rowCount <= MAX_RECOMPUTED_ROW_COUNT);
             return new ScanRoute(
                     isShared ? createBatch(incarnation, key, new Input.Changes(isAdditive)) : null,
-                    isAdditive ? 0 : rowCount,
-                    false);
+                    isAdditive ? 0 : rowCount * PASS_NANOS_PER_ROW);
         }
         Optional<Preaggregates.Match> match = preaggregates.findMatch(incarnation, definition);
+        long inputCount =
+                match.map(found -> (long) (share * (double) found.cellCount())).orElse(rowCount);
+        long outputNanos = estimateOutputCount(key, inputCount) * NANOS_PER_OUTPUT_CELL;
         if (match.isPresent()) {
             return new ScanRoute(
                     createBatch(incarnation, key, new Input.Cells(match.get().id())),
-                    (long) (share * (double) match.get().cellCount()),
-                    false);
+                    inputCount * PASS_NANOS_PER_CELL + outputNanos);
         }
         preaggregates.recordMiss(definition, rowCount);
-        boolean isHeavy = rowCount > MAX_LIGHT_ROW_COUNT
-                || definition.measures().stream().anyMatch(measure -> measure.kind() == Measure.Kind.COUNT_DISTINCT);
-        Input input = new Input.Rows(
-                RowProjection.findKeys(
-                        definition, definition.source().findDateColumn(catalog).orElse(null)),
-                isHeavy);
-        return new ScanRoute(createBatch(incarnation, key, input), rowCount, isHeavy);
+        return new ScanRoute(
+                createBatch(incarnation, key, new Input.Rows(rowScans.getPassKey(definition, catalog))),
+                inputCount * PASS_NANOS_PER_ROW + outputNanos);
+    }
+
+    /** Assumes independent keys, and at least a few input rows for each cell. It only orders the queue. */
+    private long estimateOutputCount(TransferKey key, long inputCount) {
+        Map<String, ColumnStatistics> columns = key.definition()
+                .source()
+                .findDatedTable()
+                .flatMap(preaggregates::findStatistics)
+                .map(TableStatistics::columns)
+                .orElse(Map.of());
+        double cellCount = 1;
+        for (Expression expression : key.definition().keys()) {
+            ColumnStatistics statistics = expression instanceof Column column ? columns.get(column.name()) : null;
+            long valueCount = statistics == null ? COMPUTED_KEY_VALUE_COUNT : statistics.distinctCount();
+            cellCount *= (double)
+                    (expression.type().equals(SqlType.DATE)
+                            ? Math.min(valueCount, key.dates().getSize())
+                            : valueCount);
+        }
+        return Math.min((long) cellCount, inputCount / 4);
     }
 
     /** A task without lookups fits the batch of any reference incarnation. */

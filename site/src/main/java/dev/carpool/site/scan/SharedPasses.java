@@ -12,9 +12,9 @@ import dev.carpool.site.preaggregate.Preaggregates.OpenCells;
 import dev.carpool.site.scan.ScanRoute.Scope;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.columnar.Aggregation;
+import dev.carpool.storage.columnar.Block;
 import dev.carpool.storage.columnar.BlockLayout;
 import dev.carpool.storage.columnar.ColumnAggregator;
-import dev.carpool.storage.columnar.ColumnBlock;
 import dev.carpool.storage.columnar.LookupTables;
 import dev.carpool.storage.columnar.UnsupportedAggregationException;
 import dev.carpool.storage.columnar.ValueDictionary;
@@ -27,6 +27,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -37,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Streams a relation out of DuckDB once, through the aggregations of many targets. It is thread-safe. */
+/** Passes the blocks of a relation once through the aggregations of many targets. It is thread-safe. */
 final class SharedPasses {
     private static final Logger LOG = LoggerFactory.getLogger(SharedPasses.class);
     private static final double PRELOADED_SHARE = 0.1;
@@ -66,7 +67,7 @@ final class SharedPasses {
             Consumer<List<ColumnBatch>> output) {}
 
     /**
-     * The input of a pass.
+     * Rows that DuckDB selects.
      *
      * @param relationSql returns the relation, restricted to some dates
      */
@@ -74,6 +75,18 @@ final class SharedPasses {
             Scope scope,
             Function<IntRanges, String> relationSql,
             @Nullable Column dateColumn) {}
+
+    /** Supplies blocks, each with the dates on which its rows count. */
+    interface BlockReader {
+        void readBlocks(IntRanges dates, BiConsumer<Block, IntRanges> output);
+    }
+
+    /**
+     * The blocks of a pass.
+     *
+     * @param partitions disjoint dates that cover all. No target counts a distinct value that occurs in two of them.
+     */
+    record PassInput(Scope scope, BlockSource source, List<IntRanges> partitions, BlockReader reader) {}
 
     /** Passes share the dictionary of a value, and with it the evaluation of lookups and filters on that value. */
     private record DictionaryKey(Source source, Expression value) {}
@@ -95,24 +108,32 @@ final class SharedPasses {
                 .build();
     }
 
-    /** Calls the outputs after the statement has ended, those of the fewest dates first. */
     void run(Connection connection, Relation relation, List<Target> targets) {
-        RowProjection projection =
-                new RowProjection(siteId, targets.stream().map(Target::rollup).toList(), relation.dateColumn());
-        BlockSource source =
-                createSource(relation.scope().source(), projection, relation.dateColumn(), UnaryOperator.identity());
-        runPasses(
-                relation.scope(),
-                source,
-                targets,
-                (dates, output) ->
-                        source.streamAhead(connection, relation.relationSql().apply(dates), output));
+        BlockSource source = createSource(relation.scope().source(), targets, relation.dateColumn());
+        BlockReader reader = (dates, output) -> source.streamAhead(
+                connection, relation.relationSql().apply(dates), block -> output.accept(block, IntRanges.ALL));
+        run(new PassInput(relation.scope(), source, List.of(IntRanges.ALL), reader), targets);
     }
 
-    /** Like the other method, over the cells of a pre-aggregate. */
     void run(Connection connection, Scope scope, OpenCells cells, List<Target> targets) {
         BlockCache.Entry entry = getCacheEntry(cells);
-        runPasses(scope, entry.source, targets, (dates, output) -> entry.readBlocks(connection, cells, dates, output));
+        BlockReader reader = (dates, output) ->
+                entry.readBlocks(connection, cells, dates, block -> output.accept(block, IntRanges.ALL));
+        run(new PassInput(scope, entry.source, List.of(IntRanges.ALL), reader), targets);
+    }
+
+    /** Returns a source of the keys and arguments of some targets, which DuckDB computes. */
+    BlockSource createSource(Source source, List<Target> targets, @Nullable Column dateColumn) {
+        return createSource(
+                source,
+                new RowProjection(siteId, targets.stream().map(Target::rollup).toList(), dateColumn),
+                dateColumn,
+                UnaryOperator.identity());
+    }
+
+    /** Returns a source of columns as they are, which codes those among the keys. */
+    BlockSource createSource(Source source, List<Column> columns, Set<Expression> keys, @Nullable Column dateColumn) {
+        return createSource(source, new RowProjection(siteId, columns, keys), dateColumn, UnaryOperator.identity());
     }
 
     /** Returns whether a pass over some dates of a pre-aggregate reads the block cache. */
@@ -134,7 +155,8 @@ final class SharedPasses {
                         new RowProjection(
                                 siteId,
                                 cells.getColumns(),
-                                cells.getDefinition().keys().size()),
+                                cells.getColumns()
+                                        .subList(0, cells.getDefinition().keys().size())),
                         cells.getDateKey(),
                         cells::toSourceExpression));
     }
@@ -158,12 +180,9 @@ final class SharedPasses {
         return new BlockSource(siteId, projection, layout, () -> dictionaries.putAll(usedDictionaries));
     }
 
-    /** Targets whose groups do not fit in memory beside the others wait for another pass. */
-    private void runPasses(
-            Scope scope,
-            BlockSource source,
-            List<Target> targets,
-            BiConsumer<IntRanges, Consumer<ColumnBlock>> blockReader) {
+    /** Calls the outputs after the pass, the smallest first. Targets that do not fit in memory wait for another pass. */
+    void run(PassInput input, List<Target> targets) {
+        Scope scope = input.scope();
         ColumnAggregator aggregator = aggregatorsByIncarnations.get(
                 List.of(scope.incarnation(), scope.referenceIncarnation()),
                 _ -> new ColumnAggregator(database, catalog, maxBytes / 2, maxBytes));
@@ -171,17 +190,29 @@ final class SharedPasses {
         while (!pending.isEmpty()) {
             List<RunningTarget> running = pending.stream()
                     .sorted(Comparator.comparingLong(target -> target.dates().getSize()))
-                    .flatMap(target -> startTarget(aggregator, source, target).stream())
+                    .flatMap(target -> startTarget(aggregator, input.source(), target).stream())
                     .collect(Collectors.toCollection(ArrayList::new));
             pending.clear();
             if (!running.isEmpty()) {
                 IntRanges dates = running.stream()
                         .map(member -> member.target().dates())
                         .reduce(IntRanges.EMPTY, IntRanges::union);
-                blockReader.accept(dates, block -> scanBlock(block, running, pending));
+                for (IntRanges partition : input.partitions()) {
+                    if (partition.intersects(dates)) {
+                        running.forEach(member -> member.aggregation().clearDistinctValues());
+                        input.reader()
+                                .readBlocks(
+                                        partition.intersect(dates),
+                                        (block, blockDates) -> scanBlock(block, blockDates, running, pending));
+                    }
+                }
             }
-            running.forEach(member ->
-                    member.target().output().accept(member.aggregation().finish()));
+            running.sort(
+                    Comparator.comparingLong(member -> -member.aggregation().getByteCount()));
+            while (!running.isEmpty()) {
+                RunningTarget member = running.removeLast();
+                member.target().output().accept(member.aggregation().finish());
+            }
         }
     }
 
@@ -198,11 +229,11 @@ final class SharedPasses {
     }
 
     /** The first target that stays is never deferred, so each pass ends at least one. */
-    private void scanBlock(ColumnBlock block, List<RunningTarget> running, List<Target> deferred) {
+    private void scanBlock(Block block, IntRanges dates, List<RunningTarget> running, List<Target> deferred) {
         long groupBytes = 0;
         for (Iterator<RunningTarget> members = running.iterator(); members.hasNext(); ) {
             RunningTarget member = members.next();
-            if (!addBlock(member, block)) {
+            if (!addBlock(member, block, dates)) {
                 members.remove();
             } else if (groupBytes > 0 && groupBytes + member.aggregation().getByteCount() > maxBytes) {
                 members.remove();
@@ -214,12 +245,15 @@ final class SharedPasses {
     }
 
     /** Returns false if the target drops out. */
-    private static boolean addBlock(RunningTarget member, ColumnBlock block) {
+    private static boolean addBlock(RunningTarget member, Block block, IntRanges dates) {
+        if (!member.target().dates().intersects(block.getDateRuns().getSpan())) {
+            return true;
+        }
         if (member.target().isAbandoned().getAsBoolean()) {
             return false;
         }
         try {
-            member.aggregation().add(block, member.target().dates());
+            member.aggregation().add(block, member.target().dates().intersect(dates));
             return true;
         } catch (UnsupportedAggregationException e) {
             LOG.debug("Leaving a scan to SQL: {}", e.getMessage());

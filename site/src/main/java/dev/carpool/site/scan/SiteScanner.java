@@ -7,17 +7,16 @@ import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Cells;
 import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.catalog.Catalog;
-import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.site.preaggregate.PreaggregateMaintenance;
 import dev.carpool.site.preaggregate.Preaggregates;
 import dev.carpool.site.preaggregate.Preaggregates.OpenCells;
 import dev.carpool.site.scan.ScanRoute.Batch;
 import dev.carpool.site.scan.ScanRoute.Input;
-import dev.carpool.site.scan.SharedPasses.Relation;
 import dev.carpool.site.scan.SharedPasses.Target;
 import dev.carpool.storage.ChunkIo;
 import dev.carpool.storage.ChunkScan;
 import dev.carpool.storage.Database;
+import dev.carpool.storage.segment.ColumnBatches;
 import dev.carpool.storage.version.StoreReader;
 import dev.carpool.storage.version.VersionedStore;
 import dev.carpool.transport.codec.ChunkCodec;
@@ -41,6 +40,9 @@ import org.slf4j.LoggerFactory;
 public final class SiteScanner implements TaskScanner, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SiteScanner.class);
 
+    /** The heap that sorting cells in Java takes. DuckDB sorts those that exceed the memory of a pass. */
+    private static final int SORT_BYTES_PER_VALUE = 20;
+
     private final Database database;
     private final Catalog catalog;
     private final VersionedStore store;
@@ -49,6 +51,8 @@ public final class SiteScanner implements TaskScanner, AutoCloseable {
     private final ScanRouter router;
     private final BlockCache blockCache;
     private final SharedPasses passes;
+    private final RowCache rowCache;
+    private final RowScans rowScans;
     private final DependencyVerifier verifier;
     private final CellCache cache = new CellCache();
     private final ChangedDates changedDates = new ChangedDates();
@@ -70,9 +74,12 @@ public final class SiteScanner implements TaskScanner, AutoCloseable {
         this.store = store;
         this.preaggregates = maintenance.getPreaggregates();
         this.options = options;
-        router = new ScanRouter(catalog, preaggregates);
+
         blockCache = new BlockCache(options.cacheDirectory(), options.maxCacheBytes());
         passes = new SharedPasses(database, catalog, options.siteId(), options.maxPassBytes(), blockCache);
+        rowCache = new RowCache(catalog, store, preaggregates, blockCache, passes, changedDates);
+        rowScans = new RowScans(passes, rowCache, maintenance, options.maxPassBytes());
+        router = new ScanRouter(catalog, preaggregates, rowScans);
         verifier = new DependencyVerifier(store, maintenance.getDependencies());
         scanner = new CellScanner(options.compression(), cache, changedDates, verifier);
     }
@@ -102,7 +109,7 @@ public final class SiteScanner implements TaskScanner, AutoCloseable {
         return router.findRoute(incarnation, key);
     }
 
-    /** Makes the block cache follow the pre-aggregates, so that no query waits for their blocks. */
+    /** Makes the block cache follow the pre-aggregates and the latest rows, so that no query waits for their blocks. */
     public void updateBlockCache() {
         List<Long> ids = preaggregates.getIds();
         blockCache.retainEntries(ids);
@@ -113,10 +120,12 @@ public final class SiteScanner implements TaskScanner, AutoCloseable {
                 }
             }
         }
+        database.run(rowCache::update);
     }
 
     @Override
     public void close() {
+        rowCache.close();
         blockCache.close();
     }
 
@@ -130,7 +139,8 @@ public final class SiteScanner implements TaskScanner, AutoCloseable {
         TransferKey first = tasks.getFirst().getKey();
         if (tasks.size() == 1
                 && batch.input() instanceof Input.Rows
-                && first.definition().isAdditive()) {
+                && first.definition().isAdditive()
+                && !rowCache.hasColumns(first.definition())) {
             // DuckDB filters and sums faster than it streams.
             return;
         }
@@ -148,10 +158,10 @@ public final class SiteScanner implements TaskScanner, AutoCloseable {
             }
             switch (batch.input()) {
                 case Input.Cells(long id) -> scanPreaggregate(connection, batch, id, inputsByTask);
-                case Input.Rows _ -> scanRows(connection, batch, inputsByTask);
+                case Input.Rows _ -> scanRows(batch, inputsByTask);
                 case Input.Changes _ -> {
                     DiffBatch diffs = new DiffBatch(
-                            new DiffBatch.Context(passes, cache, preaggregates, lookupVersions, verifier),
+                            new DiffBatch.Context(passes, rowScans, cache, preaggregates, lookupVersions, verifier),
                             batch,
                             getChangedDates(reader, first.getEarlierVersion(), first.getLaterVersion()),
                             (task, cells) -> completeTask(task, cells, "changes"));
@@ -207,12 +217,12 @@ public final class SiteScanner implements TaskScanner, AutoCloseable {
         }
     }
 
-    private void scanRows(DuckDBConnection connection, Batch batch, Map<ScanTask, ScanInputs> inputsByTask) {
+    private void scanRows(Batch batch, Map<ScanTask, ScanInputs> inputsByTask) {
         ScanInputs inputs = inputsByTask.values().iterator().next();
-        Column dateColumn = inputs.findDateColumn().orElse(null);
-        passes.run(
-                connection,
-                new Relation(batch.scope(), dates -> inputs.getRowsSql(batch.toVersion(), dates), dateColumn),
+        rowScans.scanRows(
+                batch.scope(),
+                inputs,
+                batch.toVersion(),
                 createTargets(batch, inputsByTask, definition -> Rollup.fromRows(definition, null), "rows"));
     }
 
@@ -250,9 +260,11 @@ public final class SiteScanner implements TaskScanner, AutoCloseable {
     }
 
     private void encodeCells(AggregateDefinition definition, List<ColumnBatch> cells, Consumer<byte[]> output) {
-        if (cells.size() == 1) {
-            output.accept(ChunkIo.encodeCells(cells.getFirst(), definition, options.compression()));
-        } else if (!cells.isEmpty()) {
+        long valueCount =
+                ColumnBatches.countRows(cells) * Cells.getColumns(definition).size();
+        if (cells.size() <= 1 || valueCount * SORT_BYTES_PER_VALUE <= options.maxPassBytes()) {
+            ChunkIo.encodeCells(ColumnBatches.concatenate(cells), definition, options.compression(), output);
+        } else {
             try (ChunkScan scan = ChunkScan.openDecoded(Cells.getColumns(definition), cells)) {
                 database.run(connection -> ChunkIo.exportCells(
                         connection, "FROM " + scan.getRelationSql(), definition, options.compression(), output));

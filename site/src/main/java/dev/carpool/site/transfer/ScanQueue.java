@@ -36,14 +36,19 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Computes each aggregate transfer once for all its requesters. A worker takes the task with the earliest deadline, and
- * with it every queued task of the same batch. The deadline is the submission time plus a bounded delay for the cost, so
- * cheap tasks overtake, but none starves. The sessions bound the queue by limiting their pending requests.
+ * with it the queued tasks of the same batch and a similar cost. The deadline is the submission time plus a bounded delay
+ * that grows with the CPU time for each waiting query, so cheap tasks overtake, but none starves. The sessions bound the
+ * queue by limiting their pending requests.
  */
 final class ScanQueue {
     private static final Logger LOG = LoggerFactory.getLogger(ScanQueue.class);
-    private static final long DELAY_NANOS_PER_ROW = 500;
-    private static final long MAX_COST_DELAY_NANOS = TimeUnit.SECONDS.toNanos(20);
-    private static final long HEAVY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
+    /** The delay of a task that takes one second for one query. A delay is proportional to the square root of that time. */
+    private static final long UNIT_DELAY_NANOS = TimeUnit.SECONDS.toNanos(25);
+
+    private static final long MAX_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    /** A pass also takes the tasks whose delay exceeds twice that of its first task by at most this. */
+    private static final long BATCH_SLACK_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
 
     /** A hub that has lost its connection may repeat the request within this time. */
     static final Duration INTERRUPT_DELAY = Duration.ofSeconds(4);
@@ -100,14 +105,12 @@ final class ScanQueue {
     CompletableFuture<Payload> submit(
             SpoolKey key, ReferenceView references, int queryCount, BooleanSupplier isAbandoned) {
         ScanRoute route = scanner.findRoute(key.incarnation(), key.transfer());
-        long delayNanos = (route.isHeavy() ? HEAVY_DELAY_NANOS : 0)
-                + Math.min(route.estimatedRowCount() * DELAY_NANOS_PER_ROW, MAX_COST_DELAY_NANOS)
-                        / Math.max(1, queryCount);
+        long delayNanos = Math.min(MAX_DELAY_NANOS, (long)
+                (UNIT_DELAY_NANOS * Math.sqrt(route.estimatedNanos() / 1e9 / Math.max(1, queryCount))));
         synchronized (this) {
             Task task = tasksByKey.get(key);
             if (task == null) {
-                task = new Task(
-                        key, references, route, nanoClock.getAsLong() - createdAtNanos + delayNanos, taskCount++);
+                task = new Task(key, references, route, delayNanos, taskCount++);
                 tasksByKey.put(key, task);
                 queuedTasks.add(task);
             }
@@ -208,7 +211,9 @@ final class ScanQueue {
             List<Task> candidates = batch == null
                     ? List.of(first)
                     : queuedTasks.stream()
-                            .filter(task -> batch.equals(task.route.batch()))
+                            .filter(task -> batch.equals(task.route.batch())
+                                    && task.route.isHeavy() == first.route.isHeavy()
+                                    && task.delayNanos <= 2 * first.delayNanos + BATCH_SLACK_NANOS)
                             .toList();
             List<Task> tasks = new ArrayList<>();
             for (Task task : candidates) {
@@ -233,7 +238,7 @@ final class ScanQueue {
         runs.remove(run);
         for (Task task : run.tasks) {
             if (!task.payload.isDone()) {
-                task.route = new ScanRoute(null, task.route.estimatedRowCount(), task.route.isHeavy());
+                task.route = new ScanRoute(null, task.route.estimatedNanos());
                 queuedTasks.add(task);
                 startWorker();
             }
@@ -243,6 +248,7 @@ final class ScanQueue {
     private final class Task implements ScanTask {
         final SpoolKey key;
         final ReferenceView references;
+        final long delayNanos;
         final long deadlineNanos;
         final long sequenceNumber;
         final List<BooleanSupplier> abandonmentChecks = new CopyOnWriteArrayList<>();
@@ -250,11 +256,12 @@ final class ScanQueue {
         ScanRoute route;
         long startNanos;
 
-        Task(SpoolKey key, ReferenceView references, ScanRoute route, long deadlineNanos, long sequenceNumber) {
+        Task(SpoolKey key, ReferenceView references, ScanRoute route, long delayNanos, long sequenceNumber) {
             this.key = key;
             this.references = references;
             this.route = route;
-            this.deadlineNanos = deadlineNanos;
+            this.delayNanos = delayNanos;
+            this.deadlineNanos = nanoClock.getAsLong() - createdAtNanos + delayNanos;
             this.sequenceNumber = sequenceNumber;
         }
 
@@ -285,10 +292,11 @@ final class ScanQueue {
             Metrics.timer("carpool.site.scan", "kind", getKey().isDiff() ? "diff" : "full")
                     .record(elapsedNanos, TimeUnit.NANOSECONDS);
             LOG.debug(
-                    "Computed byte_count={} is_shared={} in elapsed_ms={}: {}",
+                    "Computed byte_count={} is_shared={} in elapsed_ms={} after queued_ms={}: {}",
                     written.byteCount(),
                     route.batch() != null,
                     TimeUnit.NANOSECONDS.toMillis(elapsedNanos),
+                    TimeUnit.NANOSECONDS.toMillis(startNanos - createdAtNanos - deadlineNanos + delayNanos),
                     getKey());
             unregister();
             payload.complete(written);

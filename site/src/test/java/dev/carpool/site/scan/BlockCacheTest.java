@@ -51,19 +51,52 @@ class BlockCacheTest {
                 List.of(),
                 List.of(),
                 List.of(Measure.of(Measure.Kind.SUM, TestingScanSite.AMOUNT)));
-        assertThat(runScan(total).isShared).isTrue();
+        assertThat(runScan(total, 1).isShared).isTrue();
         corruptBlockFiles();
 
-        assertThat(runScan(total).isShared).isFalse();
-        assertThat(runScan(total).isShared).isTrue();
+        assertThat(runScan(total, 1).isShared).isFalse();
+        assertThat(runScan(total, 1).isShared).isTrue();
     }
 
     @Test
     void derivedSourceReadsRowsIfTheFileIsCorrupt() throws IOException {
-        runScan(TestingScanSite.TOP_PRODUCTS);
+        runScan(TestingScanSite.TOP_PRODUCTS, 1);
         corruptBlockFiles();
 
-        runScan(TestingScanSite.TOP_PRODUCTS);
+        runScan(TestingScanSite.TOP_PRODUCTS, 1);
+    }
+
+    @Test
+    void cachedRowsServeOnlyTheDatesThatNoCommitSeparatesFromTheirVersion() throws IOException {
+        site.close();
+        site = new TestingScanSite(directory, 4 << 20);
+        site.runMaintenance();
+        AggregateDefinition largest = new AggregateDefinition(
+                TestingScanSite.SALES,
+                List.of(),
+                List.of(TestingScanSite.CHANNEL),
+                List.of(Measure.of(Measure.Kind.MAX, TestingScanSite.AMOUNT)));
+        List<Long> versions = List.of(1L, site.deleteLine(5999, 0), site.deleteLine(4500, 1));
+        List<Task> tasks = new ArrayList<>();
+
+        // The cache is first older than the versions, then lacks their changed dates, and then is newer.
+        for (int round = 0; round < 3; round++) {
+            tasks.clear();
+            for (long version : versions) {
+                tasks.add(site.createTask(largest, IntRanges.ALL, 0, version));
+                Stream.generate(() -> site.createTask(site.chooseDefinition(), IntRanges.range(3, 9), 0, version))
+                        .limit(6)
+                        .forEach(tasks::add);
+            }
+            site.runTasks(tasks);
+            tasks.forEach(site::verifyCells);
+            assertThat(tasks.getFirst().isShared).isTrue();
+            site.runMaintenance();
+        }
+        corruptBlockFiles();
+
+        assertThat(runScan(largest, versions.getLast()).isShared).isFalse();
+        assertThat(runScan(largest, versions.getLast()).isShared).isTrue();
     }
 
     @Test
@@ -71,8 +104,7 @@ class BlockCacheTest {
         Path cacheDirectory = Files.createDirectory(directory.resolve("cache"));
         try (BlockCache cache = new BlockCache(cacheDirectory, 1 << 20);
                 OpenCells cells = site.openSmallestPreaggregate()) {
-            RowProjection projection = new RowProjection(
-                    1, cells.getColumns(), cells.getDefinition().keys().size());
+            RowProjection projection = new RowProjection(1, cells.getColumns(), List.of(cells.getDateKey()));
             BlockLayout layout = new BlockLayout(
                     cells.getColumns(),
                     projection.getKeyNames(),
@@ -93,8 +125,8 @@ class BlockCacheTest {
     }
 
     /** Runs a full scan, and verifies its cells. */
-    private Task runScan(AggregateDefinition definition) {
-        Task task = site.createTask(definition, IntRanges.ALL, 0, 1);
+    private Task runScan(AggregateDefinition definition, long version) {
+        Task task = site.createTask(definition, IntRanges.ALL, 0, version);
         site.runTasks(List.of(task));
         site.verifyCells(task);
         return task;
@@ -105,10 +137,10 @@ class BlockCacheTest {
         assertThat(files).isNotEmpty();
         for (Path file : files) {
             byte[] bytes = Files.readAllBytes(file);
-            if (bytes.length > 0) {
-                bytes[bytes.length - 1] ^= 1;
-                Files.write(file, bytes, StandardOpenOption.WRITE);
+            for (int index = 0; index < bytes.length; index += 16) {
+                bytes[index] ^= 1;
             }
+            Files.write(file, bytes, StandardOpenOption.WRITE);
         }
     }
 

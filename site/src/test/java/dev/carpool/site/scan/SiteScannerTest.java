@@ -104,7 +104,8 @@ class SiteScannerTest {
         site.runTasks(tasks);
 
         tasks.forEach(site::verifyCells);
-        assertThat(tasks).allMatch(task -> task.route.estimatedRowCount() < 3000);
+        // A statement counts as 10 ms, and the rows of two dates would add 0.24 ms.
+        assertThat(tasks).allMatch(task -> task.route.estimatedNanos() < 10_015_000);
     }
 
     /** The last interval splits a receipt across two dates, so the cells of single dates no longer add up. */

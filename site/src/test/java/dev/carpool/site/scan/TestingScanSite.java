@@ -111,6 +111,7 @@ final class TestingScanSite implements AutoCloseable {
 
     private final Random random = new Random(1);
     private final Path directory;
+    private final long maxCacheBytes;
     private Database database;
     private VersionedStore store;
     private PreaggregateMaintenance maintenance;
@@ -165,6 +166,11 @@ final class TestingScanSite implements AutoCloseable {
     }
 
     TestingScanSite(Path directory) {
+        this(directory, 60 << 10);
+    }
+
+    TestingScanSite(Path directory, long maxCacheBytes) {
+        this.maxCacheBytes = maxCacheBytes;
         this.directory = directory;
         openStore();
     }
@@ -341,7 +347,7 @@ final class TestingScanSite implements AutoCloseable {
                 CATALOG,
                 store,
                 maintenance,
-                new SiteScanner.Options(1, Compression.FAST, 64 << 10, directory, 60 << 10));
+                new SiteScanner.Options(1, Compression.FAST, 64 << 10, directory, maxCacheBytes));
     }
 
     private void addProductChanges(String signedSql) {

@@ -36,10 +36,10 @@ import org.junit.jupiter.api.io.TempDir;
 /** Runs the queue's workers on the test's thread, with a simulated clock. A task's date is its id. */
 class ScanQueueTest implements TaskScanner {
     private static final Source SOURCE = new Source.Table("sales");
-    private static final ScanRoute LIGHT = new ScanRoute(null, 0, false);
-    private static final ScanRoute HEAVY = new ScanRoute(null, 1_000_000_000, true);
+    private static final ScanRoute LIGHT = new ScanRoute(null, 0);
+    private static final ScanRoute HEAVY = new ScanRoute(null, 1_000_000_000);
     private static final ScanRoute SHARED = new ScanRoute(
-            new ScanRoute.Batch(new ScanRoute.Scope(1, 0, SOURCE), 0, 1, new ScanRoute.Input.Cells(1)), 0, false);
+            new ScanRoute.Batch(new ScanRoute.Scope(1, 0, SOURCE), 0, 1, new ScanRoute.Input.Cells(1)), 0);
 
     private final Database database = Database.openInMemory();
     private final ReentrantReadWriteLock statementLock = new ReentrantReadWriteLock();
@@ -92,6 +92,16 @@ class ScanQueueTest implements TaskScanner {
         workers.remove().run();
 
         assertThat(runs).containsExactly(List.of(0), List.of(2), List.of(1));
+    }
+
+    @Test
+    void cheapTasksOfABatchDoNotWaitForExpensiveOnes() {
+        ScanRoute expensive = new ScanRoute(SHARED.batch(), TimeUnit.MILLISECONDS.toNanos(100));
+        var _ = List.of(submit(0, expensive), submit(1, SHARED), submit(2, expensive), submit(3, SHARED));
+
+        workers.remove().run();
+
+        assertThat(runs).containsExactly(List.of(1, 3), List.of(0, 2));
     }
 
     @Test

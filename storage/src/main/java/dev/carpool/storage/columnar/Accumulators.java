@@ -63,6 +63,10 @@ final class Accumulators {
         return !distinctSets.isEmpty();
     }
 
+    void clearDistinctSets() {
+        distinctSets.values().forEach(TupleIndex::clear);
+    }
+
     long getByteCount() {
         long byteCount = (long) Long.BYTES * values.length;
         for (TupleIndex set : distinctSets.values()) {

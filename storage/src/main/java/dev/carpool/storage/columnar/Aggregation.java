@@ -1,6 +1,7 @@
 package dev.carpool.storage.columnar;
 
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.Cells;
 import dev.carpool.storage.columnar.AggregationPlan.KeyPart;
 import dev.carpool.transport.codec.ColumnBatch;
 import java.util.ArrayList;
@@ -93,6 +94,11 @@ public final class Aggregation {
             }
         }
         verifySize(getByteCount());
+    }
+
+    /** Frees the values that distinct counts have seen. The caller knows that no later row repeats one of them. */
+    public void clearDistinctValues() {
+        accumulators.clearDistinctSets();
     }
 
     /** Estimates the heap that the groups occupy. */

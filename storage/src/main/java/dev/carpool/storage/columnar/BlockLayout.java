@@ -6,7 +6,6 @@ import dev.carpool.core.aggregate.Cells;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.ColumnVector;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -71,7 +70,9 @@ public final class BlockLayout {
         for (int index = 0; index < names.size(); index++) {
             ColumnVector vector = batch.columns().get(index);
             ValueDictionary dictionary = getDictionary(names.get(index));
-            long[] numbers = isCoded(names.get(index)) ? null : PackedColumn.toNumbers(vector);
+            long[] numbers = isCoded(names.get(index)) && !names.get(index).equals(dateName)
+                    ? null
+                    : PackedColumn.toNumbers(vector);
             used[index] = numbers == null ? dictionary : null;
             values.add(numbers == null ? dictionary.encode(vector) : numbers);
         }
@@ -82,11 +83,6 @@ public final class BlockLayout {
                 values,
                 index -> used[index],
                 dateName == null ? -1 : names.indexOf(dateName));
-    }
-
-    /** Reads a block that {@link ColumnBlock#toBytes} wrote with this instance, whose dictionaries it refers to. */
-    public ColumnBlock readBlock(ByteBuffer input) {
-        return ColumnBlock.read(this, input);
     }
 
     /** Returns the representation in which scans read a column by default. */

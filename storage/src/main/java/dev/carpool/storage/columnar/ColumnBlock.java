@@ -2,14 +2,13 @@ package dev.carpool.storage.columnar;
 
 import dev.carpool.core.IntRanges;
 import dev.carpool.transport.codec.ColumnBatch;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -71,34 +70,9 @@ public final class ColumnBlock implements Block, Sized {
         return new ColumnBlock(siteId, dateRuns, names, List.of(columns));
     }
 
-    static ColumnBlock read(BlockLayout layout, ByteBuffer bytes) {
-        ByteBuffer input = bytes.order(ByteOrder.nativeOrder());
-        int siteId = input.getInt();
-        int[] dates = new int[input.getInt()];
-        int[] starts = new int[dates.length + 1];
-        for (int run = 0; run < dates.length; run++) {
-            dates[run] = input.getInt();
-            starts[run + 1] = input.getInt();
-        }
-        DateRuns dateRuns = new DateRuns(layout.dateName == null ? new int[0] : dates, starts);
-        return new ColumnBlock(
-                siteId,
-                dateRuns,
-                layout.names,
-                layout.names.stream()
-                        .map(name -> PackedColumn.read(input, dateRuns.getRowCount(), layout.getDictionary(name)))
-                        .toList());
-    }
-
-    /** Returns bytes for {@link BlockLayout#readBlock} in this process, between the position and the limit. */
-    public ByteBuffer toBytes() {
-        ByteBuffer output = ByteBuffer.allocate(Math.toIntExact(getByteCount())).order(ByteOrder.nativeOrder());
-        output.putInt(siteId).putInt(dateRuns.getRunCount());
-        for (int run = 0; run < dateRuns.getRunCount(); run++) {
-            output.putInt(dateRuns.getDate(run)).putInt(dateRuns.getStart(run + 1));
-        }
-        columns.forEach(column -> column.write(output));
-        return output.flip();
+    /** Returns each column in the representation in which it was packed, by name. */
+    public Map<String, PackedColumn> getStoredColumns() {
+        return IntStream.range(0, names.size()).boxed().collect(Collectors.toMap(names::get, columns::get));
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.carpool.storage.columnar;
 
 import dev.carpool.transport.codec.ColumnVector;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
@@ -96,31 +97,55 @@ public final class PackedColumn implements Sized {
         return values;
     }
 
-    /** Reads what {@link #write} wrote. The dictionary applies if that column had one. */
-    static PackedColumn read(ByteBuffer input, int size, ValueDictionary dictionary) {
+    /** Reads what {@link #toBytes} wrote in this process. {@code dictionary} is that of the written column. */
+    public static PackedColumn fromBytes(ByteBuffer input, @Nullable ValueDictionary dictionary) {
+        input.order(ByteOrder.nativeOrder());
+        long[] words = new long[input.getInt()];
+        input.asLongBuffer().get(words);
+        input.position(input.position() + Long.BYTES * words.length);
         PackedColumn column = new PackedColumn(
-                size, input.getLong(), input.getLong(), input.get() != 0, input.get() != 0 ? dictionary : null, null);
+                input.getInt(),
+                input.getLong(),
+                input.getLong(),
+                input.get() != 0,
+                dictionary,
+                words.length == 0 ? null : new RunBitmap(words));
         switch (column.offsets) {
             case byte[] bytes -> input.get(input.position(), bytes);
             case short[] shorts -> input.asShortBuffer().get(shorts);
             case int[] ints -> input.asIntBuffer().get(ints);
             default -> input.asLongBuffer().get((long[]) column.offsets);
         }
-        input.position(input.position() + column.width * size);
+
         return column;
     }
 
-    /** Writes a column without runs, in at most {@link #getByteCount} bytes. */
-    void write(ByteBuffer output) {
-        output.putLong(minimum).putLong(maximum).put((byte) (hasNulls ? 1 : 0)).put((byte)
-                (dictionary != null ? 1 : 0));
+    /** Returns null unless the integers are codes. */
+    public @Nullable ValueDictionary getDictionary() {
+        return dictionary;
+    }
+
+    /** Returns an equal column with one integer for each run of equal values, if the runs are long. */
+    public PackedColumn packRuns() {
+        long[] values = getStoredValues();
+        RunBitmap found = runs == null && width > Byte.BYTES ? RunBitmap.findRuns(values) : null;
+        return found == null ? this : pack(found.selectRunValues(values), dictionary, found);
+    }
+
+    /** Returns the column without its dictionary, between the position and the limit. */
+    public ByteBuffer toBytes() {
+        ByteBuffer output = ByteBuffer.allocate(Math.toIntExact(getByteCount())).order(ByteOrder.nativeOrder());
+        long[] words = runs == null ? new long[0] : runs.getWords();
+        output.putInt(words.length).asLongBuffer().put(words);
+        output.position(output.position() + Long.BYTES * words.length);
+        output.putInt(size).putLong(minimum).putLong(maximum).put((byte) (hasNulls ? 1 : 0));
         switch (offsets) {
             case byte[] bytes -> output.put(output.position(), bytes);
             case short[] shorts -> output.asShortBuffer().put(shorts);
             case int[] ints -> output.asIntBuffer().put(ints);
             default -> output.asLongBuffer().put((long[]) offsets);
         }
-        output.position(output.position() + width * size);
+        return output.position(output.position() + width * size).flip();
     }
 
     @Override

@@ -23,6 +23,13 @@ final class TupleIndex {
         return size;
     }
 
+    void clear() {
+        if (size > 0) {
+            Arrays.fill(slots, 0);
+            size = 0;
+        }
+    }
+
     long getPrefix(int index) {
         return tuples[index * width];
     }

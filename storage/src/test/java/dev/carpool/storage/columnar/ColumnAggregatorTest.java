@@ -26,9 +26,11 @@ import dev.carpool.storage.ChunkScan;
 import dev.carpool.storage.Database;
 import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.codec.ColumnBatch;
+import dev.carpool.transport.codec.ColumnVector;
 import dev.carpool.transport.codec.Compression;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
@@ -145,8 +147,7 @@ class ColumnAggregatorTest {
         }
         int siteId = 0;
         for (int rowCount : new int[] {1, 40, 3000, 700, 1500}) {
-            ColumnBlock block = layout.readBlock(
-                    addRows(++siteId, rowCount, seed, SMALL_AMOUNT_SQL).toBytes());
+            ColumnBlock block = addRows(++siteId, rowCount, seed, SMALL_AMOUNT_SQL);
             for (int index = 0; index < rollups.size(); index++) {
                 aggregations.get(index).add(block, dates.get(index));
             }
@@ -173,8 +174,13 @@ class ColumnAggregatorTest {
                 "NULL"
             })
     void blockReturnsItsRowsAtEveryWidth(String amountSql) {
-        ColumnBlock block = layout.readBlock(addRows(1, 100, 1, amountSql).toBytes());
-        assertThat(readBatches(COLUMNS, List.of(block.toBatch())))
+        Map<String, PackedColumn> columns = addRows(1, 100, 1, amountSql).getStoredColumns();
+        List<ColumnVector> vectors = COLUMNS.stream()
+                .map(column -> columns.get(column.name()).packRuns())
+                .map(column -> PackedColumn.fromBytes(column.toBytes(), column.getDictionary())
+                        .toVector(100))
+                .toList();
+        assertThat(readBatches(COLUMNS, List.of(new ColumnBatch(100, vectors))))
                 .hasSize(100)
                 .isEqualTo(readRows("SELECT * EXCLUDE (\"$site\") FROM sales"));
     }

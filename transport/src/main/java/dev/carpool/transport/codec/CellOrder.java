@@ -9,6 +9,8 @@ import java.util.function.IntPredicate;
 
 /** Puts cells in the order that compresses best. */
 public final class CellOrder {
+    private static final int MAX_DIGIT_BITS = 11;
+
     /** The rank of each row's value, from 1, or 0 for NULL; and the greatest rank. */
     @SuppressWarnings("ArrayRecordComponent") // Never modified, and never compared by content.
     private record Ranks(int[] ranks, int distinctCount) {}
@@ -31,8 +33,8 @@ public final class CellOrder {
         return order;
     }
 
-    /** Sorts a batch by its first {@code keyCount} columns, in the order of {@link #chooseKeyOrder}, with NULLs first. */
-    public static ColumnBatch sortCells(ColumnBatch cells, int keyCount, IntPredicate isDate) {
+    /** Returns the rows of a batch sorted by its first {@code keyCount} columns in the order of {@link #chooseKeyOrder}, NULLs first. */
+    public static int[] sortRows(ColumnBatch cells, int keyCount, IntPredicate isDate) {
         List<Ranks> keys = new ArrayList<>();
         List<Long> distinctCounts = new ArrayList<>();
         for (ColumnVector key : cells.columns().subList(0, keyCount)) {
@@ -42,33 +44,42 @@ public final class CellOrder {
         int[] rows = new int[cells.rowCount()];
         Arrays.setAll(rows, row -> row);
         for (int key : chooseKeyOrder(distinctCounts, isDate).reversed()) {
-            rows = sortRows(rows, keys.get(key));
+            rows = sortByRank(rows, keys.get(key));
         }
-        List<ColumnVector> columns = new ArrayList<>();
-        for (ColumnVector column : cells.columns()) {
-            columns.add(column.selectRows(rows));
-        }
-        return new ColumnBatch(cells.rowCount(), columns);
+        return rows;
     }
 
+    /** Sorts the rows by the digits of their offsets from the minimum, and numbers the distinct values in that order. */
     private static Ranks rankValues(IntegerColumn column) {
-        long[] distinct = column.values.clone();
-        Arrays.sort(distinct);
-        int count = 0;
-        for (long value : distinct) {
-            if (count == 0 || value != distinct[count - 1]) {
-                distinct[count++] = value;
+        long[] values = column.values;
+        long minimum = Long.MAX_VALUE;
+        long maximum = Long.MIN_VALUE;
+        int[] rows = new int[values.length];
+        for (int row = 0; row < rows.length; row++) {
+            minimum = Math.min(minimum, values[row]);
+            maximum = Math.max(maximum, values[row]);
+            rows[row] = row;
+        }
+        int digitBits = Math.clamp(Integer.SIZE - Integer.numberOfLeadingZeros(rows.length), 4, MAX_DIGIT_BITS);
+        int mask = (1 << digitBits) - 1;
+        int[] ranks = new int[rows.length];
+        for (int shift = 0; shift < Long.SIZE - Long.numberOfLeadingZeros(maximum - minimum); shift += digitBits) {
+            for (int row = 0; row < rows.length; row++) {
+                ranks[row] = (int) ((values[row] - minimum) >>> shift) & mask;
             }
+            rows = sortByRank(rows, new Ranks(ranks, mask));
         }
-        int[] ranks = new int[distinct.length];
-        for (int row = 0; row < ranks.length; row++) {
-            ranks[row] = column.nulls.get(row) ? 0 : 1 + Arrays.binarySearch(distinct, 0, count, column.values[row]);
+        int count = 0;
+        for (int index = 0; index < rows.length; index++) {
+            count += index == 0 || values[rows[index]] != values[rows[index - 1]] ? 1 : 0;
+            ranks[rows[index]] = count;
         }
+        column.nulls.stream().forEach(row -> ranks[row] = 0);
         return new Ranks(ranks, count);
     }
 
     /** A stable counting sort. */
-    private static int[] sortRows(int[] rows, Ranks key) {
+    private static int[] sortByRank(int[] rows, Ranks key) {
         int[] starts = new int[key.distinctCount() + 2];
         for (int rank : key.ranks()) {
             starts[rank + 1]++;

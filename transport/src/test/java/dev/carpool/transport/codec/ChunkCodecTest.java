@@ -33,7 +33,8 @@ class ChunkCodecTest {
                 columns.add(createColumn(random, rowCount, columns));
             }
             ColumnBatch unsorted = new ColumnBatch(rowCount, columns);
-            ColumnBatch batch = CellOrder.sortCells(unsorted, random.nextInt(columns.size() + 1), key -> key == 0);
+            ColumnBatch batch = unsorted.selectRows(
+                    CellOrder.sortRows(unsorted, random.nextInt(columns.size() + 1), key -> key == 0));
             List<ColumnVector> given =
                     random.nextInt(4) > 0 ? List.of() : List.of(createColumn(random, rowCount, batch.columns()));
             List<List<Object>> expected = toLists(batch);
@@ -58,9 +59,12 @@ class ChunkCodecTest {
                         new ColumnVector.Longs(new long[] {-5, -5, 0, 7}, nulls),
                         new ColumnVector.Texts(List.of("a", "b", "c", "d"))));
 
-        assertThat(toLists(CellOrder.sortCells(cells, 2, key -> key == 0)).getLast())
+        assertThat(toLists(cells.selectRows(CellOrder.sortRows(cells, 2, key -> key == 0)))
+                        .getLast())
                 .containsExactly("c", "b", "a", "d");
-        assertThat(toLists(CellOrder.sortCells(cells, 2, _ -> false)).getLast()).containsExactly("d", "c", "b", "a");
+        assertThat(toLists(cells.selectRows(CellOrder.sortRows(cells, 2, _ -> false)))
+                        .getLast())
+                .containsExactly("d", "c", "b", "a");
     }
 
     @Test
