@@ -30,8 +30,11 @@ import dev.carpool.core.query.WindowPlan;
 import dev.carpool.core.query.WindowPlan.Cover;
 import dev.carpool.core.query.WindowPlan.FragmentPlan;
 import dev.carpool.core.query.WindowPlan.QueryPlan;
+import dev.carpool.planner.cost.CostModel;
+import dev.carpool.planner.cost.SizeEstimate;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -159,6 +162,31 @@ class PlannerTest {
         first.covers().forEach(cover -> planner.observeTransfer(cover, 2 * cover.estimatedBytes()));
         assertThat((double) getBytes(plan(planner, VIEW, fragments)) / getBytes(first))
                 .isBetween(1.9, 2.1);
+    }
+
+    @Test
+    void onlyTheLargestSitesStatisticsDropEstimates() {
+        var statistics = TestingWarehouse.createView(3, 1, 1000, 100, 1000).statistics();
+        Slice fragment = sumBy(IntRanges.range(1, 4), 28, List.of(), ITEM);
+        CostModel model = new CostModel(CATALOG);
+        model.updateStatistics(statistics);
+        SizeEstimate estimate = model.getEstimate(fragment.definition());
+        double initialBytes = model.getBytes(fragment);
+
+        for (long dailyRowCount : new long[] {500, 2000}) {
+            var changed = new HashMap<>(statistics);
+            changed.put(
+                    3,
+                    TestingWarehouse.createView(3, 1, dailyRowCount, 100, 1000)
+                            .statistics()
+                            .get(3));
+            boolean isLargest = dailyRowCount > 1000;
+
+            assertThat(model.updateStatistics(changed)).isEqualTo(isLargest);
+            assertThat(model.getEstimate(fragment.definition()).equals(estimate))
+                    .isEqualTo(!isLargest);
+            assertThat(Double.compare(model.getBytes(fragment), initialBytes)).isEqualTo(isLargest ? 1 : -1);
+        }
     }
 
     @Test

@@ -12,8 +12,10 @@ import dev.carpool.core.expression.Expressions;
 import dev.carpool.core.statistics.TableStatistics;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Estimates the compressed bytes that cross site links, from the sites' statistics and observed transfers. */
@@ -22,7 +24,7 @@ public final class CostModel {
 
     private final Catalog catalog;
     private final Map<String, TableProfile> profiles = new HashMap<>();
-    private final Map<TableProfile, ExpressionEstimator> estimators = new HashMap<>();
+    private final Map<String, ExpressionEstimator> estimators = new HashMap<>();
     private final DefinitionCache<SizeEstimate> estimates = new DefinitionCache<>(this::createEstimate);
     private final Map<CalibrationKey, Calibration> parentCalibrations = new HashMap<>();
     private final Map<CalibrationKey, Calibration> calibrations = new HashMap<>();
@@ -32,24 +34,46 @@ public final class CostModel {
         this.catalog = catalog;
     }
 
-    /** Replaces the statistics, and returns whether they changed. */
+    /**
+     * Replaces the statistics, and returns whether any estimate was dropped. Estimates depend only on the reference tables and on
+     * each table's largest part, so another site's new row count keeps them.
+     */
     public boolean updateStatistics(Map<Integer, Map<String, TableStatistics>> newStatistics) {
-        if (statistics.equals(newStatistics) && calibrations.size() < MAX_CALIBRATION_COUNT) {
+        boolean isFull = calibrations.size() >= MAX_CALIBRATION_COUNT;
+        boolean isUnchanged = statistics.equals(newStatistics);
+        Map<String, TableStatistics> oldReferences = getReferenceStatistics();
+        statistics = newStatistics;
+        if (isUnchanged && !isFull) {
             return false;
         }
-        if (calibrations.size() >= MAX_CALIBRATION_COUNT) {
+        if (isFull) {
             calibrations.clear();
         }
-        statistics = newStatistics;
-        profiles.clear();
-        estimators.clear();
-        estimates.clear();
+        boolean areAllOutdated = isFull || !oldReferences.equals(getReferenceStatistics());
+        Set<String> outdatedTables = new HashSet<>();
+        profiles.replaceAll((table, oldProfile) -> {
+            TableProfile profile = new TableProfile(catalog.getTable(table), statistics);
+            if (areAllOutdated || !profile.findStatistics().equals(oldProfile.findStatistics())) {
+                outdatedTables.add(table);
+            }
+            return profile;
+        });
+        if (outdatedTables.isEmpty()) {
+            return false;
+        }
+        estimators.keySet().removeAll(outdatedTables);
+        estimates.removeIf(definition -> outdatedTables.contains(getTableName(definition.source())));
         return true;
     }
 
-    /** A derived source is costed as its dated input, or else as its first site table. */
     public TableProfile getProfile(Source source) {
-        String table = switch (source) {
+        return profiles.computeIfAbsent(
+                getTableName(source), table -> new TableProfile(catalog.getTable(table), statistics));
+    }
+
+    /** A derived source is costed as its dated input, or else as its first site table. */
+    private String getTableName(Source source) {
+        return switch (source) {
             case Source.Table(String name) -> name;
             case Source.Derived derived ->
                 Stream.concat(derived.findDatedTable().stream(), derived.inputs().keySet().stream())
@@ -57,7 +81,6 @@ public final class CostModel {
                         .findFirst()
                         .orElseThrow();
         };
-        return profiles.computeIfAbsent(table, _ -> new TableProfile(catalog.getTable(table), statistics));
     }
 
     /** Returns whether the definition's cells can be selected by date. */
@@ -100,8 +123,8 @@ public final class CostModel {
 
     private SizeEstimate createEstimate(AggregateDefinition definition) {
         TableProfile profile = getProfile(definition.source());
-        ExpressionEstimator estimator =
-                estimators.computeIfAbsent(profile, _ -> new ExpressionEstimator(profile, getReferenceStatistics()));
+        ExpressionEstimator estimator = estimators.computeIfAbsent(
+                getTableName(definition.source()), _ -> new ExpressionEstimator(profile, getReferenceStatistics()));
         double daysPerGroup = Double.POSITIVE_INFINITY;
         List<Expression> otherKeys = new ArrayList<>();
         for (Expression key : definition.keys()) {

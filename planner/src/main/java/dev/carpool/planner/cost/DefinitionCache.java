@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** A bounded memo by definition. An instance that it has seen is found without hashing its expression trees. */
 public final class DefinitionCache<V> {
@@ -31,6 +32,11 @@ public final class DefinitionCache<V> {
             valuesByInstance.put(definition, value);
         }
         return value;
+    }
+
+    public void removeIf(Predicate<AggregateDefinition> filter) {
+        valuesByInstance.keySet().removeIf(filter);
+        values.keySet().removeIf(filter);
     }
 
     public void clear() {

@@ -8,12 +8,12 @@ import java.util.Set;
 
 /**
  * What a cover must keep to serve a fragment, whatever the constants in the fragment's filters. Thousands of distinct
- * fragments have a few hundred needs, so the search compares needs and not fragments.
+ * fragments have a few hundred access patterns, so the search compares those and not fragments.
  *
- * @param attributes the expressions that the fragment groups or filters by, other than those of its family
+ * @param attributes the expressions that the fragment groups or filters by, other than those of its candidate group
  * @param measures without filters, which became attributes
  */
-record Need(Family family, Set<Expression> attributes, Set<Measure> measures) {
+record AccessPattern(CandidateGroup candidateGroup, Set<Expression> attributes, Set<Measure> measures) {
     /**
      * The fragments that can share a widened cover.
      *
@@ -21,7 +21,7 @@ record Need(Family family, Set<Expression> attributes, Set<Measure> measures) {
      * @param keys the keys that a distinct count cannot add across
      * @param nonAdditiveKinds keeps measures that signed deltas cannot maintain out of additive covers
      */
-    record Family(
+    record CandidateGroup(
             Source source, List<Expression> predicate, List<Expression> keys, Set<Measure.Kind> nonAdditiveKinds) {
         boolean hasDistinctCount() {
             return nonAdditiveKinds.contains(Measure.Kind.COUNT_DISTINCT);

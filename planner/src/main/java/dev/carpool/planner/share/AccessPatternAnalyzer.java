@@ -14,7 +14,7 @@ import dev.carpool.core.expression.Expressions;
 import dev.carpool.planner.cost.CostModel;
 import dev.carpool.planner.cost.DefinitionCache;
 import dev.carpool.planner.cost.TableProfile;
-import dev.carpool.planner.share.Need.Family;
+import dev.carpool.planner.share.AccessPattern.CandidateGroup;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -28,32 +28,32 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Derives the need of a fragment, and builds cover definitions from keys and measures. */
-final class NeedAnalyzer {
-    private static final int MAX_INTERNED_NEEDS = 50_000;
+/** Derives the access pattern of a fragment, and builds cover definitions from keys and measures. */
+final class AccessPatternAnalyzer {
+    private static final int MAX_INTERNED_PATTERNS = 50_000;
 
     private final CostModel costModel;
     private final PushDown pushDown;
-    private final DefinitionCache<Optional<Need>> needs = new DefinitionCache<>(this::analyze);
-    private final Map<Need, Need> internedNeeds = new HashMap<>();
+    private final DefinitionCache<Optional<AccessPattern>> patterns = new DefinitionCache<>(this::analyze);
+    private final Map<AccessPattern, AccessPattern> internedPatterns = new HashMap<>();
     private final Set<Source> sourcesWithViolation = new HashSet<>();
 
-    NeedAnalyzer(CostModel costModel, PushDown pushDown) {
+    AccessPatternAnalyzer(CostModel costModel, PushDown pushDown) {
         this.costModel = costModel;
         this.pushDown = pushDown;
     }
 
     /** Returns empty for a fragment whose cover cannot be widened. */
-    Optional<Need> findNeed(Request request) {
-        if (internedNeeds.size() > MAX_INTERNED_NEEDS) {
+    Optional<AccessPattern> findPattern(Request request) {
+        if (internedPatterns.size() > MAX_INTERNED_PATTERNS) {
             invalidate();
         }
-        return needs.get(request.fragment.definition());
+        return patterns.get(request.fragment.definition());
     }
 
     void invalidate() {
-        needs.clear();
-        internedNeeds.clear();
+        patterns.clear();
+        internedPatterns.clear();
     }
 
     /** Stops assuming that distinct counts over this source add across any key. */
@@ -62,30 +62,34 @@ final class NeedAnalyzer {
         invalidate();
     }
 
-    /** Builds the widened cover of a family, with the date column as a key if isDated is set. */
+    /** Builds the widened cover of a candidate group, with the date column as a key if isDated is set. */
     AggregateDefinition createDefinition(
-            Family family, Collection<Expression> attributes, Collection<Measure> measures, boolean isDated) {
+            CandidateGroup candidateGroup,
+            Collection<Expression> attributes,
+            Collection<Measure> measures,
+            boolean isDated) {
         List<Expression> keys = new ArrayList<>(attributes);
-        Column dateColumn = costModel.getProfile(family.source()).getDateColumn();
+        Column dateColumn = costModel.getProfile(candidateGroup.source()).getDateColumn();
         if (isDated && dateColumn != null) {
             keys.add(dateColumn);
         }
         List<Expression> widenedKeys = pushDown.reduceKeys(keys);
-        List<Expression> allKeys =
-                Stream.concat(family.keys().stream(), widenedKeys.stream()).toList();
+        List<Expression> allKeys = Stream.concat(candidateGroup.keys().stream(), widenedKeys.stream())
+                .toList();
         return new AggregateDefinition(
-                family.source(),
-                family.predicate(),
+                candidateGroup.source(),
+                candidateGroup.predicate(),
                 allKeys,
                 pushDown.reduceMeasures(measures, allKeys),
-                family.hasDistinctCount()
+                candidateGroup.hasDistinctCount()
                         ? widenedKeys
                         : widenedKeys.stream()
-                                .filter(key -> family.source() instanceof Source.Derived && key.equals(dateColumn))
+                                .filter(key ->
+                                        candidateGroup.source() instanceof Source.Derived && key.equals(dateColumn))
                                 .toList());
     }
 
-    private Optional<Need> analyze(AggregateDefinition fragment) {
+    private Optional<AccessPattern> analyze(AggregateDefinition fragment) {
         if (fragment.source() instanceof Source.Derived derived && !isSliceable(derived, fragment)) {
             return Optional.empty();
         }
@@ -103,10 +107,10 @@ final class NeedAnalyzer {
         }
 
         Set<Expression> attributes = new LinkedHashSet<>();
-        List<Expression> familyKeys = new ArrayList<>();
-        List<Expression> familyPredicate = new ArrayList<>();
+        List<Expression> groupKeys = new ArrayList<>();
+        List<Expression> groupPredicate = new ArrayList<>();
         for (Expression key : pushDown.reduceKeys(fragment.keys())) {
-            (isWidenable.test(key) ? attributes : familyKeys).add(key);
+            (isWidenable.test(key) ? attributes : groupKeys).add(key);
         }
         for (Expression conjunct : fragment.predicate()) {
             if (isWidenable.test(conjunct)) {
@@ -114,9 +118,9 @@ final class NeedAnalyzer {
             } else if (conjunct instanceof Call call
                     && call.name().equals("=")
                     && call.arguments().getLast() instanceof Literal) {
-                familyKeys.add(call.arguments().getFirst());
+                groupKeys.add(call.arguments().getFirst());
             } else {
-                familyPredicate.add(conjunct);
+                groupPredicate.add(conjunct);
             }
         }
         Set<Measure> measures = new LinkedHashSet<>();
@@ -125,7 +129,7 @@ final class NeedAnalyzer {
                     measure.filter().stream().filter(isWidenable.negate()).toList();
             measure.filter().stream()
                     .filter(isWidenable)
-                    .flatMap(NeedAnalyzer::streamAttributes)
+                    .flatMap(AccessPatternAnalyzer::streamAttributes)
                     .forEach(attributes::add);
             if (measure.kind() != Measure.Kind.COUNT || !keptFilter.isEmpty()) {
                 List<Expression> arguments =
@@ -134,9 +138,10 @@ final class NeedAnalyzer {
             }
         }
         attributes.removeIf(pushDown::isSiteConstant);
-        Family family = new Family(
-                fragment.source(), familyPredicate, Expressions.toCanonicalList(familyKeys), nonAdditiveKinds);
-        return Optional.of(internedNeeds.computeIfAbsent(new Need(family, attributes, measures), need -> need));
+        CandidateGroup candidateGroup = new CandidateGroup(
+                fragment.source(), groupPredicate, Expressions.toCanonicalList(groupKeys), nonAdditiveKinds);
+        return Optional.of(internedPatterns.computeIfAbsent(
+                new AccessPattern(candidateGroup, attributes, measures), pattern -> pattern));
     }
 
     /** Returns whether the statistics show that each transaction of a derived source has one date. */
@@ -201,7 +206,7 @@ final class NeedAnalyzer {
                     && text != null
                     && text.matches("[0.]+");
             if (!isNullTest && !isSignTest) {
-                return call.arguments().stream().flatMap(NeedAnalyzer::streamAttributes);
+                return call.arguments().stream().flatMap(AccessPatternAnalyzer::streamAttributes);
             }
         }
         return Stream.of(conjunct);

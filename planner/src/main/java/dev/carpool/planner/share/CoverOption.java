@@ -24,7 +24,7 @@ final class CoverOption {
     /** A request in the search. Its site and day masks have the same lengths as those of the other members. */
     static final class Member {
         final Request request;
-        final Need need;
+        final AccessPattern pattern;
         final long[] sites;
         final long[] days;
         final double scanWeight;
@@ -32,11 +32,17 @@ final class CoverOption {
         final double maxWaitBytes;
         boolean isAssigned;
 
-        Member(Request request, Need need, long[] sites, long[] days, double scanWeight, double maxWaitBytes) {
+        Member(
+                Request request,
+                AccessPattern pattern,
+                long[] sites,
+                long[] days,
+                double scanWeight,
+                double maxWaitBytes) {
             this.scanWeight = scanWeight;
             ownCost = request.getOwnCost(scanWeight);
             this.request = request;
-            this.need = need;
+            this.pattern = pattern;
             this.sites = sites;
             this.days = days;
             this.maxWaitBytes = maxWaitBytes;
@@ -59,8 +65,8 @@ final class CoverOption {
         this.siteRowCounts = siteRowCounts;
     }
 
-    /** A cover costs at least its part for any one member, so it pays only if the members' shares exceed 1. */
-    static boolean canPay(SizeEstimate estimate, List<Member> members) {
+    /** A cover costs at least its part for any one member, so it saves cost only if the members' shares exceed 1. */
+    static boolean canSaveCost(SizeEstimate estimate, List<Member> members) {
         double totalShare = 0;
         for (int index = 0; index < members.size() && totalShare <= 1; index++) {
             totalShare += getShare(estimate, members.get(index));

@@ -75,7 +75,7 @@ public final class HeldColumnIndex {
         Map<IntRanges, IntRanges> sitesByDates = new HashMap<>(Map.of(IntRanges.EMPTY, selection.sites()));
         for (HeldColumns report : reportsByTable.getOrDefault(selection.table(), List.of())) {
             if (report.sites().intersects(selection.sites()) && report.columns().containsAll(selection.columns())) {
-                Holding.addDates(sitesByDates, report.sites(), report.dates());
+                RetainedAggregate.addDates(sitesByDates, report.sites(), report.dates());
             }
         }
         return sitesByDates.keySet().stream().reduce(IntRanges.ALL, IntRanges::intersect);

@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The cheapest way to serve a request from aggregates. Dated holdings supply the dates that they have. One more
+ * The cheapest way to serve a request from aggregates. Dated aggregates supply the dates that they have. One more
  * cover, the gap cover, supplies the rest.
  */
 final class Match {
@@ -22,53 +22,54 @@ final class Match {
     private static final double OFFLINE_COST = 1e15;
 
     final Request request;
-    final List<Holding> holdings;
+    private final List<RetainedAggregate> aggregates;
 
-    /** The dates that the dated holdings do not supply. */
-    final IntRanges gap;
+    /** The dates that the dated aggregates do not supply. */
+    private final IntRanges gap;
 
-    final boolean isSplittable;
+    private final boolean isSplittable;
 
-    /** Null if the dated holdings are the cheapest source of all dates. */
+    /** Null if the dated aggregates are the cheapest source of all dates. */
     final @Nullable GapCover gapCover;
 
     private final IntRanges offlineSites;
     private final boolean awaitsTransfer;
-    private final List<Supply> supplies = new ArrayList<>();
+    private final List<HeldRange> heldRanges = new ArrayList<>();
 
     /**
      * A cover for some of the request's dates, among them the whole gap.
      *
-     * @param holding null for a new transfer of the request's own cover
+     * @param aggregate null for a new transfer of the request's own cover
      * @param cost includes the expected diffs
      */
-    record GapCover(@Nullable Holding holding, IntRanges dates, double bytes, double cost, double size) {}
+    record GapCover(@Nullable RetainedAggregate aggregate, IntRanges dates, double bytes, double cost, double size) {}
 
-    private record Supply(Holding holding, IntRanges dates) {}
+    private record HeldRange(RetainedAggregate aggregate, IntRanges dates) {}
 
     /**
      * Finds the match.
      *
-     * @param holdings those that can compute the request
+     * @param aggregates those that can compute the request
      * @param offlineSites those of the request's sites that no live hub reaches
      */
-    Match(Request request, List<Holding> holdings, IntRanges offlineSites, boolean allowsSplit) {
+    Match(Request request, List<RetainedAggregate> aggregates, IntRanges offlineSites, boolean allowsSplit) {
         this.offlineSites = offlineSites;
         this.request = request;
-        this.holdings = holdings;
+        this.aggregates = aggregates;
         isSplittable = allowsSplit && isSplittable(request.fragment.definition());
         IntRanges dates = request.fragment.dates();
         IntRanges missingDates = dates;
         IntRanges awaitedDates = dates;
-        for (Holding holding : holdings) {
-            if (holding.isDated) {
-                IntRanges heldDates = holding.getCompleteDates(request.fragment.sites());
-                heldDates =
-                        offlineSites.isEmpty() ? heldDates : heldDates.subtract(holding.getAwaitedDates(offlineSites));
+        for (RetainedAggregate aggregate : aggregates) {
+            if (aggregate.isDated) {
+                IntRanges heldDates = aggregate.getCompleteDates(request.fragment.sites());
+                heldDates = offlineSites.isEmpty()
+                        ? heldDates
+                        : heldDates.subtract(aggregate.getAwaitedDates(offlineSites));
                 if (isSplittable || heldDates.containsAll(dates)) {
-                    supplies.add(new Supply(holding, heldDates));
+                    heldRanges.add(new HeldRange(aggregate, heldDates));
                     missingDates = missingDates.subtract(heldDates);
-                    awaitedDates = awaitedDates.subtract(heldDates.subtract(holding.inFlightDates));
+                    awaitedDates = awaitedDates.subtract(heldDates.subtract(aggregate.inFlightDates));
                 }
             }
         }
@@ -78,45 +79,37 @@ final class Match {
     }
 
     /** Distinct counts, and the rows of a site-local query, need not add across dates. */
-    static boolean isSplittable(AggregateDefinition fragment) {
+    private static boolean isSplittable(AggregateDefinition fragment) {
         return fragment.source() instanceof Source.Table
                 && fragment.measures().stream().noneMatch(measure -> measure.kind() == Measure.Kind.COUNT_DISTINCT);
-    }
-
-    boolean hasOfflineSite() {
-        return !offlineSites.isEmpty();
-    }
-
-    double getCost() {
-        return gapCover == null ? 0 : gapCover.cost;
     }
 
     double getBytes() {
         return gapCover == null ? 0 : gapCover.bytes;
     }
 
-    /** Assigns all dates but the excluded ones, which contain the gap, to as few dated holdings as it can. */
+    /** Assigns all dates but the excluded ones, which contain the gap, to as few dated aggregates as it can. */
     void assignHeldDates(IntRanges excludedDates, Consumer<Group> output) {
         IntRanges remaining = request.fragment.dates().subtract(excludedDates);
         while (!remaining.isEmpty()) {
-            Supply best = new Supply(supplies.getFirst().holding, IntRanges.EMPTY);
-            for (Supply supply : supplies) {
-                IntRanges dates = supply.dates.intersect(remaining);
+            HeldRange best = new HeldRange(heldRanges.getFirst().aggregate, IntRanges.EMPTY);
+            for (HeldRange range : heldRanges) {
+                IntRanges dates = range.dates.intersect(remaining);
                 if (dates.getSize() > best.dates.getSize()
                         || (dates.getSize() == best.dates.getSize()
-                                && isReadSooner(supply.holding, best.holding, dates))) {
-                    best = new Supply(supply.holding, dates);
+                                && isReadSooner(range.aggregate, best.aggregate, dates))) {
+                    best = new HeldRange(range.aggregate, dates);
                 }
             }
-            Slice cover = new Slice(best.holding.definition, request.fragment.sites(), best.dates);
+            Slice cover = new Slice(best.aggregate.definition, request.fragment.sites(), best.dates);
             output.accept(new Group(cover, List.of(request.createPart(best.dates)), 0));
             remaining = remaining.subtract(best.dates);
         }
     }
 
-    private boolean isReadSooner(Holding holding, Holding other, IntRanges dates) {
-        boolean isHeld = holding.inFlightDates.intersect(dates).isEmpty();
-        return isHeld == other.inFlightDates.intersect(dates).isEmpty() ? getSize(holding) < getSize(other) : isHeld;
+    private boolean isReadSooner(RetainedAggregate aggregate, RetainedAggregate other, IntRanges dates) {
+        boolean isHeld = aggregate.inFlightDates.intersect(dates).isEmpty();
+        return isHeld == other.inFlightDates.intersect(dates).isEmpty() ? getSize(aggregate) < getSize(other) : isHeld;
     }
 
     private @Nullable GapCover findGapCover() {
@@ -126,15 +119,15 @@ final class Match {
             double cost = request.getOwnCost(gap) + (offlineSites.isEmpty() ? 0 : OFFLINE_COST);
             best = new GapCover(null, gap, request.getOwnBytes(gap), cost + getDiffCost(), Double.POSITIVE_INFINITY);
         }
-        for (Holding holding : holdings) {
-            if (holding.isDated) {
-                best = gap.isEmpty() ? best : chooseCheaper(best, holding, gap);
+        for (RetainedAggregate aggregate : aggregates) {
+            if (aggregate.isDated) {
+                best = gap.isEmpty() ? best : chooseCheaper(best, aggregate, gap);
             } else if (gap.isEmpty() || !isSplittable) {
-                best = holding.getDateSets().contains(dates) ? chooseCheaper(best, holding, dates) : best;
+                best = aggregate.getDateSets().contains(dates) ? chooseCheaper(best, aggregate, dates) : best;
             } else {
-                for (IntRanges heldDates : holding.getDateSets()) {
+                for (IntRanges heldDates : aggregate.getDateSets()) {
                     if (heldDates.containsAll(gap) && dates.containsAll(heldDates)) {
-                        best = chooseCheaper(best, holding, heldDates);
+                        best = chooseCheaper(best, aggregate, heldDates);
                     }
                 }
             }
@@ -142,38 +135,39 @@ final class Match {
         return best;
     }
 
-    /** Among complete covers, the smallest is the cheapest to roll up. A null best stands for the dated holdings. */
-    private @Nullable GapCover chooseCheaper(@Nullable GapCover best, Holding holding, IntRanges dates) {
-        Holding.Missing missing = holding.getMissing(request.fragment.sites(), dates);
-        // The diffs of a dated holding serve all of its readers.
-        double cost = missing.cost() + (holding.needsDiffs && !holding.isDated ? getDiffCost() : 0);
+    /** Among complete covers, the smallest is the cheapest to roll up. A null best stands for the dated aggregates. */
+    private @Nullable GapCover chooseCheaper(@Nullable GapCover best, RetainedAggregate aggregate, IntRanges dates) {
+        RetainedAggregate.Missing missing = aggregate.getMissing(request.fragment.sites(), dates);
+        // The diffs of a dated aggregate serve all of its readers.
+        double cost = missing.cost() + (aggregate.patternsDiffs && !aggregate.isDated ? getDiffCost() : 0);
         if (!offlineSites.isEmpty()
-                && (holding.getMissing(offlineSites, dates).bytes() > 0
-                        || !holding.getAwaitedDates(offlineSites)
+                && (aggregate.getMissing(offlineSites, dates).bytes() > 0
+                        || !aggregate
+                                .getAwaitedDates(offlineSites)
                                 .intersect(dates)
                                 .isEmpty())) {
             cost += OFFLINE_COST;
         }
-        // A cover that is already held is worth a diff, if the dated holdings would wait for a transfer.
+        // A cover that is already held is worth a diff, if the dated aggregates would wait for a transfer.
         double bestCost = best != null ? best.cost : awaitsTransfer ? getDiffCost() : 0;
         if (cost > bestCost) {
             return best;
         }
-        double size = getSize(holding);
+        double size = getSize(aggregate);
         double bestSize = best == null
-                ? supplies.stream()
-                        .mapToDouble(supply -> getSize(supply.holding))
+                ? heldRanges.stream()
+                        .mapToDouble(range -> getSize(range.aggregate))
                         .min()
                         .orElse(0)
                 : best.size;
-        return cost < bestCost || size < bestSize ? new GapCover(holding, dates, missing.bytes(), cost, size) : best;
+        return cost < bestCost || size < bestSize ? new GapCover(aggregate, dates, missing.bytes(), cost, size) : best;
     }
 
     private double getDiffCost() {
         return DIFF_BYTES * request.volume.siteCount();
     }
 
-    private double getSize(Holding holding) {
-        return holding.getEstimate().getBytes(request.volume, request.dayCount);
+    private double getSize(RetainedAggregate aggregate) {
+        return aggregate.getEstimate().getBytes(request.volume, request.dayCount);
     }
 }

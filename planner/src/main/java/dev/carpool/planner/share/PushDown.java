@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class PushDown {
     private final Catalog catalog;
     private final CostModel costModel;
+    private final DefinitionCache<AggregateDefinition> siteCovers = new DefinitionCache<>(this::createSiteCover);
     private final DefinitionCache<Alternatives> alternatives = new DefinitionCache<>(this::createAlternatives);
     private final Map<ReferenceColumn, Replica> replicas = new HashMap<>();
 
@@ -57,6 +58,11 @@ final class PushDown {
             }
         }
         return isJoinedAtSites ? atSites : atHubs;
+    }
+
+    /** Joins at the sites, and does not record that they receive the reference columns. */
+    Request createRequestWithoutPlacement(Slice fragment) {
+        return createRequest(fragment, siteCovers.get(fragment.definition()));
     }
 
     Request createRequest(Slice fragment, AggregateDefinition ownCover) {
@@ -102,13 +108,13 @@ final class PushDown {
         return catalog.getTable(lookup.table()).isReference();
     }
 
+    private AggregateDefinition createSiteCover(AggregateDefinition fragment) {
+        return toValidCover(fragment, dropSiteConstants(fragment.predicate()), fragment.keys())
+                .orElse(fragment);
+    }
+
     private Alternatives createAlternatives(AggregateDefinition fragment) {
-        List<Expression> predicate = dropSiteConstants(fragment.predicate());
-        List<Measure> measures = fragment.measures().stream()
-                .map(measure -> new Measure(measure.kind(), measure.arguments(), dropSiteConstants(measure.filter())))
-                .toList();
-        AggregateDefinition atSites =
-                toValidCover(fragment, predicate, fragment.keys(), measures).orElse(fragment);
+        AggregateDefinition atSites = siteCovers.get(fragment);
         List<Lookup> lookups = atSites.streamExpressions()
                 .flatMap(Expressions::streamLookups)
                 .filter(this::isReferenceJoin)
@@ -117,7 +123,7 @@ final class PushDown {
         if (lookups.isEmpty()) {
             return new Alternatives(atSites, null, lookups);
         }
-        Map<Boolean, List<Expression>> conjunctsByJoin = predicate.stream()
+        Map<Boolean, List<Expression>> conjunctsByJoin = dropSiteConstants(fragment.predicate()).stream()
                 .collect(Collectors.groupingBy(
                         conjunct -> Expressions.streamLookups(conjunct).anyMatch(this::isReferenceJoin)));
         List<Expression> keys = Stream.concat(
@@ -126,14 +132,17 @@ final class PushDown {
                 .toList();
         return new Alternatives(
                 atSites,
-                toValidCover(fragment, conjunctsByJoin.getOrDefault(false, List.of()), keys, measures)
+                toValidCover(fragment, conjunctsByJoin.getOrDefault(false, List.of()), keys)
                         .orElse(null),
                 lookups);
     }
 
     /** Also drops the measures that hubs can compute from the keys and the row count. */
     private Optional<AggregateDefinition> toValidCover(
-            AggregateDefinition fragment, List<Expression> predicate, List<Expression> keys, List<Measure> measures) {
+            AggregateDefinition fragment, List<Expression> predicate, List<Expression> keys) {
+        List<Measure> measures = fragment.measures().stream()
+                .map(measure -> new Measure(measure.kind(), measure.arguments(), dropSiteConstants(measure.filter())))
+                .toList();
         List<Expression> reducedKeys = reduceKeys(keys);
         AggregateDefinition cover = new AggregateDefinition(
                 fragment.source(), predicate, reducedKeys, reduceMeasures(measures, reducedKeys));

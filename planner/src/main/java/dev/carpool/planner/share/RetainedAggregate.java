@@ -15,7 +15,7 @@ import java.util.Map;
 import java.util.Set;
 
 /** The sites and dates of one definition that are held or in flight. */
-final class Holding {
+final class RetainedAggregate {
     final AggregateDefinition definition;
 
     /** With the date as a key, it serves any subset of its dates. Otherwise each date set serves only itself. */
@@ -24,7 +24,7 @@ final class Holding {
     final boolean hasLookup;
 
     /** Whether some changes cost a cell diff, because the site's shared change log cannot apply them. */
-    final boolean needsDiffs;
+    final boolean patternsDiffs;
 
     /** The dates of the planned transfers that have not completed. */
     IntRanges inFlightDates = IntRanges.EMPTY;
@@ -37,12 +37,12 @@ final class Holding {
     /** If isDated, the site sets are disjoint. */
     private final Map<IntRanges, IntRanges> sitesByDates = new LinkedHashMap<>();
 
-    Holding(AggregateDefinition definition, CostModel costModel) {
+    RetainedAggregate(AggregateDefinition definition, CostModel costModel) {
         this.definition = definition;
         this.costModel = costModel;
         isDated = costModel.hasDateKey(definition);
         hasLookup = hasLookup(definition);
-        needsDiffs = hasLookup || !definition.isAdditive() || definition.source() instanceof Source.Derived;
+        patternsDiffs = hasLookup || !definition.isAdditive() || definition.source() instanceof Source.Derived;
     }
 
     static boolean hasLookup(AggregateDefinition definition) {
@@ -79,12 +79,12 @@ final class Holding {
         return costModel.getEstimate(definition);
     }
 
-    /** Returns the date sets of a holding that is not dated. */
+    /** Returns the date sets of an aggregate that is not dated. */
     Set<IntRanges> getDateSets() {
         return sitesByDates.keySet();
     }
 
-    /** Returns the dates that a dated holding has for every one of the sites. */
+    /** Returns the dates that a dated aggregate has for every one of the sites. */
     IntRanges getCompleteDates(IntRanges sites) {
         IntRanges dates = IntRanges.ALL;
         IntRanges remainingSites = sites;

@@ -29,15 +29,15 @@ final class RetainedIndex {
     /** For how many reports a completed cover is kept, since a report may be older than the completion. */
     private static final int COMPLETED_REPORT_COUNT = 4;
 
-    /** The index is built anew once it has this many emptied holdings, or this many buckets without a holding. */
+    /** The index is built anew once it has this many emptied aggregates, or this many buckets without an aggregate. */
     private static final int MAX_UNUSED_COUNT = 100_000;
 
     private final Catalog catalog;
     private final CostModel costModel;
-    private final Map<AggregateDefinition, Holding> holdings = new HashMap<>();
+    private final Map<AggregateDefinition, RetainedAggregate> aggregates = new HashMap<>();
 
-    /** Buckets only grow, so that a fragment's definition is compared with each holding once. */
-    private final Map<BucketKey, List<Holding>> buckets = new HashMap<>();
+    /** Buckets only grow, so that a fragment's definition is compared with each aggregate once. */
+    private final Map<BucketKey, List<RetainedAggregate>> buckets = new HashMap<>();
 
     private final DefinitionCache<Matches> matches = new DefinitionCache<>(Matches::new);
     private final Map<Slice, Integer> remainingReportCounts = new LinkedHashMap<>();
@@ -46,7 +46,7 @@ final class RetainedIndex {
     private List<Slice> reported = List.of();
     private boolean isOutdated;
 
-    /** A holding is in the bucket of one of its conjuncts, or in the one without a conjunct. */
+    /** An aggregate is in the bucket of one of its conjuncts, or in the one without a conjunct. */
     private record BucketKey(Source source, List<Expression> conjunct) {}
 
     RetainedIndex(Catalog catalog, CostModel costModel) {
@@ -56,11 +56,11 @@ final class RetainedIndex {
 
     /** Records a cover that has been planned, and returns the bytes that it adds. */
     double add(Slice cover) {
-        Holding holding = getHolding(cover.definition());
-        double bytes = holding.getMissing(cover.sites(), cover.dates()).bytes();
+        RetainedAggregate aggregate = getAggregate(cover.definition());
+        double bytes = aggregate.getMissing(cover.sites(), cover.dates()).bytes();
         if (bytes > 0) {
-            holding.add(cover.sites(), cover.dates());
-            holding.inFlightDates = holding.inFlightDates.union(cover.dates());
+            aggregate.add(cover.sites(), cover.dates());
+            aggregate.inFlightDates = aggregate.inFlightDates.union(cover.dates());
             remainingReportCounts.put(cover, IN_FLIGHT_REPORT_COUNT);
         }
         return bytes;
@@ -68,8 +68,8 @@ final class RetainedIndex {
 
     void complete(Slice cover) {
         if (remainingReportCounts.replace(cover, COMPLETED_REPORT_COUNT) != null) {
-            Holding holding = getHolding(cover.definition());
-            holding.inFlightDates = holding.inFlightDates.subtract(cover.dates());
+            RetainedAggregate aggregate = getAggregate(cover.definition());
+            aggregate.inFlightDates = aggregate.inFlightDates.subtract(cover.dates());
         }
     }
 
@@ -101,59 +101,59 @@ final class RetainedIndex {
 
     /** Applies the reports and removals since the last call. */
     void refresh() {
-        if (buckets.size() > holdings.size() + MAX_UNUSED_COUNT
-                || holdings.size() > reported.size() + remainingReportCounts.size() + MAX_UNUSED_COUNT / 10) {
-            holdings.clear();
+        if (buckets.size() > aggregates.size() + MAX_UNUSED_COUNT
+                || aggregates.size() > reported.size() + remainingReportCounts.size() + MAX_UNUSED_COUNT / 10) {
+            aggregates.clear();
             buckets.clear();
             matches.clear();
             isOutdated = true;
         }
         if (isOutdated) {
             isOutdated = false;
-            holdings.values().forEach(Holding::clear);
+            aggregates.values().forEach(RetainedAggregate::clear);
             Stream.concat(reported.stream(), remainingReportCounts.keySet().stream())
                     .filter(slice -> slice.definition().determinedKeys().isEmpty()
                             || !sourcesWithViolation.contains(slice.definition().source()))
-                    .forEach(slice -> getHolding(slice.definition()).add(slice.sites(), slice.dates()));
+                    .forEach(slice -> getAggregate(slice.definition()).add(slice.sites(), slice.dates()));
             reported.forEach(
-                    slice -> getHolding(slice.definition()).reportedSlices.add(slice));
+                    slice -> getAggregate(slice.definition()).reportedSlices.add(slice));
             remainingReportCounts.forEach((slice, count) -> {
                 if (count > COMPLETED_REPORT_COUNT) {
-                    Holding holding = getHolding(slice.definition());
-                    holding.inFlightDates = holding.inFlightDates.union(slice.dates());
+                    RetainedAggregate aggregate = getAggregate(slice.definition());
+                    aggregate.inFlightDates = aggregate.inFlightDates.union(slice.dates());
                 }
             });
         }
     }
 
-    /** Returns the holdings that can compute a definition, whatever sites and dates they have. */
-    List<Holding> findCovering(AggregateDefinition fragment) {
-        return matches.get(fragment).getHoldings();
+    /** Returns the aggregates that can compute a definition, whatever sites and dates they have. */
+    List<RetainedAggregate> findCovering(AggregateDefinition fragment) {
+        return matches.get(fragment).getAggregates();
     }
 
-    private Holding getHolding(AggregateDefinition definition) {
-        return holdings.computeIfAbsent(definition, _ -> {
-            Holding holding = new Holding(definition, costModel);
-            // The conjunct with the fewest holdings is the most selective index key.
+    private RetainedAggregate getAggregate(AggregateDefinition definition) {
+        return aggregates.computeIfAbsent(definition, _ -> {
+            RetainedAggregate aggregate = new RetainedAggregate(definition, costModel);
+            // The conjunct with the fewest aggregates is the most selective index key.
             definition.predicate().stream()
                     .map(conjunct -> getBucket(definition.source(), List.of(conjunct)))
                     .min(Comparator.comparingInt(List::size))
                     .orElseGet(() -> getBucket(definition.source(), List.of()))
-                    .add(holding);
-            return holding;
+                    .add(aggregate);
+            return aggregate;
         });
     }
 
-    private List<Holding> getBucket(Source source, List<Expression> conjunct) {
+    private List<RetainedAggregate> getBucket(Source source, List<Expression> conjunct) {
         return buckets.computeIfAbsent(new BucketKey(source, conjunct), _ -> new ArrayList<>());
     }
 
-    /** The holdings that can compute one definition, among those in its buckets that have been tested. */
+    /** The aggregates that can compute one definition, among those in its buckets that have been tested. */
     private final class Matches {
         private final AggregateDefinition fragment;
-        private final List<List<Holding>> candidateBuckets = new ArrayList<>();
+        private final List<List<RetainedAggregate>> candidateBuckets = new ArrayList<>();
         private final int[] testedCounts;
-        private final List<Holding> covering = new ArrayList<>();
+        private final List<RetainedAggregate> covering = new ArrayList<>();
 
         Matches(AggregateDefinition fragment) {
             this.fragment = fragment;
@@ -163,18 +163,19 @@ final class RetainedIndex {
             testedCounts = new int[candidateBuckets.size()];
         }
 
-        List<Holding> getHoldings() {
+        List<RetainedAggregate> getAggregates() {
             for (int index = 0; index < testedCounts.length; index++) {
-                List<Holding> bucket = candidateBuckets.get(index);
+                List<RetainedAggregate> bucket = candidateBuckets.get(index);
                 while (testedCounts[index] < bucket.size()) {
-                    Holding holding = bucket.get(testedCounts[index]++);
-                    if (Rollup.fromCells(holding.definition, fragment, catalog).isPresent()) {
-                        covering.add(holding);
+                    RetainedAggregate aggregate = bucket.get(testedCounts[index]++);
+                    if (Rollup.fromCells(aggregate.definition, fragment, catalog)
+                            .isPresent()) {
+                        covering.add(aggregate);
                     }
                 }
             }
-            List<Holding> result = new ArrayList<>(covering);
-            result.removeIf(Holding::isEmpty);
+            List<RetainedAggregate> result = new ArrayList<>(covering);
+            result.removeIf(RetainedAggregate::isEmpty);
             return result;
         }
     }

@@ -8,7 +8,7 @@ import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.config.SiteLink;
 import dev.carpool.planner.ClusterView;
 import dev.carpool.planner.cost.CostModel;
-import dev.carpool.planner.share.Need.Family;
+import dev.carpool.planner.share.AccessPattern.CandidateGroup;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,7 +29,7 @@ public final class SharingSearch {
     private final Set<Mechanism> mechanisms;
     private final CostModel costModel;
     private final PushDown pushDown;
-    private final NeedAnalyzer analyzer;
+    private final AccessPatternAnalyzer analyzer;
     private final CandidateGenerator generator;
     private final RetainedIndex retained;
     private final HeldColumnIndex heldColumns;
@@ -46,15 +46,16 @@ public final class SharingSearch {
         this.mechanisms = mechanisms;
         this.costModel = costModel;
         pushDown = new PushDown(catalog, costModel);
-        analyzer = new NeedAnalyzer(costModel, pushDown);
+        analyzer = new AccessPatternAnalyzer(costModel, pushDown);
         generator = new CandidateGenerator(catalog, costModel, pushDown, analyzer);
         retained = new RetainedIndex(catalog, costModel);
         this.heldColumns = heldColumns;
         merger = new GroupMerger(catalog, costModel, pushDown);
     }
 
+    /** A fragment whose columns the hubs hold sends no reference column to a site, so its joins need no placement. */
     public Request createRequest(Slice fragment) {
-        return pushDown.createRequest(fragment);
+        return isHeld(fragment) ? pushDown.createRequestWithoutPlacement(fragment) : pushDown.createRequest(fragment);
     }
 
     /** Returns the bytes that a fragment would transfer now, if it were alone in its window. */
@@ -63,9 +64,8 @@ public final class SharingSearch {
         if (missingShare == 0) {
             return 0;
         }
-        retained.refresh();
         return missingShare
-                * match(pushDown.createRequest(fragment, fragment.definition()), IntRanges.ALL, true)
+                * findMatch(pushDown.createRequest(fragment, fragment.definition()), IntRanges.ALL, true)
                         .getBytes();
     }
 
@@ -106,19 +106,23 @@ public final class SharingSearch {
         if (mode == SharingMode.NONE) {
             return requests.stream().map(Group::ofOwnCover).toList();
         }
-        retained.refresh();
         WindowSearch window = new WindowSearch(view, isExpired);
         return mode == SharingMode.WINDOW ? window.share(requests) : window.shareWithRetained(requests);
     }
 
-    private Match match(Request request, IntRanges connectedSites, boolean allowsLookups) {
-        List<Holding> holdings = retained.findCovering(request.fragment.definition());
+    private boolean isHeld(Slice fragment) {
+        return heldColumns.getMissingShare(fragment) == 0;
+    }
+
+    private Match findMatch(Request request, IntRanges connectedSites, boolean allowsLookups) {
+        retained.refresh();
+        List<RetainedAggregate> aggregates = retained.findCovering(request.fragment.definition());
         if (!allowsLookups) {
-            holdings.removeIf(holding -> holding.hasLookup);
+            aggregates.removeIf(aggregate -> aggregate.hasLookup);
         }
         IntRanges sites = request.fragment.sites();
         IntRanges offlineSites = connectedSites.containsAll(sites) ? IntRanges.EMPTY : sites.subtract(connectedSites);
-        return new Match(request, holdings, offlineSites, mechanisms.contains(Mechanism.SPLITTING));
+        return new Match(request, aggregates, offlineSites, mechanisms.contains(Mechanism.SPLITTING));
     }
 
     /** The search of one window. */
@@ -137,11 +141,11 @@ public final class SharingSearch {
 
         List<Group> shareWithRetained(List<Request> requests) {
             for (Request request : requests) {
-                if (heldColumns.getMissingShare(request.fragment) == 0) {
+                if (isHeld(request.fragment)) {
                     // A hub fetches the cover only if it has lost the columns since its report.
                     groups.add(new Group(request.ownCover, List.of(request), 0));
                 } else {
-                    assignMatch(match(request, connectedSites, allowsLookups(request)));
+                    assignMatch(findMatch(request, connectedSites, allowsLookups(request)));
                 }
             }
             share(unserved).forEach(group -> addGroup(group.cover(), group.requests()));
@@ -156,20 +160,22 @@ public final class SharingSearch {
                     (double) (requests.size() - FREE_SCAN_COUNT) / (FULL_COST_SCAN_COUNT - FREE_SCAN_COUNT), 0, 1);
             List<Group> shared = new ArrayList<>();
             List<Group> withoutLookups = new ArrayList<>();
-            Map<Family, Map<Request, Need>> families = new LinkedHashMap<>();
+            Map<CandidateGroup, Map<Request, AccessPattern>> candidateGroups = new LinkedHashMap<>();
             for (Request request : requests) {
-                Optional<Need> need = isExpired.getAsBoolean() ? Optional.empty() : analyzer.findNeed(request);
+                Optional<AccessPattern> pattern =
+                        isExpired.getAsBoolean() ? Optional.empty() : analyzer.findPattern(request);
                 if (!allowsLookups(request)) {
                     withoutLookups.add(Group.ofOwnCover(request));
-                } else if (need.isEmpty()) {
+                } else if (pattern.isEmpty()) {
                     shared.add(Group.ofOwnCover(request));
                 } else {
-                    families.computeIfAbsent(need.get().family(), _ -> new LinkedHashMap<>())
-                            .put(request, need.get());
+                    candidateGroups
+                            .computeIfAbsent(pattern.get().candidateGroup(), _ -> new LinkedHashMap<>())
+                            .put(request, pattern.get());
                 }
             }
-            families.forEach((family, needs) -> shared.addAll(
-                    new WindowCoverSearch(catalog, costModel, analyzer, waitLimit, scanWeight, family, needs)
+            candidateGroups.forEach((candidateGroup, patterns) -> shared.addAll(
+                    new WindowCoverSearch(catalog, costModel, analyzer, waitLimit, scanWeight, candidateGroup, patterns)
                             .search(generator, isExpired)));
             withoutLookups.addAll(merger.merge(shared, scanWeight, isExpired));
             return withoutLookups;
@@ -178,7 +184,7 @@ public final class SharingSearch {
         /** While site 0 is offline, a cover with a lookup would make a fragment without one stale. */
         private boolean allowsLookups(Request request) {
             return connectedSites.contains(SiteLink.REFERENCE_SITE_ID)
-                    || Holding.hasLookup(request.fragment.definition());
+                    || RetainedAggregate.hasLookup(request.fragment.definition());
         }
 
         private void assignMatch(Match match) {
@@ -186,19 +192,17 @@ public final class SharingSearch {
             match.assignHeldDates(gapCover == null ? IntRanges.EMPTY : gapCover.dates(), groups::add);
             if (gapCover != null) {
                 Request part = match.request.createPart(gapCover.dates());
-                Holding holding = gapCover.holding();
-                if (holding == null) {
+                RetainedAggregate aggregate = gapCover.aggregate();
+                if (aggregate == null) {
                     unserved.add(part);
                 } else {
-                    addGroup(PushDown.withDefinition(part.fragment, holding.definition), List.of(part));
+                    addGroup(PushDown.withDefinition(part.fragment, aggregate.definition), List.of(part));
                 }
             }
         }
 
-        /** Returns the bytes that the cover adds to what is retained. */
-        private double addGroup(Slice cover, List<Request> requests) {
+        private void addGroup(Slice cover, List<Request> requests) {
             groups.add(new Group(cover, requests, retained.add(cover)));
-            return groups.getLast().bytes();
         }
     }
 }

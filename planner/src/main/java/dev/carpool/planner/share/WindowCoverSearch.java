@@ -10,10 +10,10 @@ import dev.carpool.planner.cost.CostModel;
 import dev.carpool.planner.cost.DefinitionCache;
 import dev.carpool.planner.cost.SizeEstimate;
 import dev.carpool.planner.cost.TableProfile;
+import dev.carpool.planner.share.AccessPattern.CandidateGroup;
 import dev.carpool.planner.share.CandidateGenerator.Candidate;
 import dev.carpool.planner.share.CoverOption.Choice;
 import dev.carpool.planner.share.CoverOption.Member;
-import dev.carpool.planner.share.Need.Family;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -33,7 +33,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /**
- * Chooses widened covers for the requests of one family in one window, by lazy greedy weighted set cover. Every
+ * Chooses widened covers for the requests of one candidate group in one window, by lazy greedy weighted set cover. Every
  * request starts on its own cover, so the plan is valid whenever the search stops.
  */
 final class WindowCoverSearch {
@@ -41,37 +41,37 @@ final class WindowCoverSearch {
 
     private final Catalog catalog;
     private final CostModel costModel;
-    private final NeedAnalyzer analyzer;
-    private final Family family;
+    private final AccessPatternAnalyzer analyzer;
+    private final CandidateGroup candidateGroup;
     private final double scanWeight;
     private final List<Member> members = new ArrayList<>();
-    private final Map<Need, List<Member>> membersByNeed = new LinkedHashMap<>();
+    private final Map<AccessPattern, List<Member>> membersByPattern = new LinkedHashMap<>();
     private final Map<IntRanges, List<Member>> membersByDates = new LinkedHashMap<>();
     private final double[] siteRowCounts;
 
     WindowCoverSearch(
             Catalog catalog,
             CostModel costModel,
-            NeedAnalyzer analyzer,
+            AccessPatternAnalyzer analyzer,
             WaitLimit waitLimit,
             double scanWeight,
-            Family family,
-            Map<Request, Need> needs) {
+            CandidateGroup candidateGroup,
+            Map<Request, AccessPattern> patterns) {
         this.catalog = catalog;
         this.costModel = costModel;
         this.analyzer = analyzer;
-        this.family = family;
+        this.candidateGroup = candidateGroup;
         this.scanWeight = scanWeight;
-        TableProfile profile = costModel.getProfile(family.source());
+        TableProfile profile = costModel.getProfile(candidateGroup.source());
         Map<IntRanges, long[]> siteMasks = new HashMap<>();
-        int[] siteIds = needs.keySet().stream()
+        int[] siteIds = patterns.keySet().stream()
                 .map(request -> request.fragment.sites())
                 .distinct()
                 .reduce(IntRanges.EMPTY, IntRanges::union)
                 .stream()
                 .toArray();
         siteRowCounts = Arrays.stream(siteIds).mapToDouble(profile::getRowCount).toArray();
-        needs.forEach((request, need) -> {
+        patterns.forEach((request, pattern) -> {
             long[] sites = siteMasks.computeIfAbsent(request.fragment.sites(), ranges -> {
                 BitSet indexes = new BitSet();
                 ranges.stream().forEach(siteId -> indexes.set(Arrays.binarySearch(siteIds, siteId)));
@@ -79,13 +79,13 @@ final class WindowCoverSearch {
             });
             Member member = new Member(
                     request,
-                    need,
+                    pattern,
                     sites,
                     toMask(request.days, profile.getSpanDays()),
                     scanWeight,
                     waitLimit.getMaxBytes(request));
             members.add(member);
-            membersByNeed.computeIfAbsent(need, _ -> new ArrayList<>()).add(member);
+            membersByPattern.computeIfAbsent(pattern, _ -> new ArrayList<>()).add(member);
             membersByDates
                     .computeIfAbsent(request.fragment.dates(), _ -> new ArrayList<>())
                     .add(member);
@@ -107,9 +107,9 @@ final class WindowCoverSearch {
             if (choice == null) {
                 continue;
             }
-            Choice runnerUp = queue.peek();
+            Choice nextChoice = queue.peek();
             boolean isLate = isExpired.getAsBoolean();
-            if (runnerUp == null || choice.saving() >= runnerUp.saving() || isLate) {
+            if (nextChoice == null || choice.saving() >= nextChoice.saving() || isLate) {
                 Optional<Group> group = createGroup(choice);
                 group.ifPresent(groups::add);
                 if (group.isEmpty() || isLate) {
@@ -125,11 +125,12 @@ final class WindowCoverSearch {
     }
 
     private List<Choice> evaluateCandidates(CandidateGenerator generator, BooleanSupplier isExpired) {
-        Map<Need, Double> weights = new LinkedHashMap<>();
-        membersByNeed.forEach((need, sameNeed) -> weights.put(
-                need, sameNeed.stream().mapToDouble(member -> member.ownCost).sum()));
+        Map<AccessPattern, Double> weights = new LinkedHashMap<>();
+        membersByPattern.forEach((pattern, samePattern) -> weights.put(
+                pattern,
+                samePattern.stream().mapToDouble(member -> member.ownCost).sum()));
         List<CoverOption> options = new ArrayList<>();
-        for (Candidate candidate : generator.generate(family, weights, isExpired)) {
+        for (Candidate candidate : generator.generate(candidateGroup, weights, isExpired)) {
             if (!isExpired.getAsBoolean()) {
                 addOptions(candidate, options);
             }
@@ -146,20 +147,20 @@ final class WindowCoverSearch {
     /** A candidate is one option with the date key, and one without it for each date range that recurs. */
     private void addOptions(Candidate candidate, List<CoverOption> options) {
         List<Member> covered = new ArrayList<>();
-        Set<Need> undatedNeeds = Collections.newSetFromMap(new IdentityHashMap<>());
-        membersByNeed.forEach((need, sameNeed) -> {
-            if (candidate.covers(need.attributes())) {
-                covered.addAll(sameNeed);
-                if (candidate.coversWithoutDate(need.attributes())) {
-                    undatedNeeds.add(sameNeed.getFirst().need);
+        Set<AccessPattern> undatedPatterns = Collections.newSetFromMap(new IdentityHashMap<>());
+        membersByPattern.forEach((pattern, samePattern) -> {
+            if (candidate.covers(pattern.attributes())) {
+                covered.addAll(samePattern);
+                if (candidate.coversWithoutDate(pattern.attributes())) {
+                    undatedPatterns.add(samePattern.getFirst().pattern);
                 }
             }
         });
         addOption(candidate, covered, true, options);
-        for (List<Member> sameDates : undatedNeeds.isEmpty() ? List.<List<Member>>of() : membersByDates.values()) {
+        for (List<Member> sameDates : undatedPatterns.isEmpty() ? List.<List<Member>>of() : membersByDates.values()) {
             List<Member> undated = new ArrayList<>();
             for (Member member : sameDates) {
-                if (undatedNeeds.contains(member.need)) {
+                if (undatedPatterns.contains(member.pattern)) {
                     undated.add(member);
                 }
             }
@@ -169,9 +170,9 @@ final class WindowCoverSearch {
 
     private void addOption(Candidate candidate, List<Member> covered, boolean isDated, List<CoverOption> options) {
         // The estimate without measures is a lower bound that needs no new definition.
-        if (covered.size() > 1 && CoverOption.canPay(candidate.getEstimate(Set.of(), isDated), covered)) {
+        if (covered.size() > 1 && CoverOption.canSaveCost(candidate.getEstimate(Set.of(), isDated), covered)) {
             SizeEstimate estimate = candidate.getEstimate(getMeasures(covered), isDated);
-            if (CoverOption.canPay(estimate, covered)) {
+            if (CoverOption.canSaveCost(estimate, covered)) {
                 options.add(new CoverOption(candidate, isDated, estimate, covered, siteRowCounts));
             }
         }
@@ -180,14 +181,14 @@ final class WindowCoverSearch {
     /** Narrows the cover to the measures of the chosen requests, and assigns them if it then saves anything. */
     private Optional<Group> createGroup(Choice choice) {
         AggregateDefinition definition = analyzer.createDefinition(
-                family, choice.option().candidate.keys, getMeasures(choice.members()), choice.option().isDated);
+                candidateGroup, choice.option().candidate.keys, getMeasures(choice.members()), choice.option().isDated);
         DefinitionCache<Boolean> isServed = new DefinitionCache<>(
                 fragment -> Rollup.fromCells(definition, fragment, catalog).isPresent());
         List<Member> served = choice.members().stream()
                 .filter(member -> isServed.get(member.request.fragment.definition()))
                 .toList();
         List<Request> requests = served.stream().map(member -> member.request).toList();
-        Slice cover = new Slice(definition, unite(requests, Slice::sites), unite(requests, Slice::dates));
+        Slice cover = new Slice(definition, computeUnion(requests, Slice::sites), computeUnion(requests, Slice::dates));
         if (costModel.getCost(cover, scanWeight)
                 >= served.stream().mapToDouble(member -> member.ownCost).sum()) {
             return Optional.empty();
@@ -196,7 +197,7 @@ final class WindowCoverSearch {
         return Optional.of(new Group(cover, requests, costModel.getBytes(cover)));
     }
 
-    private static IntRanges unite(List<Request> requests, Function<Slice, IntRanges> getRanges) {
+    private static IntRanges computeUnion(List<Request> requests, Function<Slice, IntRanges> getRanges) {
         IntRanges union = IntRanges.EMPTY;
         for (Request request : requests) {
             IntRanges ranges = getRanges.apply(request.fragment);
@@ -206,11 +207,11 @@ final class WindowCoverSearch {
     }
 
     private static Set<Measure> getMeasures(List<Member> covered) {
-        Set<Need> visited = Collections.newSetFromMap(new IdentityHashMap<>());
+        Set<AccessPattern> visited = Collections.newSetFromMap(new IdentityHashMap<>());
         Set<Measure> measures = new HashSet<>();
         for (Member member : covered) {
-            if (visited.add(member.need)) {
-                measures.addAll(member.need.measures());
+            if (visited.add(member.pattern)) {
+                measures.addAll(member.pattern.measures());
             }
         }
         return measures;
