@@ -1,8 +1,11 @@
 package dev.carpool.cli.differential;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.carpool.core.SharingMode;
 import dev.carpool.sql.TestingBodega;
 import dev.carpool.sql.TestingDatabases;
+import dev.carpool.sql.TestingEdgeValues;
 import dev.carpool.sql.TestingGrammar;
 import dev.carpool.sql.TestingQueryGenerator;
 import dev.carpool.sql.TestingTpch;
@@ -39,6 +42,11 @@ class DifferentialIT {
     private static final String SETTING_PREFIX = "carpool.set.";
     private static final int COMMITS_PER_ROUND = 8;
 
+    enum Retained {
+        AGGREGATES,
+        COLUMNS
+    }
+
     private final Random random = new Random(new SplittableRandom(SEED).nextLong());
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -49,14 +57,29 @@ class DifferentialIT {
         checkBodega(SharingMode.FULL, ROUND_COUNT);
     }
 
-    @Test
-    void answersBodegaQueriesFromWideCovers() throws Exception {
+    @ParameterizedTest
+    @EnumSource
+    void answersDenseBodegaQueriesFromRetainedData(Retained retained) throws Exception {
         TestingGrammar grammar = new TestingGrammar("bodega.txt", random);
         try (TestingDatabases databases = TestingBodega.start()) {
             databases.executeOnPostgres(TestingGrammar.readResource("dense-rows.sql"));
-            try (TestingMirroredCluster cluster = startCluster(databases, SharingMode.FULL)) {
-                runRounds(cluster, grammar, List.of(), () -> grammar.generateSql("query"), ROUND_COUNT);
-            }
+            checkRetained(databases, grammar, retained, List.of());
+        }
+    }
+
+    /** The fixed queries differ only in equal constants, so they share scans and retained data, but no value. */
+    @ParameterizedTest
+    @EnumSource
+    void answersQueriesOverEdgeValuesFromRetainedData(Retained retained) throws Exception {
+        TestingGrammar grammar = new TestingGrammar(TestingEdgeValues.GRAMMAR_NAME, random);
+        try (TestingDatabases databases = TestingEdgeValues.start(random)) {
+            checkRetained(
+                    databases,
+                    grammar,
+                    retained,
+                    Stream.generate(() -> grammar.generateSql("shared_constant_query"))
+                            .limit(BATCH_SIZE / 2)
+                            .toList());
         }
     }
 
@@ -74,6 +97,8 @@ class DifferentialIT {
                         List.of(),
                         () -> grammar.generateSql("expensive_query"),
                         mode == SharingMode.FULL ? ROUND_COUNT : 1);
+                assertThat(cluster.readUsedPaths())
+                        .contains(ExecutionPath.KEY_QUERY, ExecutionPath.PARTITIONED_RESIDUAL);
             }
         }
     }
@@ -120,6 +145,27 @@ class DifferentialIT {
         }
     }
 
+    private void checkRetained(
+            TestingDatabases databases, TestingGrammar grammar, Retained retained, List<String> fixedQueries)
+            throws Exception {
+        try (TestingMirroredCluster cluster = startCluster(
+                databases,
+                SharingMode.FULL,
+                Map.of("retention.materialization", retained == Retained.COLUMNS ? "always" : "never"))) {
+            runRounds(cluster, grammar, fixedQueries, () -> grammar.generateSql("query"), ROUND_COUNT);
+            assertThat(cluster.readUsedPaths())
+                    .contains(ExecutionPath.HUB_JAVA_SCAN)
+                    .containsAll(
+                            retained == Retained.COLUMNS
+                                    ? List.of(ExecutionPath.RETAINED_COLUMNS, ExecutionPath.HUB_SUMMARY)
+                                    : List.of(
+                                            ExecutionPath.SITE_JAVA_SCAN,
+                                            ExecutionPath.RETAINED_AGGREGATE,
+                                            ExecutionPath.AGGREGATE_DIFF,
+                                            ExecutionPath.LOG_REPLAY));
+        }
+    }
+
     private void checkBodega(SharingMode mode, int roundCount) throws Exception {
         List<String> regressions = List.of(Files.readString(TestingBodega.RESOURCE_DIRECTORY.resolve("regressions.sql"))
                 .replaceAll("(?m)^--.*$", "")
@@ -132,6 +178,14 @@ class DifferentialIT {
         try (TestingDatabases databases = TestingBodega.start();
                 TestingMirroredCluster cluster = startCluster(databases, mode)) {
             runRounds(cluster, grammar, regressions, queries, roundCount);
+            if (mode == SharingMode.FULL) {
+                assertThat(cluster.readUsedPaths())
+                        .containsAnyOf(ExecutionPath.RETAINED_AGGREGATE, ExecutionPath.RETAINED_COLUMNS);
+            } else {
+                assertThat(cluster.readUsedPaths())
+                        .contains(ExecutionPath.SITE_TRANSFER, ExecutionPath.SITE_JAVA_SCAN)
+                        .doesNotContain(ExecutionPath.RETAINED_COLUMNS, ExecutionPath.LOG_REPLAY);
+            }
         }
     }
 
@@ -156,10 +210,10 @@ class DifferentialIT {
             random.ints(BATCH_SIZE / 8, 0, BATCH_SIZE).forEach(index -> batch.set(index, queries.get()));
         }
         LOGGER.info(
-                "No difference: seed={}, answerCount={}, hubMetrics={}",
+                "No difference: seed={}, answerCount={}, paths={}",
                 SEED,
                 cluster.getAnswerCount(),
-                cluster.getClient().readHubMetrics("carpool_(store_updates|store_scanned|hub_partitioned).*"));
+                cluster.readUsedPaths());
     }
 
     private TestingMirroredCluster startCluster(TestingDatabases databases, SharingMode mode) throws Exception {

@@ -23,12 +23,13 @@ import org.jspecify.annotations.Nullable;
 final class TestingChangeCapture implements AutoCloseable {
     private static final String UNIQUE_VIOLATION = "23505";
     private static final String SETUP_SQL = """
+            CREATE EXTENSION IF NOT EXISTS hstore;
             CREATE TABLE IF NOT EXISTS captured_rows (id serial, table_name text, old_row json, new_row json);
             CREATE OR REPLACE FUNCTION capture_row() RETURNS trigger LANGUAGE plpgsql AS $$
             BEGIN
                 INSERT INTO captured_rows (table_name, old_row, new_row) VALUES (TG_TABLE_NAME,
-                    (SELECT json_object_agg(key, value) FROM json_each_text(to_json(OLD))),
-                    (SELECT json_object_agg(key, value) FROM json_each_text(to_json(NEW))));
+                    CASE WHEN TG_OP <> 'INSERT' THEN hstore_to_json(hstore(OLD)) END,
+                    CASE WHEN TG_OP <> 'DELETE' THEN hstore_to_json(hstore(NEW)) END);
                 RETURN NULL;
             END $$""";
 

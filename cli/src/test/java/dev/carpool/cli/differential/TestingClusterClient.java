@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.carpool.bench.history.RecordedChange;
 import dev.carpool.cli.cluster.ClusterFile;
 import dev.carpool.core.Json;
-import dev.carpool.core.config.Role;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -13,12 +12,16 @@ import java.net.http.HttpResponse;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Queries and transactions over the HTTP API of a local cluster. */
 final class TestingClusterClient implements AutoCloseable {
     private static final int QUERY_TIMEOUT_MS = 120_000;
+    private static final Pattern COUNTER = Pattern.compile("(?m)^carpool_(\\w+_total\\S*) (\\S+)$");
 
     /** A failed query has an error, version 0 and no rows. */
     record Answer(long version, List<String> rows, @Nullable String error) {}
@@ -65,17 +68,19 @@ final class TestingClusterClient implements AutoCloseable {
         return response.path("commit_version").asLong();
     }
 
-    /** Returns the lines of the hubs' metrics that match regex. */
-    List<String> readHubMetrics(String regex) throws IOException, InterruptedException {
-        List<String> lines = new ArrayList<>();
-        for (ClusterFile.Node hub : cluster.getNodes(Role.HUB)) {
-            client.send(createRequest(hub.httpUrl() + "/metrics").build(), HttpResponse.BodyHandlers.ofString())
-                    .body()
-                    .lines()
-                    .filter(line -> line.matches(regex))
-                    .forEach(lines::add);
+    /** Returns the names, with labels, of the counters that are positive on some node. */
+    Set<String> readPositiveCounters() throws IOException, InterruptedException {
+        Set<String> names = new TreeSet<>();
+        for (ClusterFile.Node node : cluster.nodes()) {
+            String metrics = client.send(
+                            createRequest(node.httpUrl() + "/metrics").build(), HttpResponse.BodyHandlers.ofString())
+                    .body();
+            COUNTER.matcher(metrics)
+                    .results()
+                    .filter(counter -> Double.parseDouble(counter.group(2)) > 0)
+                    .forEach(counter -> names.add(counter.group(1)));
         }
-        return lines;
+        return names;
     }
 
     @Override

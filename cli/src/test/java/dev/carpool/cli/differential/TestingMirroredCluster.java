@@ -65,8 +65,8 @@ final class TestingMirroredCluster implements AutoCloseable {
         return answerCount;
     }
 
-    TestingClusterClient getClient() {
-        return client;
+    List<ExecutionPath> readUsedPaths() throws IOException, InterruptedException {
+        return ExecutionPath.findUsedPaths(client.readPositiveCounters());
     }
 
     /** Submits a query that must see all commits so far, without waiting for its answer. */
