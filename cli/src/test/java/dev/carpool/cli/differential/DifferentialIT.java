@@ -73,13 +73,13 @@ class DifferentialIT {
     void answersQueriesOverEdgeValuesFromRetainedData(Retained retained) throws Exception {
         TestingGrammar grammar = new TestingGrammar(TestingEdgeValues.GRAMMAR_NAME, random);
         try (TestingDatabases databases = TestingEdgeValues.start(random)) {
-            checkRetained(
-                    databases,
-                    grammar,
-                    retained,
-                    Stream.generate(() -> grammar.generateSql("shared_constant_query"))
-                            .limit(BATCH_SIZE / 2)
-                            .toList());
+            List<String> fixedQueries = Stream.generate(() -> grammar.generateSql("shared_constant_query"))
+                    .limit(BATCH_SIZE / 2)
+                    .toList();
+            List<ExecutionPath> paths = checkRetained(databases, grammar, retained, fixedQueries);
+            if (retained == Retained.AGGREGATES) {
+                assertThat(paths).contains(ExecutionPath.LOG_REPLAY);
+            }
         }
     }
 
@@ -145,7 +145,7 @@ class DifferentialIT {
         }
     }
 
-    private void checkRetained(
+    private List<ExecutionPath> checkRetained(
             TestingDatabases databases, TestingGrammar grammar, Retained retained, List<String> fixedQueries)
             throws Exception {
         try (TestingMirroredCluster cluster = startCluster(
@@ -161,8 +161,8 @@ class DifferentialIT {
                                     : List.of(
                                             ExecutionPath.SITE_JAVA_SCAN,
                                             ExecutionPath.RETAINED_AGGREGATE,
-                                            ExecutionPath.AGGREGATE_DIFF,
-                                            ExecutionPath.LOG_REPLAY));
+                                            ExecutionPath.AGGREGATE_DIFF));
+            return cluster.readUsedPaths();
         }
     }
 

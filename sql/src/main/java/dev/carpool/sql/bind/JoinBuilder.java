@@ -6,7 +6,9 @@ import static dev.carpool.sql.value.SqlErrors.unsupported;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.sql.plan.Relation;
 import dev.carpool.sql.plan.Relation.JoinKind;
+import dev.carpool.sql.rewrite.Relations;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
@@ -36,13 +38,14 @@ final class JoinBuilder {
             conditions.add(conjunct);
         } else if (kind == JoinKind.INNER) {
             laterFilters.add(join -> stage.filter(join, conjunct));
-        } else if (usedFields.stream().noneMatch(rightFields::contains)) {
+        } else if (usedFields.stream().noneMatch(rightFields::contains)
+                || (kind == JoinKind.FULL && isIndependent(stage.attachTo(left), right))) {
             left = stage.attachTo(left);
             conditions.add(conjunct);
         } else if (kind == JoinKind.LEFT) {
             isLateral |= usedFields.stream().anyMatch(leftFields::contains);
             right = stage.filter(right, conjunct);
-        } else if (usedFields.stream().noneMatch(leftFields::contains)) {
+        } else if (isIndependent(stage.attachTo(right), left)) {
             right = stage.attachTo(right);
             conditions.add(conjunct);
         } else {
@@ -57,5 +60,9 @@ final class JoinBuilder {
             join = filter.apply(join);
         }
         return join;
+    }
+
+    private static boolean isIndependent(Relation input, Relation otherInput) {
+        return Collections.disjoint(Relations.getCorrelatedColumns(input), otherInput.getOutput());
     }
 }

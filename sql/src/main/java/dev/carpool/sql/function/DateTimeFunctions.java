@@ -21,6 +21,7 @@ import dev.carpool.sql.value.TimeUnit;
 import dev.carpool.sql.value.Types;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.math.RoundingMode;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
@@ -127,17 +128,47 @@ final class DateTimeFunctions {
         boolean isDate = type.equals("date");
         registry.define(
                         "date_part(text, " + type + ") float8",
-                        call -> (isDate
+                        call -> toFloatField(
+                                call,
+                                isDate
                                         ? DateTimeFields.extract(
                                                 getUnit(call), call.getDate(1).atStartOfDay())
-                                        : extraction.apply(call))
-                                .doubleValue())
-                .withSpecialization(arguments -> cast(
-                        call(
-                                "extract",
-                                arguments.getFirst(),
-                                isDate ? cast(arguments.getLast(), SqlType.TIMESTAMP) : arguments.getLast()),
-                        SqlType.DOUBLE));
+                                        : extraction.apply(call)))
+                .neverFailsIf(arguments -> acceptsConstants("date_part", arguments, 1))
+                .withSpecialization(arguments -> findUnit(arguments.getFirst())
+                                .map(unit ->
+                                        isFloatSum(unit, arguments.getLast().type()))
+                                .orElse(true)
+                        ? null
+                        : cast(
+                                call(
+                                        "extract",
+                                        arguments.getFirst(),
+                                        isDate ? cast(arguments.getLast(), SqlType.TIMESTAMP) : arguments.getLast()),
+                                SqlType.DOUBLE));
+    }
+
+    /** Returns whether date_part adds the parts of the field as floats, which can change the last digit. */
+    private static boolean isFloatSum(TimeUnit unit, SqlType type) {
+        return unit == TimeUnit.SECOND
+                || unit == TimeUnit.MILLISECOND
+                || (unit == TimeUnit.EPOCH && type.kind() == Kind.INTERVAL);
+    }
+
+    private static double toFloatField(Arguments call, BigDecimal field) {
+        if (!isFloatSum(getUnit(call), call.types().getLast())) {
+            return field.doubleValue();
+        }
+        if (getUnit(call) == TimeUnit.EPOCH) {
+            Interval interval = call.getInterval(1);
+            int yearCount = interval.months() / 12;
+            return (double) interval.micros() / 1e6
+                    + 365.25 * 86_400 * yearCount
+                    + 30.0 * 86_400 * (interval.months() % 12)
+                    + 86_400.0 * interval.days();
+        }
+        BigDecimal wholeSeconds = field.setScale(getUnit(call) == TimeUnit.SECOND ? 0 : -3, RoundingMode.DOWN);
+        return wholeSeconds.doubleValue() + field.subtract(wholeSeconds).doubleValue();
     }
 
     private static Optional<TimeUnit> findUnit(Expression argument) {

@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Builds expressions with PostgreSQL's typing, in canonical form and with constants folded. */
@@ -66,9 +68,10 @@ public final class ExpressionFactory {
             boolean needsGuard = index > 0 && index < MAX_GUARDED_OPERANDS && Expressions.canFail(terms.get(index));
             operandSql.add(
                     needsGuard
-                            ? "(CASE WHEN (%s) IS %2$s THEN %2$s ELSE {%3$d} END)"
-                                    .formatted(
-                                            Expressions.joinPlaceholders(0, index, separator), absorbing.text(), index)
+                            ? IntStream.range(0, index)
+                                    .mapToObj(earlier ->
+                                            " WHEN {%d} IS %2$s THEN %2$s".formatted(earlier, absorbing.text()))
+                                    .collect(Collectors.joining("", "(CASE", " ELSE {" + index + "} END)"))
                             : "{" + index + "}");
         }
         return new Call(name, "(" + String.join(separator, operandSql) + ")", terms, SqlType.BOOLEAN, false);
