@@ -5,6 +5,7 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.config.Membership;
 import dev.carpool.core.query.CompiledQuery;
+import dev.carpool.core.query.Reduction;
 import dev.carpool.planner.QueryDemand;
 import dev.carpool.protocol.Confirmation;
 import dev.carpool.protocol.RunQuery;
@@ -133,7 +134,8 @@ final class Attempt {
         return new QueryDemand(
                 queryId,
                 slices.stream().filter(Attempt::readsData).toList(),
-                !key.compiled().reductions().isEmpty());
+                key.compiled().reductions().stream()
+                        .anyMatch(reduction -> reduction.basis() instanceof Reduction.TopN));
     }
 
     static boolean readsData(Slice slice) {

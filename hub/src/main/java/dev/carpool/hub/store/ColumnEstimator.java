@@ -43,8 +43,8 @@ import java.util.function.Supplier;
  * is thread-safe.
  */
 final class ColumnEstimator {
-    /** The request for a part, and its share of the framing. */
-    private static final int PART_OVERHEAD_BYTES = 8;
+    /** A part may be transferred alone, and then bears a whole request. */
+    private static final int PART_OVERHEAD_BYTES = Materializer.REQUEST_BYTES;
 
     /** A small table still has about this many ranges, so that a query of a few dates does not fund all of them. */
     private static final int MIN_RANGE_COUNT = 32;
@@ -58,7 +58,7 @@ final class ColumnEstimator {
     private static final long UNREACHABLE_BYTES = 1L << 44;
 
     /** The codec learns during a transfer, so estimates assume that a table arrives in this many. */
-    private static final int TYPICAL_TRANSFER_COUNT = 4;
+    private static final int TYPICAL_TRANSFER_COUNT = 16;
 
     private final StoreServices services;
     private final Cache<SiteTable, CompletableFuture<TableLayout>> layouts;

@@ -156,7 +156,7 @@ final class ColumnFetcher {
         site.observeIncarnation(transfer.incarnation());
         if (transfer.incarnation() == state.incarnation()) {
             LOG.info(
-                    "Materialized columns: site_id={}, table={}, columns={}, range_count={}, row_count={}, bytes={}, estimated_bytes={}, query_count={}",
+                    "Materialized columns: site_id={}, table={}, columns={}, range_count={}, row_count={}, bytes={}, estimated_bytes={}, query_count={}, budget_bytes={}",
                     site.siteId,
                     request.table(),
                     request.addedColumns(),
@@ -164,7 +164,8 @@ final class ColumnFetcher {
                     addSegments(state, request, ranges, transfer),
                     byteCount,
                     estimatedBytes,
-                    context.queryIds().size());
+                    context.queryIds().size(),
+                    Math.round(site.policy.getHistory().budgetBytes()));
         }
         return byteCount;
     }

@@ -44,7 +44,7 @@ import org.slf4j.LoggerFactory;
 public final class HubStore implements AggregateStore, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(HubStore.class);
     private static final String DIRECTORY_NAME = "retained";
-    private static final Duration MATERIALIZATION_INTERVAL = Duration.ofMillis(500);
+    private static final Duration MATERIALIZATION_INTERVAL = Duration.ofSeconds(1);
     private static final Duration SAVE_INTERVAL = Duration.ofSeconds(1);
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(5);
     private static final Duration STANDBY_INTERVAL = Duration.ofMillis(200);

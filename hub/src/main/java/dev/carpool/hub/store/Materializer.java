@@ -3,7 +3,6 @@ package dev.carpool.hub.store;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
-import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.hub.store.StoreSettings.Materialization;
 import dev.carpool.hub.store.policy.ColumnPart;
 import dev.carpool.hub.store.policy.MaterializationPolicy;
@@ -11,7 +10,8 @@ import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -20,7 +20,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -134,14 +133,15 @@ final class Materializer {
         if (isSuspended() || state.headVersion() == 0) {
             return;
         }
-        List<ColumnPart> dueParts =
-                site.policy.selectDueParts(part -> services.catalog().isCurrent(part.table(), part.column())
+        List<ColumnPart> dueParts = new ArrayList<>();
+        List<ColumnPart> missedParts =
+                site.policy.retainParts(part -> services.catalog().isCurrent(part.table(), part.column())
                         && !state.getTable(part.table())
                                 .getHeldDates(Set.of(part.column()))
                                 .containsAll(part.dates()));
         runWithBackoff(() -> {
-            List<ColumnPart> parts =
-                    findMissingParts(dueParts.stream().map(this::toColumnRange).toList());
+            dueParts.addAll(site.policy.selectDueParts(estimateTogether(state, missedParts)));
+            List<ColumnPart> parts = estimateTogether(state, dueParts);
             if (diskBudget.hasSpaceForColumns(ColumnPart.sumBytes(parts))) {
                 fetcher.fetchParts(parts, new ReadContext(state.headVersion(), List.of()));
             } else {
@@ -153,25 +153,39 @@ final class Materializer {
         }
     }
 
-    /** A segment always has its table's date column. */
-    private ColumnRange toColumnRange(ColumnPart part) {
-        Stream<String> dateName = services.catalog().getTable(part.table()).findDateColumn().stream()
-                .map(ColumnSchema::name);
-        return new ColumnRange(
-                part.table(),
-                Stream.concat(Stream.of(part.column()), dateName).collect(Collectors.toSet()),
-                part.dates());
-    }
-
     private List<ColumnPart> findMissingParts(Collection<ColumnRange> columns) {
         SiteState state = site.getState();
-        Map<List<Object>, ColumnPart> parts = new LinkedHashMap<>();
-        for (ColumnRange range : state.headVersion() == 0 ? List.<ColumnRange>of() : columns) {
-            estimator
-                    .findMissingParts(site.siteId, state, range.table(), range.columnNames(), range.dates())
-                    .forEach(part -> parts.putIfAbsent(List.of(part.table(), part.column(), part.dates()), part));
+        List<ColumnPart> parts = estimateParts(state, columns.stream());
+        return columns.size() == 1 ? parts : estimateTogether(state, parts);
+    }
+
+    /** Columns that were missed by different queries cost more together than apart, since their rows must be paired. */
+    private List<ColumnPart> estimateTogether(SiteState state, List<ColumnPart> parts) {
+        Map<Map.Entry<String, IntRanges>, Set<String>> namesByRange = new HashMap<>();
+        for (ColumnPart part : parts) {
+            Set<String> names =
+                    namesByRange.computeIfAbsent(Map.entry(part.table(), part.dates()), _ -> new HashSet<>());
+            names.add(part.column());
+            // A segment always has its table's date column.
+            services.catalog().getTable(part.table()).findDateColumn().ifPresent(column -> names.add(column.name()));
         }
-        return List.copyOf(parts.values());
+        return estimateParts(
+                state,
+                namesByRange.entrySet().stream()
+                        .map(entry -> new ColumnRange(
+                                entry.getKey().getKey(),
+                                entry.getValue(),
+                                entry.getKey().getValue())));
+    }
+
+    private List<ColumnPart> estimateParts(SiteState state, Stream<ColumnRange> columns) {
+        return state.headVersion() == 0
+                ? List.of()
+                : columns.flatMap(range -> estimator
+                                .findMissingParts(site.siteId, state, range.table(), range.columnNames(), range.dates())
+                                .stream())
+                        .distinct()
+                        .toList();
     }
 
     private boolean isSuspended() {

@@ -53,7 +53,7 @@ final class SiteFiles {
         savedStamp = -1;
         try {
             directory.loadContent().ifPresent(this::restoreContent);
-        } catch (IOException | CarpoolException e) {
+        } catch (IOException | RuntimeException e) {
             LOG.warn("Cannot restore all retained data, so the rest is transferred again: site_id={}", site.siteId, e);
         }
     }

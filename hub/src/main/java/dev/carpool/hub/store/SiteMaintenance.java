@@ -112,6 +112,7 @@ final class SiteMaintenance {
         }
         boolean isTrimDue = services.hasElapsed(trimmedNanos, TRIM_INTERVAL);
         if (isTrimDue) {
+            site.policy.advanceTime(Duration.ofNanos(services.getNanos() - trimmedNanos));
             trimmedNanos = services.getNanos();
             removeObsoleteAggregates(site.getState());
         }

@@ -1,7 +1,6 @@
 package dev.carpool.hub.store.disk;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import dev.carpool.core.CarpoolException;
 import dev.carpool.storage.segment.Segment;
 import dev.carpool.storage.version.DurableFiles;
 import java.io.IOException;
@@ -64,7 +63,7 @@ public final class SegmentDirectory {
                     stored.forEach(segment -> segments.put(segment.getId(), segment));
                     registerFile(path, stored);
                 }
-            } catch (IOException | CarpoolException e) {
+            } catch (IOException | RuntimeException e) {
                 LOG.warn("Skipping an unreadable file of retained data: path={}, cause={}", path, e.getMessage());
             }
         }

@@ -3,11 +3,13 @@ package dev.carpool.hub.store.policy;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 
 /**
@@ -16,7 +18,8 @@ import java.util.stream.Collectors;
  *
  * <p>A <em>miss</em> is an aggregate transfer. Its bytes fund the column parts that would have avoided it, and a part
  * is materialized once it is fully funded. A part is materialized earlier if its recent misses predict break-even, and
- * the rest of its cost then comes from a budget of twice the bytes that sharing has saved.
+ * the rest of its cost then comes from a budget of twice the bytes that sharing has saved. If queries overlap, it
+ * may also come from the funds of other parts.
  *
  * <p>Let N be the bytes without sharing, A those of the misses, M those of the materialized parts, and C those of all
  * parts that were ever missed. No part is funded beyond its cost, so A is at most C, and A + M at most 2C. All funds
@@ -26,8 +29,14 @@ public final class MaterializationPolicy {
     /** The largest factor that keeps the total within twice the bytes without sharing. */
     private static final double BUDGET_PER_SAVED_BYTE = 2;
 
-    /** The misses still to come are predicted as this multiple of the recent ones. */
-    private static final double PREDICTION_FACTOR = 8;
+    /** Queries count as overlapping once sharing has saved this share of the bytes of the misses. */
+    private static final double MIN_OVERLAP_SHARE = 0.125;
+
+    /** The recent rate of misses is predicted to last this long. */
+    private static final Duration HORIZON = Duration.ofHours(8);
+
+    /** The first misses come in a burst, so their rate is taken over at least this time. */
+    private static final Duration MIN_OBSERVATION = Duration.ofMinutes(5);
 
     private static final Duration HALF_LIFE = Duration.ofHours(1);
 
@@ -35,7 +44,7 @@ public final class MaterializationPolicy {
     private static final int MIN_VERSION_COUNT = 4;
 
     /** A miss also costs a wait, a scan and a dependence on the site. It counts as these bytes, in predictions only. */
-    private static final double MISS_PENALTY_BYTES = 32 << 10;
+    private static final double MISS_PENALTY_BYTES = 16 << 10;
 
     /** Long transfers compress better, so parts with this share of a sufficient prediction join one that starts. */
     private static final double JOINING_SHARE = 0.25;
@@ -52,8 +61,21 @@ public final class MaterializationPolicy {
     @GuardedBy("this")
     private long materializedBytes;
 
+    /** The saved bytes, minus MIN_OVERLAP_SHARE of the missed ones. */
+    @GuardedBy("this")
+    private double overlapBytes;
+
+    /** The time over which the recent misses were observed. It decays as they do. */
+    @GuardedBy("this")
+    private double observedSeconds;
+
     /** The state of a policy, which its hub stores and passes to the standby. */
-    public record History(double budgetBytes, long materializedBytes, List<PartHistory> parts) {}
+    public record History(
+            double budgetBytes,
+            long materializedBytes,
+            double overlapBytes,
+            double observedSeconds,
+            List<PartHistory> parts) {}
 
     /** The misses of one part. */
     public record PartHistory(ColumnPart part, long fundedBytes, long recentBytes) {}
@@ -79,21 +101,18 @@ public final class MaterializationPolicy {
         boolean isFunded() {
             return getUnfundedBytes() < 1;
         }
-
-        /** Returns the predicted bytes of future misses for each byte of the part. */
-        double getPredictedRatio() {
-            return PREDICTION_FACTOR * recentBytes / (double) part.byteCount();
-        }
     }
 
     /** Records bytes that queries would have transferred without sharing, and did not. */
     public synchronized void recordSavings(long byteCount) {
         budgetBytes += BUDGET_PER_SAVED_BYTE * (double) byteCount;
+        overlapBytes += (double) byteCount;
     }
 
     /** Records an aggregate transfer at a snapshot version, which the missing parts together would have avoided. */
     public synchronized void recordMiss(List<ColumnPart> missingParts, long byteCount, long version) {
         List<Entry> missed = getEntries(missingParts);
+        overlapBytes -= MIN_OVERLAP_SHARE * (double) byteCount;
         double fundedShare = Math.min(1, byteCount / Math.max(1, sumUnfundedBytes(missed)));
         double costShare = (byteCount + MISS_PENALTY_BYTES) / (double) ColumnPart.sumBytes(missingParts);
         for (Entry entry : missed) {
@@ -104,7 +123,7 @@ public final class MaterializationPolicy {
             }
             double partBytes = (double) entry.part.byteCount();
             // The half allows for the decay between the versions.
-            double maxBytes = partBytes / PREDICTION_FACTOR / (MIN_VERSION_COUNT - 0.5);
+            double maxBytes = partBytes / getPredictionFactor() / (MIN_VERSION_COUNT - 0.5);
             double addedBytes = Math.max(0, Math.min(costShare * partBytes, maxBytes - entry.lastVersionBytes));
             entry.lastVersionBytes += addedBytes;
             entry.recentBytes += addedBytes;
@@ -128,12 +147,16 @@ public final class MaterializationPolicy {
         return fundReplacement(missingParts, estimatedBytes, 0);
     }
 
-    /** Returns the parts to transfer in the background now. It returns them again until isMissing rejects them. */
-    public synchronized List<ColumnPart> selectDueParts(Predicate<ColumnPart> isMissing) {
+    /** Forgets the parts that the hub no longer lacks, and returns the others. */
+    public synchronized List<ColumnPart> retainParts(Predicate<ColumnPart> isMissing) {
         entries.values().removeIf(entry -> !isMissing.test(entry.part));
-        if (entries.values().stream().anyMatch(entry -> entry.getPredictedRatio() >= 1)) {
-            fundPredictedParts();
-        }
+        return entries.values().stream().map(entry -> entry.part).toList();
+    }
+
+    /** Takes over new estimates of parts, and returns those to transfer in the background now. */
+    public synchronized List<ColumnPart> selectDueParts(List<ColumnPart> estimatedParts) {
+        var _ = getEntries(estimatedParts);
+        fundPredictedParts(getPredictionFactor());
         return entries.values().stream()
                 .filter(Entry::isFunded)
                 .map(entry -> entry.part)
@@ -155,12 +178,15 @@ public final class MaterializationPolicy {
     public synchronized void advanceTime(Duration elapsed) {
         double factor = Math.pow(0.5, (double) elapsed.toNanos() / (double) HALF_LIFE.toNanos());
         entries.values().forEach(entry -> entry.recentBytes *= factor);
+        observedSeconds = entries.isEmpty() ? 0 : factor * observedSeconds + (double) elapsed.toMillis() / 1000;
     }
 
     public synchronized History getHistory() {
         return new History(
                 budgetBytes,
                 materializedBytes,
+                overlapBytes,
+                observedSeconds,
                 entries.values().stream()
                         .map(entry -> new PartHistory(
                                 entry.part, Math.round(entry.fundedBytes), Math.round(entry.recentBytes)))
@@ -170,6 +196,8 @@ public final class MaterializationPolicy {
     public synchronized void restoreHistory(History history) {
         budgetBytes = history.budgetBytes();
         materializedBytes = history.materializedBytes();
+        observedSeconds = history.observedSeconds();
+        overlapBytes = history.overlapBytes();
         entries.clear();
         for (PartHistory stored : history.parts()) {
             Entry entry = new Entry(stored.part());
@@ -186,7 +214,7 @@ public final class MaterializationPolicy {
         }
         List<Entry> missed = getEntries(parts);
         double requiredBytes = sumUnfundedBytes(missed) - (double) avoidedBytes;
-        if (requiredBytes > Math.max(0, budgetBytes)) {
+        if (requiredBytes > Math.max(0, budgetBytes + sumMovableBytes(entries.values()) - sumMovableBytes(missed))) {
             return false;
         }
         fundEntries(missed, Math.max(0, requiredBytes));
@@ -198,18 +226,27 @@ public final class MaterializationPolicy {
      * short, the transfers grow geometrically, so that there are few of them.
      */
     @GuardedBy("this")
-    private void fundPredictedParts() {
+    private void fundPredictedParts(double predictionFactor) {
+        ToDoubleFunction<List<Entry>> getPredictedRatio = group -> predictionFactor
+                * group.stream().mapToDouble(entry -> entry.recentBytes).sum()
+                / group.stream()
+                        .mapToDouble(entry -> (double) entry.part.byteCount())
+                        .sum();
         List<List<Entry>> ranges = new ArrayList<>(entries.values().stream()
-                .filter(entry -> entry.getPredictedRatio() >= JOINING_SHARE)
+                .filter(entry -> !entry.isFunded() && getPredictedRatio.applyAsDouble(List.of(entry)) >= JOINING_SHARE)
                 .collect(Collectors.groupingBy(entry -> Map.entry(entry.part.table(), entry.part.dates())))
                 .values());
-        ranges.sort(Comparator.comparingDouble(range ->
-                -range.stream().mapToDouble(Entry::getPredictedRatio).max().orElseThrow()));
+        ranges.sort(Comparator.comparingDouble(getPredictedRatio).reversed());
+        if (ranges.isEmpty() || getPredictedRatio.applyAsDouble(ranges.getFirst()) < 1) {
+            return;
+        }
         List<Entry> selected = new ArrayList<>();
         double requiredBytes = 0;
+        double availableBytes = budgetBytes + sumMovableBytes(entries.values());
         for (List<Entry> range : ranges) {
-            if (requiredBytes + sumUnfundedBytes(range) > budgetBytes) {
-                if (requiredBytes < (double) materializedBytes / 4) {
+            availableBytes -= sumMovableBytes(range);
+            if (requiredBytes + sumUnfundedBytes(range) > availableBytes) {
+                if (requiredBytes < (double) materializedBytes / 8) {
                     return;
                 }
                 break;
@@ -220,11 +257,33 @@ public final class MaterializationPolicy {
         fundEntries(selected, requiredBytes);
     }
 
+    /** Returns the predicted bytes of future misses for each byte of recent ones. */
     @GuardedBy("this")
-    private void fundEntries(List<Entry> funded, double bytesFromBudget) {
-        budgetBytes -= bytesFromBudget;
+    private double getPredictionFactor() {
+        return (double) HORIZON.toSeconds() / Math.max((double) MIN_OBSERVATION.toSeconds(), observedSeconds);
+    }
+
+    @GuardedBy("this")
+    private double sumMovableBytes(Collection<Entry> sources) {
+        return overlapBytes <= 0
+                ? 0
+                : sources.stream()
+                        .filter(entry -> !entry.isFunded())
+                        .mapToDouble(entry -> entry.fundedBytes)
+                        .sum();
+    }
+
+    /** Takes requiredBytes from the budget, and what that lacks from the funds of the other parts. */
+    @GuardedBy("this")
+    private void fundEntries(List<Entry> funded, double requiredBytes) {
         // A later, higher estimate of a part does not take the decision back.
         funded.forEach(entry -> entry.fundedBytes = Double.MAX_VALUE);
+        double movableBytes = sumMovableBytes(entries.values());
+        double movedBytes = Math.clamp(requiredBytes - budgetBytes, 0, movableBytes);
+        budgetBytes -= requiredBytes - movedBytes;
+        entries.values().stream()
+                .filter(entry -> movedBytes > 0 && !entry.isFunded())
+                .forEach(entry -> entry.fundedBytes *= 1 - movedBytes / movableBytes);
     }
 
     @GuardedBy("this")
