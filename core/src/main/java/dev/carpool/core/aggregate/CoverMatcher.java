@@ -87,6 +87,7 @@ final class CoverMatcher {
                 .allMatch(key -> key.equals(Cells.SITE)
                         || cover.determinedKeys().contains(key)
                         || target.keys().contains(key)
+                        || target.predicate().contains(key)
                         || target.predicate().stream().anyMatch(conjunct -> isEqualityWithLiteral(conjunct, key)));
     }
 

@@ -58,6 +58,18 @@ public sealed interface Source {
      */
     record Grouping(AggregateDefinition definition, List<Expression> conjuncts, List<Expression> outputs) {}
 
+    /**
+     * States that a transaction yields output only if one of its rows passes some conjuncts.
+     *
+     * @param condition if not null, the statement is about the output rows in which this column is true
+     */
+    record RequiredRow(List<Expression> conjuncts, @Nullable Column condition) {}
+
+    /** What the compiler knows about a site-local query, so that a hub can avoid its SQL or narrow its input. */
+    record Structure(@Nullable Grouping grouping, List<RequiredRow> requiredRows) {
+        public static final Structure UNKNOWN = new Structure(null, List.of());
+    }
+
     /** A site table. Its columns keep their names, except that the site column is {@link Cells#SITE}. */
     record Table(String name) implements Source {}
 
@@ -70,7 +82,7 @@ public sealed interface Source {
      * @param inputs the columns that {@code sql} reads, by table name
      * @param datedInput null if the dates of a slice do not apply
      * @param maxRowCount the most rows that sql returns at one site, for estimates; Long.MAX_VALUE if it has no limit
-     * @param grouping an equivalent of {@code sql}, if there is one. It is not sent to sites.
+     * @param structure is not sent to sites
      */
     record Derived(
             String sql,
@@ -78,7 +90,7 @@ public sealed interface Source {
             Map<String, List<String>> inputs,
             @Nullable DatedInput datedInput,
             long maxRowCount,
-            @Nullable Grouping grouping)
+            Structure structure)
             implements Source {
         public Derived(String sql, List<Column> columns, Map<String, List<String>> inputs) {
             this(sql, columns, inputs, null, Long.MAX_VALUE);
@@ -90,7 +102,7 @@ public sealed interface Source {
                 Map<String, List<String>> inputs,
                 @Nullable DatedInput datedInput,
                 long maxRowCount) {
-            this(sql, columns, inputs, datedInput, maxRowCount, null);
+            this(sql, columns, inputs, datedInput, maxRowCount, Structure.UNKNOWN);
         }
 
         public Derived {

@@ -1,6 +1,7 @@
 package dev.carpool.hub.compute;
 
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.hub.memory.MemoryPool;
 import dev.carpool.storage.columnar.Aggregation;
 import dev.carpool.storage.columnar.ColumnBlock;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -28,7 +30,7 @@ final class ColumnarEvaluation {
     private static final long MIN_TASK_ROWS = 1_500_000;
 
     /** The groups of a partition of this size fit a core's cache. */
-    private static final int PARTITION_CELLS = 200_000;
+    private static final int PARTITION_CELLS = 100_000;
 
     private static final long MAX_FLUSH_BYTES = 32 << 20;
 
@@ -50,10 +52,13 @@ final class ColumnarEvaluation {
         this.maxAggregationBytes = maxAggregationBytes;
     }
 
-    /** All scans must have the same fragment. */
-    void addSite(FragmentScan scan, int siteId, SiteRows rows) {
-        SiteBlocks blocks = scan.listBlocks(siteId, rows);
-        sites.add(new SiteScan(scan, blocks, scan.estimateCost(blocks)));
+    /** All calls must have the same fragment. */
+    void addSites(ScanSource source, AggregateDefinition fragment, List<SiteBlocks> siteBlocks) {
+        FragmentScan scan = new FragmentScan(source, fragment, siteBlocks);
+        long[] costs = scan.announceReads(siteBlocks);
+        for (int index = 0; index < costs.length; index++) {
+            sites.add(new SiteScan(scan, siteBlocks.get(index), costs[index]));
+        }
     }
 
     /** Returns the sites that {@link #run} has left to DuckDB. */
@@ -74,7 +79,16 @@ final class ColumnarEvaluation {
         try (MemoryPool.Reservation reservation = memory.reserve(MemoryPool.Purpose.SCAN, 0)) {
             List<List<SiteScan>> groups = groupSites(cost);
             List<TaskResult> results = tasks.runStage(groups, cost / ROWS_PER_COST_UNIT, group -> {
-                List<ColumnBlock> cells = scanSites(group, reservation);
+                if (sites.stream().allMatch(site -> site.scan().hasUniqueKeys)) {
+                    List<byte[]> chunks = new ArrayList<>();
+                    scanSites(group, block -> chunks.add(encoder.apply(block.toBatch())));
+                    return new TaskResult(List.of(), chunks);
+                }
+                List<ColumnBlock> cells = new ArrayList<>();
+                scanSites(group, block -> {
+                    reserveBytes(block.getByteCount(), reservation);
+                    cells.add(block);
+                });
                 return (groups.size() == 1 && countCells(cells) <= PARTITION_CELLS)
                         ? new TaskResult(List.of(), mergeCells(cells, encoder))
                         : new TaskResult(cells, List.of());
@@ -116,20 +130,15 @@ final class ColumnarEvaluation {
         return groups;
     }
 
-    private List<ColumnBlock> scanSites(List<SiteScan> group, MemoryPool.Reservation reservation) {
-        List<ColumnBlock> blocks = new ArrayList<>();
+    private void scanSites(List<SiteScan> group, Consumer<ColumnBlock> output) {
         PartialCells cells =
-                new PartialCells(Math.min(MAX_FLUSH_BYTES, maxAggregationBytes / 4), tasks::throwIfStopped, block -> {
-                    reserveBytes(block.getByteCount(), reservation);
-                    blocks.add(block);
-                });
+                new PartialCells(Math.min(MAX_FLUSH_BYTES, maxAggregationBytes / 4), tasks::throwIfStopped, output);
         for (SiteScan site : group) {
             if (!site.scan().scanSite(site.blocks(), cells)) {
                 skippedSiteIds.add(site.blocks().siteId);
             }
         }
         cells.finish();
-        return blocks;
     }
 
     /**

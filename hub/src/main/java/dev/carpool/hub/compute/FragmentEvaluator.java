@@ -3,6 +3,7 @@ package dev.carpool.hub.compute;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.Json;
 import dev.carpool.core.SharingMode;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Cells;
@@ -22,6 +23,7 @@ import dev.carpool.storage.segment.ColumnBatches;
 import dev.carpool.storage.segment.PatchedRows;
 import dev.carpool.storage.segment.RowIndex;
 import dev.carpool.storage.segment.Segment;
+import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.ColumnVector;
 import java.util.ArrayList;
@@ -101,13 +103,23 @@ public final class FragmentEvaluator implements AutoCloseable {
      * call it on a virtual thread. It throws CancellationException once isCancelled is true.
      */
     public List<byte[]> evaluate(Request request, BooleanSupplier isCancelled) {
+        RequestTasks tasks = new RequestTasks(workers, isCancelled, maxResultMib);
+        List<byte[]> chunks;
         try {
-            return evaluateInJava(request, new RequestTasks(workers, isCancelled, maxResultMib));
+            chunks = evaluateInJava(request, tasks);
         } catch (UnsupportedAggregationException e) {
             LOG.debug("A fragment runs in DuckDB: {}", e.getMessage());
-            return evaluateInSql(
-                    request, request.rows(), request.cells(), new RequestTasks(workers, isCancelled, maxResultMib));
+            tasks.restart();
+            chunks = evaluateInSql(request, request.rows(), request.cells(), tasks);
         }
+        if (LOG.isDebugEnabled()) {
+            LOG.debug(
+                    "Evaluated a fragment: workerMicros={}, cellCount={}, fragment={}",
+                    tasks.getWorkerNanos() / 1000,
+                    ChunkCodec.getRowCount(chunks),
+                    Json.toText(request.fragment()));
+        }
+        return chunks;
     }
 
     /** Returns the signed cells of an additive definition over a table, from signed rows on some dates. It runs on the calling thread. */
@@ -176,14 +188,19 @@ public final class FragmentEvaluator implements AutoCloseable {
         AggregateDefinition fragment = request.fragment();
         ColumnarEvaluation evaluation = new ColumnarEvaluation(tasks, memory, maxAggregationBytes);
         if (!request.cells().isEmpty()) {
-            FragmentScan scan = new FragmentScan(new ScanSource.CoverCells(context, request.cover()), fragment);
-            request.cells().forEach(input -> evaluation.addSite(scan, input.siteId(), input.cells()));
+            ScanSource source = new ScanSource.CoverCells(context, request.cover());
+            evaluation.addSites(
+                    source,
+                    fragment,
+                    request.cells().stream()
+                            .map(input -> source.listBlocks(input.siteId(), input.cells()))
+                            .toList());
         }
         List<byte[]> chunks = new ArrayList<>();
         if (!request.rows().isEmpty()) {
             switch (fragment.source()) {
                 case Source.Table table ->
-                    addRows(evaluation, new FragmentScan(new ScanSource.TableRows(context, table), fragment), request);
+                    addRows(evaluation, new ScanSource.TableRows(context, table), fragment, request);
                 case Source.Derived derived -> chunks.addAll(evaluateDerived(request, derived, context, tasks));
             }
         }
@@ -193,7 +210,7 @@ public final class FragmentEvaluator implements AutoCloseable {
 
     private List<byte[]> evaluateDerived(
             Request request, Source.Derived derived, ComputeContext context, RequestTasks tasks) {
-        Source.Grouping grouping = derived.grouping();
+        Source.Grouping grouping = derived.structure().grouping();
         if (grouping == null) {
             return evaluateInSql(request, request.rows(), List.of(), tasks);
         }
@@ -201,7 +218,7 @@ public final class FragmentEvaluator implements AutoCloseable {
         GroupedRows.RewrittenFragment rewritten =
                 source.rewriteFragment(request.fragment(), derived.columns(), grouping);
         ColumnarEvaluation evaluation = new ColumnarEvaluation(tasks, memory, maxAggregationBytes);
-        addRows(evaluation, new FragmentScan(source, rewritten.definition()), request);
+        addRows(evaluation, source, rewritten.definition(), request);
         List<byte[]> chunks =
                 new ArrayList<>(evaluation.run(cells -> tasks.encodeChunk(rewritten.restoreColumnOrder(cells))));
         List<RowInput> skipped = request.rows().stream()
@@ -211,14 +228,21 @@ public final class FragmentEvaluator implements AutoCloseable {
         return chunks;
     }
 
-    private static void addRows(ColumnarEvaluation evaluation, FragmentScan scan, Request request) {
-        String table = ((Source.Table) scan.fragment.source()).name();
-        request.rows().forEach(input -> evaluation.addSite(scan, input.siteId(), input.getRows(table)));
+    private static void addRows(
+            ColumnarEvaluation evaluation, ScanSource source, AggregateDefinition fragment, Request request) {
+        String table = ((Source.Table) fragment.source()).name();
+        evaluation.addSites(
+                source,
+                fragment,
+                request.rows().stream()
+                        .map(input -> source.listBlocks(input.siteId(), input.getRows(table)))
+                        .toList());
     }
 
     private List<byte[]> evaluateInSql(
             Request request, List<RowInput> rows, List<CellInput> cells, RequestTasks tasks) {
-        SqlEvaluator sql = new SqlEvaluator(database, catalog, request.references());
+        SqlEvaluator sql =
+                new SqlEvaluator(database, new ComputeContext(catalog, aggregator, caches, request.references()));
         List<Consumer<Consumer<ColumnBatch>>> statements = new ArrayList<>();
         rows.forEach(input -> statements.add(output -> sql.aggregateRows(request.fragment(), input, output)));
         if (!cells.isEmpty()) {
@@ -258,7 +282,7 @@ public final class FragmentEvaluator implements AutoCloseable {
             return aggregation.finish();
         } catch (UnsupportedAggregationException e) {
             List<ColumnBatch> cells = new ArrayList<>();
-            new SqlEvaluator(database, catalog, context.references())
+            new SqlEvaluator(database, context)
                     .aggregateSegments(
                             rollup,
                             siteId,

@@ -3,49 +3,83 @@ package dev.carpool.hub.compute;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Measure;
 import dev.carpool.core.aggregate.Rollup;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.core.expression.Expressions;
 import dev.carpool.storage.columnar.AggregationPlan;
 import dev.carpool.storage.columnar.Block;
 import dev.carpool.storage.columnar.ColumnBlock;
 import dev.carpool.storage.columnar.UnsupportedAggregationException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Computes a fragment from one kind of blocks, in two steps: each split becomes the summary of a view, unless that is
+ * Computes a fragment from one kind of blocks, in two steps: each split becomes the summary of a view, unless one is
  * cached, and the summaries are rolled up. It is thread-safe.
  */
 final class FragmentScan {
     /** The cost of finding and starting to read a summary, in scanned rows. */
     private static final int SPLIT_COST = 2000;
 
+    private static final int MAX_SHARED_VIEW_COUNT = 8;
+    private static final double MAX_PREFERRED_CELLS_PER_ROW = 0.05;
+
     final AggregateDefinition fragment;
 
+    /** Whether each row is a cell of its own, so that merging cells would gain nothing. */
+    final boolean hasUniqueKeys;
+
     private final ScanSource source;
+    private final ComputeCaches caches;
     private final AggregationPlan directPlan;
     private final @Nullable AggregationPlan changesPlan;
     private final List<Measure> distinctCounts;
 
-    /** By whether the distinct counts of dates and blocks add up. */
-    private final Map<Boolean, ViewScan> ownViews = new ConcurrentHashMap<>();
+    /** The views below assume that the distinct counts of dates and blocks add up. Null to scan without views. */
+    private final @Nullable View ownView;
 
-    /** {@code isLinear} tells whether the roll-up of a sum of signed cells is the sum of their roll-ups. */
-    private record ViewScan(ViewReader reader, AggregationPlan rollupPlan, boolean isLinear) {}
+    /** The shared view that suits the fragment best; null if the blocks do not determine it. */
+    private final @Nullable View proposal;
+
+    /** The shared views from the time of the first scan. */
+    private final AtomicReference<List<View>> scannedViews = new AtomicReference<>(List.of());
+
+    private final SharedViews registry;
+    private final Predicate<AggregateDefinition> isCovered;
+
+    /** The roll-up from each view that has been considered, if the view can be both built and used. */
+    private final Map<View, Optional<Rollup>> rollups = new ConcurrentHashMap<>();
+
+    private final Map<View, ViewScan> viewScans = new ConcurrentHashMap<>();
+
+    private record ViewScan(ViewReader reader, AggregationPlan rollupPlan) {}
 
     /** Throws {@link UnsupportedAggregationException} if only DuckDB can compute the fragment. */
-    FragmentScan(ScanSource source, AggregateDefinition fragment) {
+    FragmentScan(ScanSource source, AggregateDefinition fragment, List<SiteBlocks> sites) {
         this.source = source;
         this.fragment = fragment;
+        caches = source.context().caches();
+        hasUniqueKeys = source.hasUniqueKeys(fragment);
         directPlan = source.plan(fragment, source.context().references());
-        changesPlan = fragment.isAdditive() ? source.findChangesPlan(fragment) : null;
+        changesPlan = (fragment.isAdditive() && !hasUniqueKeys) ? source.findChangesPlan(fragment) : null;
         distinctCounts = fragment.measures().stream()
                 .filter(measure -> measure.kind() == Measure.Kind.COUNT_DISTINCT)
                 .toList();
-    }
-
-    SiteBlocks listBlocks(int siteId, SiteRows rows) {
-        return new SiteBlocks(source.context().caches(), siteId, rows, source.date() != null);
+        // Whether the distinct counts of a cover add up follows from its definition, which the direct plan has used.
+        boolean usesViews = caches.isRetaining
+                && !hasUniqueKeys
+                && (distinctCounts.isEmpty() || !(source instanceof ScanSource.CoverCells));
+        ownView = usesViews ? source.getView(new ViewDefinitions(source.date()).defineOwnView(fragment, true)) : null;
+        registry = ComputeCaches.getOrCompute(
+                caches.summaries, List.of(source.getId()), SharedViews.class, SharedViews::new);
+        isCovered = source.createCoverageTest(sites);
+        proposal = (ownView == null || source instanceof GroupedRows) ? null : proposeSharedView(ownView);
     }
 
     /** Returns the plan that adds up the results of {@link #scanSite}. */
@@ -55,17 +89,16 @@ final class FragmentScan {
                 .plan(Rollup.fromOwnCells(fragment), directPlan.getUndatedOutputLayout(), null);
     }
 
-    /** Estimates the rows and cells that {@link #scanSite} would read. It loads nothing. */
-    long estimateCost(SiteBlocks site) {
-        long cost = SPLIT_COST;
-        for (Split split : site.getBaseSplits()) {
-            Summary summary = usesViews() ? getOwnView(true).reader().findSummary(split) : null;
-            cost += SPLIT_COST
-                    + (summary != null ? summary.cells() : split.block().get())
-                            .getDateRuns()
-                            .countRows(split.dates());
-        }
-        return cost;
+    /** Records that {@link #scanSite} will read some sites. Returns the estimated cost of each, in rows. It loads nothing. */
+    long[] announceReads(List<SiteBlocks> sites) {
+        List<View> views = ownView == null ? List.of() : insertOwnView(ownView, findSharedViews());
+        return sites.stream()
+                .mapToLong(site -> directPlan.getRelativeCost()
+                        * (SPLIT_COST
+                                + site.getBaseSplits().stream()
+                                        .mapToLong(split -> SPLIT_COST + announceRead(split, views))
+                                        .sum()))
+                .toArray();
     }
 
     /** Adds one site to the output. Returns false, without adding anything, if only DuckDB can compute its cells. */
@@ -74,12 +107,21 @@ final class FragmentScan {
         if (splits == null) {
             return false;
         }
-        if (usesViews()) {
-            boolean addsDistinctCounts = distinctCounts.stream()
-                    .allMatch(measure -> Split.isAnyColumnLocal(splits, measure.arguments(), source.date()));
-            splits.forEach(split -> scanSplit(getOwnView(addsDistinctCounts), split, output));
-        } else {
+        if (ownView == null) {
             splits.forEach(split -> scanDirectly(split, output));
+        } else if (distinctCounts.stream()
+                .allMatch(measure -> Split.isAnyColumnLocal(splits, measure.arguments(), source.date()))) {
+            scanSplits(
+                    splits,
+                    ownView,
+                    scannedViews.updateAndGet(views -> views.isEmpty() ? findSharedViews() : views),
+                    output);
+        } else {
+            scanSplits(
+                    splits,
+                    source.getView(new ViewDefinitions(source.date()).defineOwnView(fragment, false)),
+                    List.of(),
+                    output);
         }
         if (changesPlan != null) {
             site.changes.forEach(block -> output.add(changesPlan, block, site.dates));
@@ -88,48 +130,174 @@ final class FragmentScan {
         return true;
     }
 
-    private void scanSplit(ViewScan view, Split split, PartialCells output) {
-        List<ColumnBlock> cells = view.reader().findCells(split, view.isLinear());
-        if (cells.isEmpty() && distinctCounts.isEmpty() && !view.reader().view.isCompact()) {
-            scanDirectly(split, output);
-            return;
+    /** A small shared view is preferred to the fragment's own, since its corrections are shared too. */
+    private static List<View> insertOwnView(View own, List<View> shared) {
+        Map<Boolean, List<View>> byIsSmall = shared.stream()
+                .collect(Collectors.partitioningBy(view -> view.getCellsPerRow() < MAX_PREFERRED_CELLS_PER_ROW));
+        return Stream.of(
+                        byIsSmall.getOrDefault(true, List.of()), List.of(own), byIsSmall.getOrDefault(false, List.of()))
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    private int announceRead(Split split, List<View> views) {
+        Summary summary = null;
+        for (int index = 0; summary == null && index < views.size(); index++) {
+            summary = views.get(index).findSummary(caches, split);
         }
-        for (ColumnBlock block : cells.isEmpty() ? List.of(view.reader().computeCells(split)) : cells) {
+        int sourceRowCount = split.block().get().getDateRuns().countRows(split.dates());
+        int readRowCount =
+                summary == null ? sourceRowCount : summary.cells().getDateRuns().countRows(split.dates());
+        if (proposal != null && (summary == null || readRowCount >= SPLIT_COST)) {
+            getMissCosts(split).addRead(split, proposal, sourceRowCount, readRowCount);
+        }
+        return readRowCount;
+    }
+
+    private void scanSplits(List<Split> splits, View own, List<View> shared, PartialCells output) {
+        List<View> views = insertOwnView(own, shared);
+        for (Split split : splits) {
+            View view = own;
+            List<ColumnBlock> cells = List.of();
+            for (int index = 0; cells.isEmpty() && index < views.size(); index++) {
+                view = views.get(index);
+                cells = findCells(view, split);
+            }
+            if (cells.isEmpty() && !shared.isEmpty() && !(split.blockId() instanceof CachedBlock.SegmentBlockId)) {
+                // A patched date was not known when the read was queued.
+                announceRead(split, List.of());
+            }
+            boolean isCheap = !cells.isEmpty() && cells.getFirst().getRowCount() < SPLIT_COST;
+            View due = (shared.isEmpty() || isCheap)
+                    ? null
+                    : getMissCosts(split)
+                            .takeDueView(
+                                    split,
+                                    shared.stream()
+                                            .filter(other -> other.findSummary(caches, split) == null)
+                                            .toList());
+            if (due != null && buildSharedView(due, split, output)) {
+                continue;
+            }
+            if (!cells.isEmpty()) {
+                addCells(view, cells, split, output);
+            } else if (own.isCompact() || !distinctCounts.isEmpty()) {
+                addCells(
+                        own,
+                        List.of(getViewScan(own).reader().computeCells(split, own.getDates(split))),
+                        split,
+                        output);
+            } else {
+                scanDirectly(split, output);
+            }
+        }
+    }
+
+    /** Another fragment's sum may overflow, which must not send this one to DuckDB. */
+    private boolean buildSharedView(View view, Split split, PartialCells output) {
+        ColumnBlock cells;
+        try {
+            cells = getViewScan(view)
+                    .reader()
+                    .computeCells(split, view.getSharedKey(split).dates());
+        } catch (UnsupportedAggregationException e) {
+            return false;
+        }
+        addCells(view, List.of(cells), split, output);
+        return true;
+    }
+
+    /** A summary that cannot be corrected for the reference tables is built again. */
+    private List<ColumnBlock> findCells(View view, Split split) {
+        Summary summary = view.findSummary(caches, split);
+        return summary == null
+                ? List.of()
+                : getViewScan(view)
+                        .reader()
+                        .readCells(
+                                summary, split, getViewScan(view).rollupPlan().getRollup());
+    }
+
+    private MissCosts getMissCosts(Split split) {
+        return ComputeCaches.getOrCompute(
+                caches.summaries, new MissCosts.Key(split.blockId()), MissCosts.class, MissCosts::new);
+    }
+
+    private void addCells(View view, List<ColumnBlock> cells, Split split, PartialCells output) {
+        for (ColumnBlock block : cells) {
             ComputeMetrics.SUMMARY_CELLS.increment(block.getRowCount());
-            output.add(view.rollupPlan(), block, split.dates());
+            output.add(getViewScan(view).rollupPlan(), block, split.dates());
         }
     }
 
     private void scanDirectly(Split split, PartialCells output) {
         Block block = split.block().get();
         ComputeMetrics.SCANNED_ROWS.increment(block.getDateRuns().countRows(split.dates()));
-        output.add(directPlan, block, split.dates());
+        if (hasUniqueKeys) {
+            output.addFinished(directPlan.projectRows(block, split.dates()));
+        } else {
+            output.add(directPlan, block, split.dates());
+        }
     }
 
-    /** Whether the distinct counts of a cover add up follows from its definition, which the direct plan has used. */
-    private boolean usesViews() {
-        return source.context().caches().isRetaining
-                && (distinctCounts.isEmpty() || !(source instanceof ScanSource.CoverCells));
+    /** A view that is too large by date may still be compact for the exact dates of a split. */
+    private @Nullable View proposeSharedView(View own) {
+        List<Column> summedColumns = registry.addSummedColumns(fragment).stream()
+                .filter(column -> isCovered.test(new AggregateDefinition(
+                        fragment.source(), List.of(), List.of(), List.of(Measure.of(Measure.Kind.SUM, column)))))
+                .toList();
+        ViewDefinitions definitions = new ViewDefinitions(source.date());
+        View dated = source.getView(definitions.defineSharedView(own.definition, summedColumns, true));
+        View view = (dated.isCompact() || own.isDated)
+                ? dated
+                : source.getView(definitions.defineSharedView(own.definition, summedColumns, false));
+        if (!isCovered.test(view.definition)) {
+            return null;
+        }
+        registry.proposeView(view);
+        return view;
     }
 
-    private ViewScan getOwnView(boolean addsDistinctCounts) {
-        return ownViews.computeIfAbsent(
-                addsDistinctCounts,
-                _ -> createViewScan(source.getView(
-                        new ViewDefinitions(source.date()).defineOwnView(fragment, addsDistinctCounts))));
+    /** The result can change while a request is queued, as other requests propose and build views. */
+    private List<View> findSharedViews() {
+        return proposal == null
+                ? List.of()
+                : registry.findCandidates(proposal).stream()
+                        .filter(view -> findRollup(view).isPresent())
+                        .limit(MAX_SHARED_VIEW_COUNT)
+                        .toList();
     }
 
-    private ViewScan createViewScan(View view) {
+    private Optional<Rollup> findRollup(View view) {
+        return rollups.computeIfAbsent(
+                view,
+                _ -> Rollup.fromCells(
+                                view.definition, fragment, source.context().catalog())
+                        .filter(_ ->
+                                source instanceof GroupedRows || (isCovered.test(view.definition) && canLookUp(view))));
+    }
+
+    /** Another fragment's view may read reference columns that this request has no snapshot of, or that have been dropped. */
+    private boolean canLookUp(View view) {
         ComputeContext context = source.context();
-        Rollup rollup = Rollup.fromCells(view.definition, fragment, context.catalog())
-                .orElseThrow(() -> new UnsupportedAggregationException("A view does not determine its fragment"));
-        ViewReader reader = new ViewReader(source, view);
-        boolean isLinear = rollup.terms().stream().allMatch(term -> switch (term.kind()) {
-            case SUM, COUNT -> true;
-            case COUNT_DISTINCT -> term.partial() != null;
-            case MIN, MAX -> false;
+        return view.equals(ownView)
+                || view.definition
+                        .streamExpressions()
+                        .flatMap(Expressions::streamLookups)
+                        .allMatch(lookup -> context.references() != null
+                                && context.catalog().isCurrent(lookup.table(), lookup.column()));
+    }
+
+    private ViewScan getViewScan(View view) {
+        return viewScans.computeIfAbsent(view, _ -> {
+            Rollup rollup = findRollup(view)
+                    .orElseThrow(() -> new UnsupportedAggregationException("A view does not determine its fragment"));
+            ViewReader reader = new ViewReader(source, view);
+            return new ViewScan(
+                    reader,
+                    source.context()
+                            .aggregator()
+                            .plan(rollup, reader.getLayout(), source.context().references()));
         });
-        return new ViewScan(
-                reader, context.aggregator().plan(rollup, reader.getLayout(), context.references()), isLinear);
     }
 }

@@ -10,8 +10,6 @@ import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expressions;
 import dev.carpool.hub.store.table.TableRows;
 import dev.carpool.storage.columnar.AggregationPlan;
-import dev.carpool.storage.columnar.Block;
-import dev.carpool.storage.columnar.ColumnBlock;
 import dev.carpool.storage.columnar.LookupTables;
 import dev.carpool.transport.codec.ColumnBatch;
 import java.util.ArrayList;
@@ -122,7 +120,7 @@ final class GroupedRows implements ScanSource {
                 ? splits.stream()
                         .map(split -> new Split(
                                 new GroupsId(split.blockId(), groups.view.id, groups.getReferences()),
-                                () -> readGroups(split),
+                                () -> groups.getCells(split),
                                 split.dates(),
                                 split.summaryDates(),
                                 split.span()))
@@ -133,11 +131,6 @@ final class GroupedRows implements ScanSource {
     @Override
     public @Nullable AggregationPlan findChangesPlan(AggregateDefinition definition) {
         return null;
-    }
-
-    private Block readGroups(Split split) {
-        List<ColumnBlock> cached = groups.findCells(split, false);
-        return cached.isEmpty() ? groups.computeCells(split) : cached.getFirst();
     }
 
     private Expression rewriteCellColumn(int index) {

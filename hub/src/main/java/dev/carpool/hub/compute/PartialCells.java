@@ -13,6 +13,9 @@ import java.util.function.Consumer;
 
 /** The running aggregations of one task, one for each plan. It passes on their cells whenever they grow large. */
 final class PartialCells {
+    /** Larger groups no longer fit a core's cache, so the next site starts without them. */
+    private static final long MAX_SHARED_BYTES = 3 << 20;
+
     private final Map<AggregationPlan, Aggregation> aggregations = new LinkedHashMap<>();
     private final long flushBytes;
     private final Runnable cancellationCheck;
@@ -36,7 +39,7 @@ final class PartialCells {
 
     void finishSite() {
         List.copyOf(aggregations.entrySet()).stream()
-                .filter(entry -> entry.getValue().getByteCount() > flushBytes / 4)
+                .filter(entry -> entry.getValue().getByteCount() > Math.min(flushBytes, MAX_SHARED_BYTES))
                 .forEach(entry -> flush(entry.getKey()));
     }
 
@@ -44,10 +47,14 @@ final class PartialCells {
         List.copyOf(aggregations.keySet()).forEach(this::flush);
     }
 
-    private void flush(AggregationPlan plan) {
-        ColumnBlock cells = Objects.requireNonNull(aggregations.remove(plan)).finishUndatedBlock();
+    void addFinished(ColumnBlock cells) {
+        cancellationCheck.run();
         if (cells.getRowCount() > 0) {
             output.accept(cells);
         }
+    }
+
+    private void flush(AggregationPlan plan) {
+        addFinished(Objects.requireNonNull(aggregations.remove(plan)).finishUndatedBlock());
     }
 }

@@ -1,5 +1,8 @@
 package dev.carpool.hub.compute;
 
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.Cells;
 import dev.carpool.core.aggregate.Measure;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
@@ -9,11 +12,16 @@ import dev.carpool.storage.columnar.ChangedCodes;
 import dev.carpool.storage.columnar.ColumnBlock;
 import dev.carpool.storage.columnar.RowRanges;
 import dev.carpool.storage.columnar.UnsupportedAggregationException;
+import dev.carpool.storage.segment.ColumnBatches;
+import dev.carpool.storage.segment.RowIndex;
+import dev.carpool.transport.codec.ColumnBatch;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,78 +31,118 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReferenceCorrection {
     /** A correction aggregates its rows twice, and more slowly than a sequential scan. */
-    private static final int COST_PER_ROW = 4;
+    private static final int COST_PER_ROW = 6;
 
+    private final ScanSource source;
+    private final View view;
     private final ComputeCaches caches;
     private final AggregationPlan plan;
+    private final ReferenceVersions earlier;
     private final List<ChangedCodes> changes = new ArrayList<>();
+
+    /** For each of the changes, a superset that all views share, so that a block is searched once for each version. */
+    private final List<ChangedCodes> supersets = new ArrayList<>();
 
     /** The arguments of the distinct counts. All rows with an affected value must be counted again. */
     private final List<Expression> countedValues;
 
-    /** Null if no summary can be corrected. */
-    private final @Nullable AggregationPlan earlierPlan;
+    private final boolean isSupported;
+    private volatile @Nullable AggregationPlan earlierPlan;
 
     private record ChangesKey(Object sourceId, Lookup lookup, ReferenceVersions earlier, ReferenceVersions later) {}
+
+    private record CandidatesKey(Object blockId, ChangedCodes superset) {}
 
     /** Views with the same changed lookups share their affected rows. */
     private record AffectedRowsId(
             Object blockId,
-            Set<ChangedCodes> changes,
+            List<ChangedCodes> changes,
             @Nullable String clusterName) {}
 
     ReferenceCorrection(
             ScanSource source, View view, AggregationPlan plan, ReferenceVersions earlier, ReferenceVersions later) {
+        this.source = source;
+        this.view = view;
         this.plan = plan;
+        this.earlier = earlier;
         caches = source.context().caches();
         countedValues = view.definition.measures().stream()
                 .filter(measure -> measure.kind() == Measure.Kind.COUNT_DISTINCT)
                 .flatMap(measure -> measure.arguments().stream())
                 .distinct()
                 .toList();
-        boolean isSupported = earlier.incarnation() == later.incarnation()
+        isSupported = earlier.incarnation() == later.incarnation()
                 && countedValues.size() <= 1
                 && countedValues.stream()
-                        .allMatch(
-                                value -> value instanceof Column && value.type().isInteger())
-                && findChanges(source, earlier, later);
-        earlierPlan = isSupported ? source.plan(view.definition, earlier) : null;
+                        .allMatch(value ->
+                                value instanceof Column && value.type().isInteger() && !value.equals(Cells.SITE))
+                && findChanges(later);
     }
 
     /**
-     * Returns the summary's cells and the signed cells that correct them. It returns no block if the split must be scanned
-     * again, which is also the case once its corrections have cost as much as that.
+     * Returns the signed cells that correct a summary. It returns null if the split must be scanned again, which is also
+     * the case once its corrections have cost as much as that.
      */
-    List<ColumnBlock> correctCells(Summary summary, Split split) {
-        if (earlierPlan == null || !(split.block().get() instanceof CachedBlock block)) {
-            return List.of();
+    ViewReader.@Nullable SignedCells findSignedCells(Summary summary, Split split) {
+        if (!isSupported || !(split.block().get() instanceof CachedBlock block)) {
+            return null;
         }
         String clusterName = countedValues.isEmpty() ? null : ((Column) countedValues.getFirst()).name();
         if (clusterName != null && !block.getValueRanges(clusterName).isClustered()) {
-            return List.of();
+            return null;
         }
+        IntRanges dates = summary.key().dates();
         CachedBlock affected = getAffectedRows(block, clusterName);
-        int rowCount = affected.getDateRuns().countRows(split.dates());
+        int rowCount = affected.getDateRuns().countRows(dates);
         if (rowCount == 0) {
-            return List.of(summary.cells());
+            return new ViewReader.SignedCells(List.of(), true);
         }
         if (COST_PER_ROW * summary.correctedRowCount().addAndGet(rowCount)
-                > block.getDateRuns().countRows(summary.dates())) {
-            return List.of();
+                > block.getDateRuns().countRows(dates)) {
+            return null;
         }
         ComputeMetrics.CORRECTED_ROWS.increment(rowCount);
         try {
-            Stream<ColumnBlock> signedCells = Stream.of(
-                    earlierPlan.aggregateBlock(affected, split.dates()).finishBlock(-1),
-                    plan.aggregateBlock(affected, split.dates()).finishBlock(1));
-            return Stream.concat(Stream.of(summary.cells()), signedCells.filter(cells -> cells.getRowCount() > 0))
-                    .toList();
+            AggregationPlan subtracted = earlierPlan != null ? earlierPlan : source.plan(view.definition, earlier);
+            earlierPlan = subtracted;
+            ColumnBlock removed = subtracted.aggregateBlock(affected, dates).finishBlock(-1);
+            ColumnBlock added = plan.aggregateBlock(affected, dates).finishBlock(1);
+            return new ViewReader.SignedCells(
+                    Stream.of(removed, added)
+                            .filter(cells -> cells.getRowCount() > 0)
+                            .toList(),
+                    keepsExtremes(summary.cells(), removed));
         } catch (UnsupportedAggregationException e) {
-            return List.of();
+            return null;
         }
     }
 
-    private boolean findChanges(ScanSource source, ReferenceVersions earlier, ReferenceVersions later) {
+    private boolean keepsExtremes(ColumnBlock cells, ColumnBlock removed) {
+        AggregateDefinition definition = view.definition;
+        int[] extremeColumns = IntStream.range(0, definition.measures().size())
+                .filter(index -> Set.of(Measure.Kind.MIN, Measure.Kind.MAX)
+                        .contains(definition.measures().get(index).kind()))
+                .map(index -> definition.keys().size() + 1 + index)
+                .toArray();
+        if (extremeColumns.length == 0 || removed.getRowCount() == 0) {
+            return true;
+        }
+        ColumnBatch allCells = cells.toBatch();
+        ColumnBatch removedCells = removed.toBatch();
+        int[] matches = new RowIndex(
+                        Cells.getTypes(definition).subList(0, definition.keys().size()), allCells)
+                .findRows(removedCells);
+        return Arrays.stream(extremeColumns)
+                .allMatch(column -> IntStream.range(0, matches.length).allMatch(row -> {
+                    String extreme =
+                            ColumnBatches.getText(removedCells.columns().get(column), row);
+                    return extreme == null
+                            || !extreme.equals(
+                                    ColumnBatches.getText(allCells.columns().get(column), matches[row]));
+                }));
+    }
+
+    private boolean findChanges(ReferenceVersions later) {
         ComputeContext context = source.context();
         try {
             for (Lookup lookup : plan.getRollup()
@@ -103,9 +151,12 @@ final class ReferenceCorrection {
                     .distinct()
                     .toList()) {
                 ChangesKey key = new ChangesKey(
-                        source.getId(), lookup, earlier.selectVersions(lookup), later.selectVersions(lookup));
+                        source.getId(),
+                        lookup,
+                        ReferenceVersions.of(Stream.of(lookup), earlier),
+                        ReferenceVersions.of(Stream.of(lookup), later));
                 if (!key.earlier().equals(key.later())) {
-                    changes.add(ComputeCaches.getOrCompute(
+                    ChangedCodes codes = ComputeCaches.getOrCompute(
                             caches.temporary,
                             key,
                             ChangedCodes.class,
@@ -114,7 +165,11 @@ final class ReferenceCorrection {
                                             lookup,
                                             plan.getLayout(),
                                             earlier,
-                                            Objects.requireNonNull(context.references()))));
+                                            Objects.requireNonNull(context.references())));
+                    changes.add(codes);
+                    supersets.add((ChangedCodes) Objects.requireNonNull(caches.summaries
+                            .asMap()
+                            .merge(codes.getForm(), codes, (known, _) -> ((ChangedCodes) known).include(codes))));
                 }
             }
             return true;
@@ -123,19 +178,27 @@ final class ReferenceCorrection {
         }
     }
 
+    private CachedBlock getAffectedRows(CachedBlock block, @Nullable String clusterName) {
+        AffectedRowsId id = new AffectedRowsId(block.id, changes, clusterName);
+        return CachedBlock.gatherRows(
+                id, List.of(block), ComputeCaches.getOrCompute(caches.temporary, id, RowRanges.class, () -> {
+                    BitSet rows = new BitSet();
+                    for (int index = 0; index < changes.size(); index++) {
+                        ChangedCodes superset = supersets.get(index);
+                        ComputeCaches.getOrCompute(
+                                        caches.temporary,
+                                        new CandidatesKey(block.id, superset),
+                                        ChangedCodes.Rows.class,
+                                        () -> superset.findRows(block))
+                                .markRows(changes.get(index), rows);
+                    }
+                    return RowRanges.select(block, rows, clusterName);
+                }));
+    }
+
     private static Stream<Lookup> streamOutermostLookups(Expression expression) {
         return expression instanceof Lookup lookup
                 ? Stream.of(lookup)
                 : expression.getChildren().stream().flatMap(ReferenceCorrection::streamOutermostLookups);
-    }
-
-    private CachedBlock getAffectedRows(CachedBlock block, @Nullable String clusterName) {
-        AffectedRowsId id = new AffectedRowsId(block.id, Set.copyOf(changes), clusterName);
-        return CachedBlock.gatherRows(
-                id, List.of(block), ComputeCaches.getOrCompute(caches.temporary, id, RowRanges.class, () -> {
-                    BitSet rows = new BitSet();
-                    changes.forEach(change -> change.markRows(block, rows));
-                    return RowRanges.select(block, rows, clusterName);
-                }));
     }
 }

@@ -1,55 +1,32 @@
 package dev.carpool.hub.compute;
 
-import dev.carpool.core.aggregate.AggregateDefinition;
-import dev.carpool.core.catalog.Catalog;
-import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expressions;
 import dev.carpool.storage.columnar.LookupTables;
 import dev.carpool.storage.columnar.UnsupportedAggregationException;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The versions of the reference columns that a definition reads. It stands for a snapshot that may no longer be readable,
- * so a plan on it works only while the code maps of those versions are cached.
- *
- * @param versions by the names of a table and a column
+ * The versions of the reference columns that some expressions read. It stands for a snapshot that may no longer be
+ * readable, so a plan on it works only while the code maps of those versions are cached.
  */
-record ReferenceVersions(long incarnation, Map<List<String>, Long> versions) implements LookupTables {
-    static ReferenceVersions of(AggregateDefinition definition, Catalog catalog, @Nullable LookupTables references) {
-        Map<List<String>, Long> versions = new HashMap<>();
-        definition.getReadColumns().forEach((table, columns) -> {
-            TableSchema schema = catalog.getTable(table);
-            if (schema.isReference()) {
-                // Every column's version covers the set of rows, which is all that a count reads.
-                for (String column :
-                        columns.isEmpty() ? Set.of(schema.columns().getFirst().name()) : columns) {
-                    versions.put(
-                            List.of(table, column),
-                            Objects.requireNonNull(references, "references is null")
-                                    .getLastChangeVersion(table, column));
-                }
-            }
-        });
-        return new ReferenceVersions(
-                (versions.isEmpty() || references == null) ? 0 : references.getIncarnation(), Map.copyOf(versions));
-    }
+record ReferenceVersions(long incarnation, List<ColumnVersion> versions) implements LookupTables {
+    /** The last change of one column. */
+    record ColumnVersion(String table, String column, long version) {}
 
-    /** Returns the versions of the columns that one expression reads. */
-    ReferenceVersions selectVersions(Expression expression) {
-        return new ReferenceVersions(
-                incarnation,
-                Expressions.streamLookups(expression)
-                        .map(lookup -> List.of(lookup.table(), lookup.column()))
-                        .distinct()
-                        .collect(Collectors.toUnmodifiableMap(
-                                name -> name, name -> getLastChangeVersion(name.getFirst(), name.getLast()))));
+    static ReferenceVersions of(Stream<Expression> expressions, @Nullable LookupTables tables) {
+        List<ColumnVersion> versions = expressions
+                .flatMap(Expressions::streamLookups)
+                .map(lookup -> new ColumnVersion(
+                        lookup.table(),
+                        lookup.column(),
+                        Objects.requireNonNull(tables).getLastChangeVersion(lookup.table(), lookup.column())))
+                .distinct()
+                .toList();
+        return new ReferenceVersions((versions.isEmpty() || tables == null) ? 0 : tables.getIncarnation(), versions);
     }
 
     @Override
@@ -59,7 +36,11 @@ record ReferenceVersions(long incarnation, Map<List<String>, Long> versions) imp
 
     @Override
     public long getLastChangeVersion(String table, String column) {
-        return Objects.requireNonNull(versions.get(List.of(table, column)));
+        return versions.stream()
+                .filter(entry -> entry.table().equals(table) && entry.column().equals(column))
+                .findFirst()
+                .orElseThrow()
+                .version();
     }
 
     @Override

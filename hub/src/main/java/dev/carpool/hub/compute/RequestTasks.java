@@ -19,6 +19,7 @@ final class RequestTasks {
     private final WorkerPool workers;
     private final BooleanSupplier isCancelled;
     private final long maxResultMib;
+    private final AtomicLong workerNanos = new AtomicLong();
     private final AtomicLong resultBytes = new AtomicLong();
     private final AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
 
@@ -44,6 +45,16 @@ final class RequestTasks {
     /** Like {@link #runStage}, but ahead of all queued work, for a stage that releases memory. */
     <T, R> List<R> runStageFirst(List<T> inputs, Function<T, R> work) {
         return workers.callEach(inputs, workers.getWorkerCount(), input -> runTask(input, work));
+    }
+
+    long getWorkerNanos() {
+        return workerNanos.get();
+    }
+
+    /** Forgets the failure and the chunks of an attempt whose tasks have all ended. */
+    void restart() {
+        failure.set(null);
+        resultBytes.set(0);
     }
 
     int getIdleWorkerCount() {
@@ -73,12 +84,15 @@ final class RequestTasks {
     }
 
     private <T, R> R runTask(T input, Function<T, R> work) {
+        long startNanos = System.nanoTime();
         try {
             throwIfStopped();
             return work.apply(input);
         } catch (RuntimeException e) {
             failure.compareAndSet(null, e);
             throw e;
+        } finally {
+            workerNanos.addAndGet(System.nanoTime() - startNanos);
         }
     }
 }

@@ -4,6 +4,7 @@ import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Cells;
 import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.aggregate.Source;
+import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expressions;
@@ -12,7 +13,12 @@ import dev.carpool.storage.columnar.BlockLayout;
 import dev.carpool.storage.columnar.LookupTables;
 import dev.carpool.storage.columnar.UnsupportedAggregationException;
 import dev.carpool.storage.segment.Segment;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,10 +55,35 @@ sealed interface ScanSource permits ScanSource.TableRows, ScanSource.CoverCells,
         }
     }
 
+    /** Returns whether no two rows of a site have equal values of a definition's keys. */
+    default boolean hasUniqueKeys(AggregateDefinition definition) {
+        return false;
+    }
+
+    /** Returns a test of whether all blocks of some sites determine a definition. */
+    default Predicate<AggregateDefinition> createCoverageTest(List<SiteBlocks> sites) {
+        Set<List<Column>> columnLists = sites.stream()
+                .flatMap(SiteBlocks::streamSegments)
+                .map(Segment::getColumns)
+                .collect(Collectors.toCollection(() -> Collections.newSetFromMap(new IdentityHashMap<>())));
+        return definition -> definition
+                .streamExpressions()
+                .flatMap(Expressions::streamColumns)
+                .allMatch(column -> column.equals(Cells.SITE)
+                        || columnLists.stream().allMatch(columns -> columns.contains(column)));
+    }
+
+    default SiteBlocks listBlocks(int siteId, SiteRows rows) {
+        return new SiteBlocks(context().caches(), siteId, rows, date() != null);
+    }
+
     /** Returns the one view with a definition. */
     default View getView(AggregateDefinition definition) {
         return ComputeCaches.getOrCompute(
-                context().caches().summaries, List.of(getId(), definition), View.class, () -> new View(definition));
+                context().caches().summaries,
+                List.of(getId(), definition),
+                View.class,
+                () -> new View(definition, date()));
     }
 
     /** The rows of a table. */
@@ -65,6 +96,21 @@ sealed interface ScanSource permits ScanSource.TableRows, ScanSource.CoverCells,
         @Override
         public Object getId() {
             return table;
+        }
+
+        @Override
+        public boolean hasUniqueKeys(AggregateDefinition definition) {
+            TableSchema schema = context.catalog().getTable(table);
+            // Where a key such as the date and the product recurs at every site, merging the sites' cells does gain.
+            return !schema.primaryKey().isEmpty()
+                    && date != null
+                    && !schema.primaryKey().contains(date.name())
+                    && schema.primaryKey().stream()
+                            .allMatch(name -> name.equals(schema.siteColumn())
+                                    || definition
+                                            .keys()
+                                            .contains(new Column(
+                                                    name, schema.getColumn(name).type())));
         }
 
         @Override
@@ -117,6 +163,12 @@ sealed interface ScanSource permits ScanSource.TableRows, ScanSource.CoverCells,
         @Override
         public Object getId() {
             return cover;
+        }
+
+        @Override
+        public Predicate<AggregateDefinition> createCoverageTest(List<SiteBlocks> sites) {
+            return definition ->
+                    Rollup.fromCells(cover, definition, context.catalog()).isPresent();
         }
 
         @Override

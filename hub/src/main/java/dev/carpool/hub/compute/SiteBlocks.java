@@ -74,6 +74,10 @@ final class SiteBlocks {
                 : CachedBlock.listBlocks(caches, siteId, rows.changes(), dates, true);
     }
 
+    Stream<Segment> streamSegments() {
+        return Stream.concat(segmentsByBlockId.values().stream(), Stream.ofNullable(rows.changes()));
+    }
+
     /** Returns the rows before the changes. */
     List<Split> getBaseSplits() {
         return getBaseSplits(IntRanges.EMPTY);

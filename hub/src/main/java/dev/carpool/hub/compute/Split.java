@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param blockId equal for blocks with the same multiset of rows
  * @param block is not called if a summary is cached
  * @param dates the dates to read
- * @param summaryDates the dates for which to cache a summary. They also include those that have been patched, so that a
+ * @param summaryDates the dates for which to cache a summary by date. They also include those that have been patched, so that a
  *     change on one date leaves the summary of the others usable.
  * @param span the dates from the block's first to its last
  */

@@ -7,7 +7,6 @@ import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Cells;
 import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.aggregate.Source;
-import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.expression.Expression.Column;
@@ -18,7 +17,6 @@ import dev.carpool.storage.ChunkIo;
 import dev.carpool.storage.ChunkScan;
 import dev.carpool.storage.ChunkScan.LazyBatch;
 import dev.carpool.storage.Database;
-import dev.carpool.storage.columnar.LookupTables;
 import dev.carpool.storage.segment.PatchedRows;
 import dev.carpool.storage.segment.Segment;
 import dev.carpool.transport.codec.ColumnBatch;
@@ -37,21 +35,27 @@ import org.jspecify.annotations.Nullable;
  * Computes cells in DuckDB, which supports every fragment and spills. It streams the segments one block at a time. Each
  * method runs one statement on the calling thread, and omits the cells whose counts and sums are all 0.
  */
-record SqlEvaluator(
-        Database database, Catalog catalog, @Nullable LookupTables references) {
+record SqlEvaluator(Database database, ComputeContext context) {
     /** Aggregates one site's rows. */
     void aggregateRows(AggregateDefinition fragment, RowInput input, Consumer<ColumnBatch> output) {
         try (OpenScans scans = new OpenScans()) {
             Map<String, String> siteTables = new HashMap<>();
             fragment.getReadColumns().forEach((name, columns) -> {
-                TableSchema table = catalog.getTable(name);
+                TableSchema table = context.catalog().getTable(name);
                 if (!table.isReference()) {
                     boolean isLookedUp = fragment.streamExpressions()
                             .flatMap(Expressions::streamLookups)
                             .anyMatch(lookup -> lookup.table().equals(name));
                     Set<String> names = new TreeSet<>(columns);
                     names.addAll(isLookedUp ? table.primaryKey() : List.of());
-                    siteTables.put(name, openTable(scans, table, names, input));
+                    siteTables.put(
+                            name,
+                            openTable(
+                                    scans,
+                                    table,
+                                    names,
+                                    input,
+                                    isLookedUp ? null : TransactionFilter.find(context, fragment, table)));
                 }
             });
             String sourceSql = switch (fragment.source()) {
@@ -77,7 +81,7 @@ record SqlEvaluator(
                         .formatted(
                                 input.siteId(),
                                 quoteIdentifier(Cells.SITE.name()),
-                                Rollup.fromOwnCells(cover).toSql(inputSql, catalog, table -> table));
+                                Rollup.fromOwnCells(cover).toSql(inputSql, context.catalog(), table -> table));
             }
             exportCells(rollup, inputSql, Map.of(), output);
         }
@@ -109,7 +113,8 @@ record SqlEvaluator(
                         .toList());
     }
 
-    private static String openTable(OpenScans scans, TableSchema table, Set<String> names, RowInput input) {
+    private static String openTable(
+            OpenScans scans, TableSchema table, Set<String> names, RowInput input, @Nullable TransactionFilter filter) {
         SiteRows rows = input.getRows(table.name());
         String siteName = Objects.requireNonNull(table.siteColumn());
         String dateName = table.findDateColumn().map(ColumnSchema::name).orElse(null);
@@ -118,18 +123,22 @@ record SqlEvaluator(
                 .filter(name -> !name.equals(siteName))
                 .map(name -> new Column(name, table.getColumn(name).type()))
                 .toList();
+        List<LazyBatch> filtered = filter == null ? null : filter.findBatches(input.siteId(), rows, columns);
         return scans.open(
                 new Column(siteName, table.getColumn(siteName).type()),
                 input.siteId(),
                 columns,
-                PatchedRows.getBatches(rows.segments(), rows.changes(), columns, dateName, rows.dates()));
+                filtered != null
+                        ? filtered
+                        : PatchedRows.getBatches(rows.segments(), rows.changes(), columns, dateName, rows.dates()));
     }
 
     private String getTableSql(Map<String, String> siteTables, String table) {
         String sql = siteTables.get(table);
         return sql != null
                 ? sql
-                : Objects.requireNonNull(references, "references is null").getRelationSql(table);
+                : Objects.requireNonNull(context.references(), "references is null")
+                        .getRelationSql(table);
     }
 
     private void exportCells(
@@ -137,7 +146,7 @@ record SqlEvaluator(
         ComputeMetrics.SQL_SCANS.increment();
         AggregateDefinition target = rollup.target();
         StringBuilder sql = new StringBuilder("FROM (%s) WHERE row_count <> 0"
-                .formatted(rollup.toSql(inputSql, catalog, table -> getTableSql(siteTables, table))));
+                .formatted(rollup.toSql(inputSql, context.catalog(), table -> getTableSql(siteTables, table))));
         for (int index = 0; index < target.measures().size(); index++) {
             if (target.measures().get(index).isAdditive()) {
                 sql.append(" OR %s <> 0"

@@ -10,7 +10,7 @@ import java.util.concurrent.atomic.AtomicLong;
  *
  * @param correctedRowCount the rows that have been scanned to correct the cells for other versions
  */
-record Summary(ColumnBlock cells, IntRanges dates, ReferenceVersions references, AtomicLong correctedRowCount)
+record Summary(Key key, ColumnBlock cells, ReferenceVersions references, AtomicLong correctedRowCount)
         implements Sized {
     /** The key of a cached summary. */
     record Key(Object blockId, long viewId, IntRanges dates) {}

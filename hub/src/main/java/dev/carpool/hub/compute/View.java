@@ -1,12 +1,16 @@
 package dev.carpool.hub.compute;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expression.Literal;
 import dev.carpool.storage.columnar.Sized;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /** A definition whose cells are cached for each block. It is thread-safe. */
 final class View implements Sized {
@@ -21,20 +25,71 @@ final class View implements Sized {
 
     final long id = NEXT_ID.incrementAndGet();
     final AggregateDefinition definition;
+    final boolean isDated;
 
-    private final LongAdder scannedRowCount = new LongAdder();
-    private final LongAdder cellCount = new LongAdder();
+    private final long byteCount;
 
-    View(AggregateDefinition definition) {
+    // Bloom filters of the keys and the measures.
+    private final long keyBits;
+    private final long measureBits;
+
+    private volatile double cellsPerRow;
+
+    @GuardedBy("this")
+    private long scannedRowCount;
+
+    @GuardedBy("this")
+    private long cellCount;
+
+    View(AggregateDefinition definition, @Nullable Column date) {
         this.definition = definition;
+        isDated = date != null && definition.keys().contains(date);
+        byteCount = estimateBytes(definition);
+        keyBits = computeBloomFilter(definition.keys());
+        measureBits = computeBloomFilter(definition.measures());
+    }
+
+    /** A summary by date of a whole block serves any of its dates. */
+    @Nullable
+    Summary findSummary(ComputeCaches caches, Split split) {
+        Sized summary = isMeasured() ? caches.summaries.getIfPresent(getSharedKey(split)) : null;
+        if (summary == null && isMeasured() && isDated && !split.summaryDates().equals(split.span())) {
+            summary = caches.summaries.getIfPresent(new Summary.Key(split.blockId(), id, split.summaryDates()));
+        }
+        return (Summary) summary;
+    }
+
+    /** Returns the key of the summary that serves a split, and as many others as possible. */
+    Summary.Key getSharedKey(Split split) {
+        return new Summary.Key(split.blockId(), id, isDated ? split.span() : split.dates());
+    }
+
+    /** Returns the fewest dates for which to summarize a split. Only a view by date can leave out a patched date later. */
+    IntRanges getDates(Split split) {
+        return isDated ? split.summaryDates() : split.dates();
     }
 
     /** Records the size of a new summary, and returns whether to cache it. */
     boolean recordSummary(int rowCount, int summaryCellCount) {
-        int excessCount = Math.max(0, summaryCellCount - NEGLIGIBLE_CELL_COUNT);
-        scannedRowCount.add(rowCount);
-        cellCount.add(excessCount);
-        return (long) excessCount * MIN_ROWS_PER_CELL <= rowCount;
+        // Every view has nearly a cell for each row of a tiny block, which says nothing about the others.
+        long chargedRowCount = Math.max(rowCount, NEGLIGIBLE_CELL_COUNT * MIN_ROWS_PER_CELL);
+        synchronized (this) {
+            scannedRowCount += chargedRowCount;
+            cellCount += summaryCellCount;
+            cellsPerRow = (cellCount + 1.0) / scannedRowCount;
+        }
+        return (long) summaryCellCount * MIN_ROWS_PER_CELL <= chargedRowCount;
+    }
+
+    /** Returns true if this view has the keys and measures of another, and rarely otherwise. Distinct counts do not roll up. */
+    boolean mayCover(View other) {
+        return ((other.keyBits & ~keyBits) | (other.measureBits & ~measureBits)) == 0
+                && (keyBits == other.keyBits
+                        || other.definition.determinedKeys().isEmpty());
+    }
+
+    boolean isMeasured() {
+        return cellsPerRow > 0;
     }
 
     /** Returns whether the summaries so far were small enough to cache. */
@@ -43,15 +98,24 @@ final class View implements Sized {
     }
 
     double getCellsPerRow() {
-        return (double) cellCount.sum() / Math.max(1, scannedRowCount.sum());
+        return cellsPerRow;
     }
 
     @Override
     public long getByteCount() {
-        return estimateBytes(definition);
+        return byteCount;
     }
 
-    static long estimateBytes(AggregateDefinition definition) {
+    private static long computeBloomFilter(List<?> elements) {
+        long bits = 0;
+        for (Object element : elements) {
+            int hash = element.hashCode() * 0x9E3779B9;
+            bits |= (1L << (hash >>> 26)) | (1L << (hash >>> 20));
+        }
+        return bits;
+    }
+
+    private static long estimateBytes(AggregateDefinition definition) {
         return definition
                 .streamExpressions()
                 .flatMap(Expression::streamNodes)

@@ -4,10 +4,14 @@ import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Cells;
 import dev.carpool.core.aggregate.Measure;
 import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Call;
 import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.core.expression.Expression.Literal;
 import dev.carpool.core.expression.Expressions;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +56,59 @@ record ViewDefinitions(@Nullable Column date) {
                 keys,
                 measures,
                 countsDistinct ? dateKeys : List.of());
+    }
+
+    /** Returns a view with the rows of every filter that resembles those of an own view, and with more sums. */
+    AggregateDefinition defineSharedView(AggregateDefinition own, List<Column> summedColumns, boolean isDated) {
+        Set<Expression> keys = new HashSet<>(own.keys());
+        Stream.concat(own.predicate().stream(), own.measures().stream().flatMap(measure -> measure.filter().stream()))
+                .flatMap(this::streamTestedValues)
+                .forEach(keys::add);
+        if (isDated && date != null) {
+            keys.add(date);
+        }
+        Stream<Measure> measures = Stream.concat(
+                own.measures().stream()
+                        .filter(measure -> measure.kind() != Measure.Kind.COUNT)
+                        .map(measure -> new Measure(measure.kind(), measure.arguments(), List.of())),
+                summedColumns.stream()
+                        .filter(_ -> own.determinedKeys().isEmpty())
+                        .map(column -> Measure.of(Measure.Kind.SUM, column)));
+        return new AggregateDefinition(
+                own.source(),
+                List.of(),
+                keys.stream()
+                        .filter(key -> key instanceof Column
+                                || !Expressions.streamColumns(key).allMatch(keys::contains))
+                        .toList(),
+                measures.toList(),
+                own.determinedKeys());
+    }
+
+    /** Returns values that determine a condition. A column that is compared with a range is likely to have too many. */
+    private Stream<Expression> streamTestedValues(Expression condition) {
+        if (isConstant(condition)) {
+            return Stream.empty();
+        }
+        List<Expression> operands = selectVariable(condition.getChildren());
+        return switch (condition instanceof Call call ? call.name() : "") {
+            case "and", "or", "not" -> operands.stream().flatMap(this::streamTestedValues);
+            case "=", "<>", "in" -> isComparedWithLiterals(condition) ? operands.stream() : Stream.of(condition);
+            case "<", "<=", ">", ">=" ->
+                (isComparedWithLiterals(condition)
+                                && operands.getFirst() instanceof Call
+                                && operands.getFirst().type().scale() == 0)
+                        ? operands.stream()
+                        : Stream.of(condition);
+            default -> Stream.of(condition);
+        };
+    }
+
+    private static boolean isComparedWithLiterals(Expression comparison) {
+        return comparison.getChildren().stream()
+                        .filter(operand -> !(operand instanceof Literal))
+                        .count()
+                == 1;
     }
 
     /** Returns whether an expression has one value for each site and date. */

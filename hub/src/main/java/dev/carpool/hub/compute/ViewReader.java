@@ -1,13 +1,17 @@
 package dev.carpool.hub.compute;
 
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.storage.columnar.AggregationPlan;
 import dev.carpool.storage.columnar.Block;
 import dev.carpool.storage.columnar.BlockLayout;
 import dev.carpool.storage.columnar.ColumnBlock;
+import dev.carpool.storage.columnar.Sized;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Returns the cells of one view for each split, at one request's reference tables. It is thread-safe. */
@@ -18,8 +22,17 @@ final class ViewReader {
     private final ComputeCaches caches;
     private final AggregationPlan plan;
     private final ReferenceVersions references;
-    private final boolean isDated;
     private final Map<ReferenceVersions, ReferenceCorrection> corrections = new ConcurrentHashMap<>();
+
+    private record CorrectionKey(Summary.Key summary, ReferenceVersions earlier, ReferenceVersions later) {}
+
+    /** {@code keepsExtremes} tells whether no subtracted row has the minimum or maximum of its cell. */
+    record SignedCells(List<ColumnBlock> blocks, boolean keepsExtremes) implements Sized {
+        @Override
+        public long getByteCount() {
+            return blocks.stream().mapToLong(ColumnBlock::getByteCount).sum();
+        }
+    }
 
     ViewReader(ScanSource source, View view) {
         this.source = source;
@@ -27,8 +40,7 @@ final class ViewReader {
         caches = source.context().caches();
         plan = source.plan(view.definition, source.context().references());
         references = ReferenceVersions.of(
-                view.definition, source.context().catalog(), source.context().references());
-        isDated = source.date() != null && view.definition.keys().contains(source.date());
+                plan.getRollup().streamExpressions(), source.context().references());
     }
 
     BlockLayout getLayout() {
@@ -39,48 +51,62 @@ final class ViewReader {
         return references;
     }
 
-    /** A summary by date serves any dates of its block. */
-    @Nullable
-    Summary findSummary(Split split) {
-        Object summary = caches.summaries.getIfPresent(new Summary.Key(split.blockId(), view.id, split.summaryDates()));
-        if (summary == null && isDated && !split.summaryDates().equals(split.span())) {
-            summary = caches.summaries.getIfPresent(new Summary.Key(split.blockId(), view.id, split.span()));
-        }
-        return (Summary) summary;
-    }
-
     /**
-     * Returns blocks whose sum is the view's cells, or none if that needs a scan of the split.
+     * Returns blocks whose sum is a summary's cells at this request's reference tables. It scans the split again unless
+     * signed cells can correct the summary.
      *
-     * @param acceptsSignedCells whether the result may have several blocks, of which one cancels cells of another
+     * @param rollup the reader of the cells; null to get one block
      */
-    List<ColumnBlock> findCells(Split split, boolean acceptsSignedCells) {
-        Summary summary = findSummary(split);
-        if (summary == null) {
-            return List.of();
-        }
+    List<ColumnBlock> readCells(Summary summary, Split split, @Nullable Rollup rollup) {
         if (summary.references().equals(references)) {
             return List.of(summary.cells());
         }
-        List<ColumnBlock> blocks = corrections
-                .computeIfAbsent(
-                        summary.references(),
-                        earlier -> new ReferenceCorrection(source, view, plan, earlier, references))
-                .correctCells(summary, split);
-        return (acceptsSignedCells || blocks.size() == 1) ? blocks : List.of();
+        CorrectionKey key = new CorrectionKey(summary.key(), summary.references(), references);
+        SignedCells signed = (SignedCells) caches.temporary.getIfPresent(key);
+        if (signed == null) {
+            signed = corrections
+                    .computeIfAbsent(
+                            summary.references(),
+                            earlier -> new ReferenceCorrection(source, view, plan, earlier, references))
+                    .findSignedCells(summary, split);
+            if (signed != null) {
+                caches.temporary.put(key, signed);
+            }
+        }
+        return (signed != null
+                        && (signed.blocks().isEmpty() || (rollup != null && canCancel(rollup, signed.keepsExtremes()))))
+                ? Stream.concat(Stream.of(summary.cells()), signed.blocks().stream())
+                        .toList()
+                : List.of(computeCells(split, summary.key().dates()));
     }
 
-    /** Scans a split, and caches its summary if that is small. */
-    ColumnBlock computeCells(Split split) {
+    /** Returns cells that include those of a split's dates, from the cache if possible. */
+    ColumnBlock getCells(Split split) {
+        Summary summary = view.findSummary(caches, split);
+        return summary == null
+                ? computeCells(split, view.getDates(split))
+                : readCells(summary, split, null).getFirst();
+    }
+
+    /** Scans some dates of a split's block, and caches their summary if that is small. */
+    ColumnBlock computeCells(Split split, IntRanges dates) {
         Block block = split.block().get();
-        int rowCount = block.getDateRuns().countRows(split.summaryDates());
+        int rowCount = block.getDateRuns().countRows(dates);
         ComputeMetrics.SCANNED_ROWS.increment(rowCount);
-        ColumnBlock cells = plan.aggregateBlock(block, split.summaryDates()).finishBlock(1);
+        ColumnBlock cells = plan.aggregateBlock(block, dates).finishBlock(1);
         if (view.recordSummary(rowCount, cells.getRowCount())) {
-            caches.summaries.put(
-                    new Summary.Key(split.blockId(), view.id, split.summaryDates()),
-                    new Summary(cells, split.summaryDates(), references, new AtomicLong()));
+            Summary.Key key = new Summary.Key(split.blockId(), view.id, dates);
+            caches.summaries.put(key, new Summary(key, cells, references, new AtomicLong()));
         }
         return cells;
+    }
+
+    /** A key whose cells cancel would still reach a minimum or a distinct count of the keys. */
+    private static boolean canCancel(Rollup rollup, boolean keepsExtremes) {
+        return rollup.terms().stream().allMatch(term -> switch (term.kind()) {
+            case SUM, COUNT -> true;
+            case COUNT_DISTINCT -> term.partial() != null;
+            case MIN, MAX -> term.partial() != null && keepsExtremes;
+        });
     }
 }

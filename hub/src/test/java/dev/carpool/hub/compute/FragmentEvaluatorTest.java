@@ -1,7 +1,10 @@
 package dev.carpool.hub.compute;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Cells;
@@ -22,11 +25,16 @@ import dev.carpool.storage.Database;
 import dev.carpool.storage.segment.Segment;
 import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.codec.ColumnBatch;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Metrics;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -109,6 +117,9 @@ class FragmentEvaluatorTest {
             "SELECT site_id, count(DISTINCT customer), count(DISTINCT receipt), min(amount) FROM sales GROUP BY 1",
             "SELECT day, min(product), count(DISTINCT (site_id, product)) FROM sales GROUP BY 1",
             "SELECT day, max(amount), count(DISTINCT (site_id, receipt)) FROM sales GROUP BY 1",
+            "SELECT channel, sum(amount) FROM sales a WHERE (site_id, receipt) IN (SELECT site_id, receipt" + JOINS
+                    + " WHERE category = 'k3') GROUP BY 1",
+            "SELECT sum(amount) FROM sales a WHERE quantity < 0 AND NOT EXISTS (SELECT FROM sales b WHERE b.site_id = a.site_id AND b.receipt = a.receipt AND b.product = 1)",
             "SELECT count(*) FROM stock",
             "SELECT category, sum(on_hand * list_price), max(on_hand) FROM stock JOIN products USING (product) GROUP BY 1",
             "SELECT product, sum(amount) FROM sales JOIN stock USING (site_id, product) WHERE on_hand <= 0 GROUP BY 1",
@@ -124,11 +135,9 @@ class FragmentEvaluatorTest {
     private final Random random = new Random(Long.getLong("carpool.seed", 1));
     private final TestingSites sites = new TestingSites(random);
     private final WorkerPool workers = new WorkerPool(2);
-    private final FragmentEvaluator evaluator = new FragmentEvaluator(
-            () -> sites.catalog, sites.database, workers, new MemoryPool(256 << 20), Settings.EMPTY);
-
+    private FragmentEvaluator evaluator = createEvaluator(256 << 20, Settings.EMPTY);
     private final AggregateDefinition wideCover = compile(COVER).findFirst().orElseThrow();
-    private final Map<Object, Segment> cellSegments = new HashMap<>();
+    private final Map<Object, Segment> derivedSegments = new HashMap<>();
 
     private record Read(String sql, AggregateDefinition fragment, IntRanges siteIds, IntRanges dates) {}
 
@@ -157,6 +166,56 @@ class FragmentEvaluatorTest {
         }
     }
 
+    /** At site 1, no receipt spans two dates. */
+    @Test
+    void commonFragmentsNeedNoSqlAndRepeatWithoutAScan() {
+        SimpleMeterRegistry meters = new SimpleMeterRegistry();
+        Metrics.addRegistry(meters);
+        List<Read> reads = Stream.of(
+                        "SELECT lines, count(*) FROM (SELECT count(*) AS lines FROM sales GROUP BY site_id, receipt) b GROUP BY 1",
+                        "SELECT region, avg(total) FROM (SELECT region, sum(discount) AS total" + JOINS
+                                + " GROUP BY region, site_id, receipt HAVING count(DISTINCT category) > 1) b GROUP BY 1",
+                        "SELECT extract(hour FROM sold_at), count(DISTINCT (site_id, receipt)) FROM sales GROUP BY 1",
+                        "SELECT category, count(DISTINCT (site_id, receipt)), max(amount)" + JOINS + " GROUP BY 1",
+                        "SELECT country, sum(amount - discount) FILTER (WHERE amount > list_price)" + JOINS
+                                + " GROUP BY 1")
+                .flatMap(sql -> compile(sql).map(fragment -> new Read(sql, fragment, IntRanges.of(1), IntRanges.ALL)))
+                .toList();
+        try {
+            for (int round = 0; round < 4; round++) {
+                Snapshot snapshot = sites.advance();
+                reads.forEach(read -> assertMatchesSql(read, snapshot, createRequest(read, snapshot)));
+                Counter scannedRows = meters.counter("carpool.compute.scanned.rows", "source", "segment");
+                double rowCount = scannedRows.count();
+                reads.forEach(read -> evaluator.evaluate(createRequest(read, snapshot), () -> false));
+                assertThat(scannedRows.count()).isPositive().isEqualTo(rowCount);
+            }
+            assertThat(meters.counter("carpool.compute.sql.scans").count()).isZero();
+        } finally {
+            Metrics.removeRegistry(meters);
+        }
+    }
+
+    @Test
+    void groupsBeyondTheMemoryPoolAreComputedInSql() {
+        evaluator = createEvaluator(20_000, Settings.EMPTY);
+        Snapshot snapshot = sites.advance();
+        Read read = new Read(COVER, wideCover, IntRanges.range(1, 5), IntRanges.ALL);
+        assertMatchesSql(read, snapshot, createRequest(read, snapshot));
+    }
+
+    @Test
+    void cancelledOrOversizedFragmentFails() {
+        Request request = createRequest(new Read(COVER, wideCover, IntRanges.of(1, 2), IntRanges.ALL), sites.advance());
+        assertThatThrownBy(() -> evaluator.evaluate(request, () -> true)).isInstanceOf(CancellationException.class);
+
+        evaluator = createEvaluator(256 << 20, new Settings(Map.of("hub.max_fragment_mib", "0")));
+        assertThatThrownBy(() -> evaluator.evaluate(request, () -> false))
+                .isInstanceOfSatisfying(
+                        CarpoolException.class,
+                        error -> assertThat(error.getCode()).isEqualTo(ErrorCode.PROGRAM_LIMIT_EXCEEDED));
+    }
+
     @Test
     void mergedCellsEqualTheCurrentCells() {
         Snapshot snapshot = sites.advance();
@@ -180,16 +239,22 @@ class FragmentEvaluatorTest {
                 .containsExactly("[b, 2, 6]", "[c, 1, 1]", "[null, 1, 2]");
     }
 
+    private FragmentEvaluator createEvaluator(long poolBytes, Settings settings) {
+        return new FragmentEvaluator(() -> sites.catalog, sites.database, workers, new MemoryPool(poolBytes), settings);
+    }
+
     /** Site 2 has cells instead of rows, if the wide cover or the fragment itself can serve the dates. */
     private Request createRequest(Read read, Snapshot snapshot) {
         AggregateDefinition fragment = read.fragment();
         AggregateDefinition cover =
                 Rollup.fromCells(wideCover, fragment, sites.catalog).isPresent() ? wideCover : fragment;
+        boolean readsReferences = fragment.getReadColumns().keySet().stream()
+                .anyMatch(table -> sites.catalog.getTable(table).isReference());
         boolean hasCells = read.siteIds().contains(2)
                 && (findDateKey(cover) != null || read.dates().equals(IntRanges.ALL));
         List<RowInput> rows = read.siteIds().stream()
                 .filter(siteId -> siteId != 2 || !hasCells)
-                .mapToObj(siteId -> getRows(snapshot, siteId, read.dates()))
+                .mapToObj(siteId -> getRows(snapshot, siteId, read))
                 .toList();
         return new Request(
                 fragment,
@@ -197,7 +262,7 @@ class FragmentEvaluatorTest {
                 cover,
                 hasCells ? List.of(getCells(snapshot, 2, cover, read.dates())) : List.of(),
                 snapshot.version(),
-                snapshot);
+                readsReferences ? snapshot : null);
     }
 
     private void assertMatchesSql(Read read, Snapshot snapshot, Request request) {
@@ -228,10 +293,21 @@ class FragmentEvaluatorTest {
                 .toList();
     }
 
-    private static RowInput getRows(Snapshot snapshot, int siteId, IntRanges dates) {
+    /** Site 3 holds only the columns that a read needs. */
+    private RowInput getRows(Snapshot snapshot, int siteId, Read read) {
         Map<String, SiteRows> tables = new HashMap<>();
         SiteRows sales = snapshot.rows().get(new SiteTable(siteId, "sales"));
-        tables.put("sales", new SiteRows(sales.segments(), sales.changes(), dates));
+        List<String> names = Stream.concat(
+                        Stream.of("day"), read.fragment().getReadColumns().getOrDefault("sales", Set.of()).stream())
+                .filter(name -> !name.equals("site_id"))
+                .distinct()
+                .toList();
+        List<Segment> segments = sales.segments().stream()
+                .map(segment -> siteId != 3
+                        ? segment
+                        : derivedSegments.computeIfAbsent(List.of(segment, names), _ -> segment.selectColumns(names)))
+                .toList();
+        tables.put("sales", new SiteRows(segments, sales.changes(), read.dates()));
         tables.put("stock", snapshot.rows().get(new SiteTable(siteId, "stock")));
         return new RowInput(siteId, tables);
     }
@@ -239,7 +315,7 @@ class FragmentEvaluatorTest {
     private CellInput getCells(Snapshot snapshot, int siteId, AggregateDefinition cover, IntRanges dates) {
         List<Column> columns = Cells.getColumns(cover);
         boolean isWide = cover.equals(wideCover);
-        Segment base = cellSegments.computeIfAbsent(
+        Segment base = derivedSegments.computeIfAbsent(
                 isWide ? snapshot.rows().get(new SiteTable(siteId, "sales")).segments() : new Object(),
                 _ -> sites.readSegment(
                         sites.getCellsSql(cover, siteId, IntRanges.ALL, snapshot, isWide ? "held_" : ""),

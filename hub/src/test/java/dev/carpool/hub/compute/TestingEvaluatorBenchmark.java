@@ -37,12 +37,15 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Replays the fragments of a trace on one hub that holds all columns, without a cluster. A burst is submitted at once, and
  * the other fragments a few at a time, without pauses. docs/columnar-engine.md has the command.
  */
 public final class TestingEvaluatorBenchmark {
+    private static final Logger LOG = LoggerFactory.getLogger(TestingEvaluatorBenchmark.class);
     private static final int VERSION_INTERVAL_S = 10;
     private static final OperatingSystemMXBean SYSTEM =
             (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
@@ -112,6 +115,9 @@ public final class TestingEvaluatorBenchmark {
         }
         phases.forEach((name, reads) -> runPhase(
                 name, reads, name.startsWith("between") ? (int) settings.getLong("client_count", 2) : reads.size()));
+        if (settings.getLong("takeover", 1) == 0) {
+            return;
+        }
         evaluator.close();
         evaluator = createEvaluator();
         String lastBurst = phases.keySet().stream()
@@ -126,6 +132,7 @@ public final class TestingEvaluatorBenchmark {
     }
 
     private void runPhase(String name, List<Read> reads, int clientCount) {
+        long startMs = System.currentTimeMillis();
         long startCpuNanos = SYSTEM.getProcessCpuTime();
         long startNanos = System.nanoTime();
         Semaphore clients = new Semaphore(clientCount);
@@ -167,6 +174,7 @@ public final class TestingEvaluatorBenchmark {
                                     - Objects.requireNonNullElse(previousCounts.put(label, counter.count()), 0.0));
                 });
         System.out.println();
+        LOG.debug("PHASE {} {} {}", startMs, System.currentTimeMillis(), name);
         if (clientCount < reads.size()) {
             printSlowest(answers, settings.getLong("slowest_count", 0));
         }

@@ -78,7 +78,13 @@ record SourceBinding(
         Source.Grouping grouping = GroupingFinder.find(pruned, catalog);
         if (slicing == null) {
             return new SourceBinding(
-                    new Source.Derived(sql, sourceColumns, writer.getStoredColumns(), null, maxRowCount, grouping),
+                    new Source.Derived(
+                            sql,
+                            sourceColumns,
+                            writer.getStoredColumns(),
+                            null,
+                            maxRowCount,
+                            new Source.Structure(grouping, List.of())),
                     columns,
                     siteConjuncts,
                     null);
@@ -87,8 +93,13 @@ record SourceBinding(
         Source.DatedInput datedInput = new Source.DatedInput(
                 table, slicing.input().transactionKey(), SummedColumns.find(pruned, catalog.getTable(table)));
         dateOutput.forEach(_ -> sourceColumns.add(slicing.dateColumn()));
+        Source.Structure structure = new Source.Structure(
+                grouping,
+                datedInput.transactionKey().isEmpty()
+                        ? List.of()
+                        : new RequiredRowFinder(catalog).findRequiredRows(pruned, sourceColumns));
         return new SourceBinding(
-                new Source.Derived(sql, sourceColumns, writer.getStoredColumns(), datedInput, maxRowCount, grouping),
+                new Source.Derived(sql, sourceColumns, writer.getStoredColumns(), datedInput, maxRowCount, structure),
                 columns,
                 Predicates.concat(siteConjuncts, slicing.conjuncts()),
                 slicing.dateColumn());

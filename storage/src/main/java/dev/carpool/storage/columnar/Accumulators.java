@@ -46,7 +46,7 @@ final class Accumulators {
             } else if (term.countedName() != null && isClustered.test(term.countedName())) {
                 lastValueOffsets[index] = valueCount++;
             } else if (term.kind() == Measure.Kind.COUNT_DISTINCT) {
-                distinctSets.put(index, new TupleIndex(term.arguments().size() + 1));
+                distinctSets.put(index, new TupleIndex(term.arguments().size() + 1, false));
             }
         }
         sumTerms = Arrays.copyOf(sums, sumCount);

@@ -55,11 +55,15 @@ public final class Aggregation {
         }
     }
 
-    Aggregation(AggregationPlan plan, Predicate<String> isClustered) {
+    Aggregation(AggregationPlan plan, Predicate<String> isClustered, boolean isAppending) {
         this.plan = plan;
         parts = plan.steps.parts();
         accumulators = new Accumulators(plan.steps.terms(), isClustered);
-        groups = new GroupTable(plan.steps, accumulators, accumulators.hasDistinctSets() ? 0 : plan.maxBytes / 8);
+        groups = new GroupTable(
+                plan.steps,
+                accumulators,
+                (accumulators.hasDistinctSets() || isAppending) ? 0 : plan.maxBytes / 8,
+                isAppending);
         cursor = new ScanCursor(plan.steps.inputs().size(), plan.tables);
         partScans = new PartScan[parts.size()];
         for (int index = 0; index < partScans.length; index++) {

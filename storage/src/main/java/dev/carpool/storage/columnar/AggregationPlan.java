@@ -73,19 +73,34 @@ public final class AggregationPlan {
 
     /** Starts an aggregation without rows. */
     public Aggregation start() {
-        return new Aggregation(this, _ -> false);
+        return new Aggregation(this, _ -> false, false);
+    }
+
+    /** Returns the cells of rows whose keys are all different, without a hash table. */
+    public ColumnBlock projectRows(Block block, IntRanges dates) {
+        Aggregation aggregation = new Aggregation(this, _ -> false, true);
+        aggregation.add(block, dates);
+        return aggregation.finishUndatedBlock();
     }
 
     /** Aggregates one block. It counts the distinct values of a clustered column without a hash table. */
     public Aggregation aggregateBlock(Block block, IntRanges dates) {
-        Aggregation aggregation = new Aggregation(this, name -> {
-            ValueRanges values = block.getValueRanges(name);
-            List<ValueRanges.Range> ranges = new ArrayList<>();
-            values.collectRanges(dates, ranges);
-            return values.isClustered() && (findDateKey() >= 0 || ValueRanges.areDisjoint(ranges));
-        });
+        Aggregation aggregation = new Aggregation(
+                this,
+                name -> {
+                    ValueRanges values = block.getValueRanges(name);
+                    List<ValueRanges.Range> ranges = new ArrayList<>();
+                    values.collectRanges(dates, ranges);
+                    return values.isClustered() && (findDateKey() >= 0 || ValueRanges.areDisjoint(ranges));
+                },
+                false);
         aggregation.add(block, dates);
         return aggregation;
+    }
+
+    /** Returns the time of a row relative to that of a plan with only coded keys. */
+    public int getRelativeCost() {
+        return steps.numberKeys().isEmpty() ? 1 : 8;
     }
 
     public boolean countsDistinctValues() {

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -28,13 +29,17 @@ final class CodeMapCache {
     private static final int ENTRY_OVERHEAD_BYTES = 2048;
     private static final int MAX_UNCHARGED_VALUES = 100_000;
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(90);
+    private static final Duration TUPLE_MAP_IDLE_TIMEOUT = Duration.ofMinutes(1);
 
     /** The dictionary of {@link RowFunction.UnaryOperator#BOOLEAN_CODE}. */
     final ValueDictionary booleans = new ValueDictionary(SqlType.BOOLEAN);
 
     private final Database database;
     private final Catalog catalog;
-    private final Cache<Key, Entry> cache;
+    private final Cache<Key, Entry> expressionMaps;
+
+    /** They are many and quick to compute again, so they must not displace the dictionaries and DuckDB's results. */
+    private final Cache<Key, Entry> tupleMaps;
 
     /** Dictionaries compare by identity. In expressions, the column with the input's values has ARGUMENT_NAME. */
     private record Key(
@@ -51,9 +56,11 @@ final class CodeMapCache {
     CodeMapCache(Database database, Catalog catalog, ColumnAggregator.CacheFactory cacheFactory) {
         this.database = database;
         this.catalog = catalog;
-        this.cache = cacheFactory.createCache(
-                Caffeine.newBuilder().expireAfterAccess(IDLE_TIMEOUT).executor(Runnable::run),
-                (Key _, Entry entry) -> entry.byteCount());
+        Function<Duration, Cache<Key, Entry>> createCache = idleTimeout -> cacheFactory.createCache(
+                Caffeine.newBuilder().expireAfterAccess(idleTimeout).executor(Runnable::run),
+                (_, entry) -> entry.byteCount());
+        expressionMaps = createCache.apply(IDLE_TIMEOUT);
+        tupleMaps = createCache.apply(TUPLE_MAP_IDLE_TIMEOUT);
         booleans.encodeNumbers(new long[] {0, 1, PackedColumn.NULL});
     }
 
@@ -152,6 +159,7 @@ final class CodeMapCache {
 
     /** The factory runs outside the cache's locks, since it reads the cache. An entry is weighed again as it grows. */
     private <T> T getOrCreate(Key key, Class<T> type, Supplier<T> factory) {
+        Cache<Key, Entry> cache = type == TupleMap.class ? tupleMaps : expressionMaps;
         Entry entry = cache.getIfPresent(key);
         if (entry == null) {
             T value = factory.get();

@@ -9,6 +9,7 @@ import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expression.Lookup;
 import dev.carpool.core.expression.Expressions;
 import dev.carpool.storage.Database;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -51,7 +52,7 @@ public final class ColumnAggregator {
                     @Override
                     public <K, V> Cache<K, V> createCache(
                             Caffeine<Object, Object> builder, ToLongBiFunction<K, V> weigher) {
-                        return builder.maximumWeight(cacheBytes)
+                        return builder.maximumWeight(cacheBytes / 2)
                                 .<K, V>weigher((key, value) -> (int) weigher.applyAsLong(key, value))
                                 .build();
                     }
@@ -81,7 +82,7 @@ public final class ColumnAggregator {
      * Returns the codes of a lookup's column for which its result may differ between two snapshots. The earlier snapshot
      * need not be readable.
      *
-     * @throws UnsupportedAggregationException unless the lookup reads one column that varies within a date
+     * @throws UnsupportedAggregationException unless the lookup reads one column that varies within a date, and few codes differ
      */
     public ChangedCodes findChangedCodes(Lookup lookup, BlockLayout layout, LookupTables earlier, LookupTables later) {
         Column column = PlanCompiler.findOnlyColumn(lookup);
@@ -90,10 +91,12 @@ public final class ColumnAggregator {
         }
         ValueDictionary dictionary = layout.getDictionary(column.name());
         int codeCount = dictionary.size();
-        return new ChangedCodes(
-                new ColumnForm(column.name(), null, dictionary),
-                maps.findChangedCodes(column, dictionary, lookup, earlier, later),
-                codeCount);
+        BitSet codes = maps.findChangedCodes(column, dictionary, lookup, earlier, later);
+        if (!ChangedCodes.isSmall(codes, codeCount)) {
+            throw new UnsupportedAggregationException(
+                    "Too many values have changed: valueCount=" + codes.cardinality());
+        }
+        return new ChangedCodes(new ColumnForm(column.name(), null, dictionary), codes, codeCount);
     }
 
     /**

@@ -23,25 +23,27 @@ final class GroupTable {
     private final List<KeyPart> parts;
     private final Accumulators accumulators;
     private final long maxDenseValueCount;
+    private final boolean isAppending;
     private final TupleIndex outerIndex;
 
     /** The weight of each part's digit, then that of the outer index. */
     private long[] weights;
 
     /** Null while the keys are dense. */
-    private @Nullable LongIndex hashTable;
+    private @Nullable TupleIndex hashTable;
 
     private long rowCount;
 
     /** With a maxDenseBytes of 0, a group never changes its number. */
-    GroupTable(AggregationPlan.Steps steps, Accumulators accumulators, long maxDenseBytes) {
+    GroupTable(AggregationPlan.Steps steps, Accumulators accumulators, long maxDenseBytes, boolean isAppending) {
+        this.isAppending = isAppending;
         this.parts = steps.parts();
         this.accumulators = accumulators;
         this.maxDenseValueCount = maxDenseBytes / Long.BYTES;
-        outerIndex = new TupleIndex(steps.numberKeys().size());
+        outerIndex = new TupleIndex(steps.numberKeys().size(), isAppending);
         weights = new long[parts.size() + 1];
         Arrays.fill(weights, 1);
-        hashTable = maxDenseBytes == 0 ? new LongIndex() : null;
+        hashTable = maxDenseBytes == 0 ? createHashTable() : null;
     }
 
     /** Prepares for more rows, and for the tuples that the parts have now. */
@@ -90,9 +92,9 @@ final class GroupTable {
         return constantTuples << Integer.SIZE | tuple;
     }
 
-    /** Replaces keys by the positions of their groups' accumulators, and adds the groups that are new. */
+    /** Replaces a vector of keys by the positions of their groups' accumulators, and adds the groups that are new. */
     void findGroups(long[] keys, int count) {
-        LongIndex index = hashTable;
+        TupleIndex index = hashTable;
         long stride = accumulators.getStride();
         if (index == null) {
             for (int row = 0; row < count; row++) {
@@ -100,10 +102,16 @@ final class GroupTable {
             }
         } else {
             for (int row = 0; row < count; row++) {
-                keys[row] = keys[row] < 0 ? 0 : (index.add(keys[row]) + 1) * stride;
+                keys[row] |= keys[row] >> 63;
             }
+            long[] groups = ScanCursor.borrowVector();
+            index.addAll(0, new long[][] {keys}, count, groups);
+            for (int row = 0; row < count; row++) {
+                keys[row] = (groups[row] & ~(keys[row] >> 63)) * stride;
+            }
+            ScanCursor.returnVector(groups);
         }
-        accumulators.reserve(1 + (index == null ? (int) (outerIndex.size() * weights[parts.size()]) : index.size()));
+        accumulators.reserve(index == null ? 1 + (int) (outerIndex.size() * weights[parts.size()]) : index.size());
     }
 
     long getByteCount() {
@@ -147,9 +155,9 @@ final class GroupTable {
 
     private int[][] splitKeys(int[] groups) {
         long[] keys = new long[groups.length];
-        LongIndex index = hashTable;
+        TupleIndex index = hashTable;
         for (int row = 0; row < keys.length; row++) {
-            keys[row] = index == null ? groups[row] - 1 : index.getKey(groups[row] - 1);
+            keys[row] = index == null ? groups[row] - 1 : index.getValue(groups[row], 0);
         }
         int[][] digits = new int[parts.size() + 1][];
         for (int part = parts.size(); part >= 0; part--) {
@@ -179,9 +187,9 @@ final class GroupTable {
     }
 
     private void rebuild(long[] newWeights, boolean isDense) {
-        int[] groups = hashTable == null
+        int[] groups = (hashTable == null || isAppending)
                 ? accumulators.findNonEmptyGroups()
-                : IntStream.rangeClosed(1, hashTable.size()).toArray();
+                : IntStream.range(1, hashTable.size()).toArray();
         int[][] digits = splitKeys(groups);
         long[] keys = new long[groups.length];
         for (int part = 0; part < digits.length; part++) {
@@ -190,10 +198,23 @@ final class GroupTable {
             }
         }
         weights = newWeights;
-        hashTable = isDense ? null : new LongIndex();
+        hashTable = isDense ? null : createHashTable();
         long[] oldValues = accumulators.removeValues();
-        findGroups(keys, keys.length);
-        accumulators.restoreValues(oldValues, groups, keys);
+        long[] vector = ScanCursor.borrowVector();
+        for (int start = 0; start < keys.length; start += vector.length) {
+            int count = Math.min(vector.length, keys.length - start);
+            System.arraycopy(keys, start, vector, 0, count);
+            findGroups(vector, count);
+            accumulators.restoreValues(oldValues, Arrays.copyOfRange(groups, start, start + count), vector);
+        }
+        ScanCursor.returnVector(vector);
+    }
+
+    /** Returns a table in which the key -1 has group 0. */
+    private TupleIndex createHashTable() {
+        TupleIndex index = new TupleIndex(1, isAppending);
+        index.addAll(0, new long[][] {{-1}}, 1, new long[1]);
+        return index;
     }
 
     private static void verifyKeyRange(double keyCount) {

@@ -88,11 +88,13 @@ public final class RowRanges implements Sized {
 
     /** Copies one column of the rows. */
     public PackedColumn gatherColumn(List<? extends Block> sources, ColumnForm form) {
-        @Nullable PackedColumn[] columns = new PackedColumn[sources.size()];
         long[] values = new long[dateRuns.getRowCount()];
         long[] vector = ScanCursor.borrowVector();
+        int[] rows = new int[Math.min(values.length, vector.length)];
+        @Nullable PackedColumn[] columns = new PackedColumn[sources.size()];
         boolean hasRuns = false;
         int position = 0;
+        int count = 0;
         for (int index = 0; index < ranges.length; index += FIELD_COUNT) {
             PackedColumn column = columns[ranges[index]];
             if (column == null) {
@@ -100,11 +102,16 @@ public final class RowRanges implements Sized {
                 columns[ranges[index]] = column;
                 hasRuns |= column.runs != null;
             }
-            for (int copied = 0; copied < ranges[index + 2]; copied += vector.length) {
-                int count = Math.min(vector.length, ranges[index + 2] - copied);
-                column.readRange(ranges[index + 1] + copied, count, vector);
-                System.arraycopy(vector, 0, values, position, count);
-                position += count;
+            boolean isSourceEnd = index + FIELD_COUNT == ranges.length || ranges[index + FIELD_COUNT] != ranges[index];
+            // Reading many short ranges in one loop overlaps their cache misses.
+            for (int offset = 0; offset < ranges[index + 2]; offset++) {
+                rows[count++] = ranges[index + 1] + offset;
+                if (count == rows.length || (isSourceEnd && offset == ranges[index + 2] - 1)) {
+                    column.readRows(rows, count, vector);
+                    System.arraycopy(vector, 0, values, position, count);
+                    position += count;
+                    count = 0;
+                }
             }
         }
         ScanCursor.returnVector(vector);

@@ -1,5 +1,7 @@
 package dev.carpool.storage.segment;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.Checksums;
 import dev.carpool.core.ErrorCode;
@@ -30,6 +32,14 @@ record SegmentHeader(
         long id, List<Column> columns, int dateIndex, int clusterIndex, List<Block> blocks, long bodyLength) {
     private static final int FORMAT_VERSION = 1;
     private static final int PREFIX_LENGTH = 3 * Integer.BYTES;
+
+    /** Thousands of segments have the same columns, so they share one list, which a reader then examines once. */
+    private static final Cache<List<Column>, List<Column>> COLUMN_LISTS =
+            Caffeine.newBuilder().maximumSize(1024).build();
+
+    SegmentHeader {
+        columns = COLUMN_LISTS.get(columns, list -> list);
+    }
 
     /** {@code parentIndex} is the index of the column that pages may be predicted by, or -1. */
     record Block(DateRuns dateRuns, int parentIndex, List<Page> pages) {}

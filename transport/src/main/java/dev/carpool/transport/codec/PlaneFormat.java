@@ -53,7 +53,10 @@ final class PlaneFormat {
 
     private static void writeColumn(ByteArrayOutputStream output, IntegerColumn column) {
         long[] values = column.values;
-        long minimum = Arrays.stream(values).min().orElse(0);
+        long minimum = values.length == 0 ? 0 : values[0];
+for (long value : values) {
+minimum = Math.min(minimum, value);
+}
         long offsetBits = 0;
         long deltaBits = 0;
         for (int row = 1; row < values.length; row++) {
