@@ -56,6 +56,7 @@ class Scenario:
             return
         await self.report_intervals("warm_up", self.heavy.run_closed_loop(CONCURRENCY, self.arguments.warm_up_seconds))
         peak_per_s = await self.measure_peak()
+        await self.report_intervals("normal", self.light.run_open_loop(LIGHT_QUERIES_PER_S, 30))
         if "excess" in self.arguments.cases:
             await self.run_overload("excess", self.heavy, self.arguments.multiple * peak_per_s)
             await self.measure_peak()

@@ -42,8 +42,11 @@ import org.jspecify.annotations.Nullable;
  * and the residuals that it was to merge start again elsewhere, on the same plan and version.
  */
 final class DispatchedWindow implements Attempt.Execution {
-    /** Releases within this interval travel in one message. The last one is sent at once. */
+    /** Releases within this interval travel in one message. */
     private static final Duration RELEASE_DELAY = Duration.ofMillis(250);
+
+    /** The last release waits only until the answer has been committed and read, with which it would compete. */
+    private static final Duration LAST_RELEASE_DELAY = Duration.ofMillis(20);
 
     private static final Duration CONTROL_TIMEOUT = Duration.ofSeconds(60);
     private static final int MAX_REPLICA_CANDIDATES = 3;
@@ -191,10 +194,10 @@ final class DispatchedWindow implements Attempt.Execution {
                 releasedCovers.add(coverIndex);
             }
         }
-        if (runs.isEmpty()) {
-            sendReleases();
-        } else if (releaseTimer == null) {
-            releaseTimer = context.loop.schedule(RELEASE_DELAY, this::sendReleases);
+        if (runs.isEmpty() || releaseTimer == null) {
+            Optional.ofNullable(releaseTimer).ifPresent(EventLoop.Timer::cancel);
+            releaseTimer =
+                    context.loop.schedule(runs.isEmpty() ? LAST_RELEASE_DELAY : RELEASE_DELAY, this::sendReleases);
         }
     }
 
@@ -333,7 +336,7 @@ final class DispatchedWindow implements Attempt.Execution {
                 failure -> handleCallFailure(run.mergeHub, failure, run::equals));
     }
 
-    /** Counting the cells costs the merge hub a round trip, so a query with small estimates skips it. */
+    /** The merge hub decides from the actual cells. A query with small estimates saves sending the steps. */
     private RunQuery.@Nullable Partitioning findPartitioning(CompiledQuery compiled, Run run) {
         long minCellCount = context.options.minPartitionedCells();
         return compiled.partitioning() == null || run.hubs.size() < 2 || run.plan.unsharedBytes() < minCellCount / 4
@@ -351,7 +354,6 @@ final class DispatchedWindow implements Attempt.Execution {
 
     /** A hub that misses a release closes the window at a later heartbeat, which no longer lists it. */
     private void sendReleases() {
-        Optional.ofNullable(releaseTimer).ifPresent(EventLoop.Timer::cancel);
         releaseTimer = null;
         ReleaseWindow request = new ReleaseWindow(
                 context.term,
