@@ -42,6 +42,7 @@ final class ColumnProducer {
     /** A background transfer pauses for at most this multiple of the time that it ran, so it never starves. */
     private static final int MAX_PAUSE_FACTOR = 9;
 
+    private static final int MAX_PLAN_COUNT = 256;
     private static final Duration PAUSE_INTERVAL = Duration.ofMillis(20);
     private static final Duration MAX_PAUSE = Duration.ofSeconds(5);
 
@@ -52,6 +53,10 @@ final class ColumnProducer {
     private final Spool spool;
     private final Map<Key, Task> tasks = new HashMap<>();
     private final Map<String, MeasuredCosts> costsByTable = new ConcurrentHashMap<>();
+
+    private final Map<PlanKey, TablePlan> plans = new ConcurrentHashMap<>();
+
+    private record PlanKey(String table, List<String> givenColumns, List<String> addedColumns) {}
 
     private record Key(long incarnation, ColumnRequest request) {}
 
@@ -152,8 +157,10 @@ final class ColumnProducer {
         private void encodeRanges(Consumer<byte[]> output) {
             ColumnRequest request = key.request();
             MeasuredCosts measured = costsByTable.get(request.table());
-            TablePlan plan =
-                    measured == null ? TablePlan.EMPTY : measured.sample().plan();
+            PlanKey planKey = new PlanKey(request.table(), request.givenColumns(), request.addedColumns());
+            TablePlan plan = plans.getOrDefault(
+                    planKey,
+                    measured == null ? TablePlan.EMPTY : measured.sample().plan());
             try (StoreReader reader = SiteScanner.openReader(store, request.version(), key.incarnation())) {
                 ColumnTransferEncoder encoder =
                         new ColumnTransferEncoder(database, catalog.getTable(request.table()), request, plan, chunk -> {
@@ -164,6 +171,10 @@ final class ColumnProducer {
                 for (IntRanges dates : request.ranges()) {
                     encoder.encodeRange(reader.getSnapshotSql(request.table(), request.version()), dates);
                 }
+                if (plans.size() >= MAX_PLAN_COUNT) {
+                    plans.clear();
+                }
+                plans.put(planKey, encoder.getPlan());
             }
         }
 

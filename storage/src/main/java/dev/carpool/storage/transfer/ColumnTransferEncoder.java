@@ -33,7 +33,7 @@ public final class ColumnTransferEncoder {
         this(database, table, request, TablePlan.EMPTY, output);
     }
 
-    /** Uses the plan that {@link ColumnCostSampler} has found for the table, where it applies. */
+    /** Uses the plan of {@link ColumnCostSampler} or of an earlier transfer, where it applies. */
     public ColumnTransferEncoder(
             Database database, TableSchema table, ColumnRequest request, TablePlan plan, Consumer<byte[]> output) {
         this(
@@ -58,6 +58,11 @@ public final class ColumnTransferEncoder {
         this.codec = MultisetCodec.createEncoder(columns.getSchema(), plan);
         this.output = output;
         this.chunkRowCount = chunkRowCount;
+    }
+
+    /** Returns the plan in use, which saves a later transfer of the same columns the search. */
+    public TablePlan getPlan() {
+        return codec.getPlan();
     }
 
     /** Encodes the request's next range. {@code snapshotSql} is the table at the request's version. */

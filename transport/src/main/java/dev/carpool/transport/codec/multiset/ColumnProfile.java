@@ -20,13 +20,16 @@ final class ColumnProfile {
     /** Whether values recur on several dates. It is true if the rows cannot show that. */
     final boolean isRecurring;
 
+    /** Like {@link #isRecurring}. On a single date, a key whose rows are adjacent, such as a receipt, does not recur. */
+    final boolean isRecurringKey;
+
     private final LongIndex index = new LongIndex();
     private final int[] valueIndexes;
     private final int[] counts;
     private final OptionalLong nullValue;
     private final List<Long> frequentValues;
 
-    /** {@code dates} has the date of each row, or is empty if there are fewer than two dates. */
+    /** {@code dates} has the date of each row, or is empty if the table has none. */
     ColumnProfile(long[] values, OptionalLong nullValue, long[] dates) {
         this.values = values;
         this.nullValue = nullValue;
@@ -49,7 +52,11 @@ final class ColumnProfile {
         mode = index.getValue(modeIndex);
         entropyBits = bits / values.length;
         unit = findUnit();
-        isRecurring = dates.length == 0 || countDateChanges(dates) > distinctCount / 50;
+        boolean hasSeveralDates = countRuns(dates) > 1;
+        isRecurring = !hasSeveralDates || countDateChanges(dates) > distinctCount / 50;
+        boolean isDailySnapshot = dates.length > 0 && 3L * distinctCount > 2L * values.length;
+        isRecurringKey =
+                isRecurring && (hasSeveralDates || isDailySnapshot || countRuns(values) > 1.05 * distinctCount);
     }
 
     /** Returns the most frequent values, unless they are a small part of the rows. */
@@ -82,6 +89,19 @@ final class ColumnProfile {
         return bits / rows.length;
     }
 
+    /** Returns the mean information of the fact that a row is one of {@code rows}, given its value. */
+    double getSelectionBits(int[] rows) {
+        int[] selectedCounts = new int[distinctCount];
+        for (int row : rows) {
+            selectedCounts[valueIndexes[row]]++;
+        }
+        double bits = 0;
+        for (int row : rows) {
+            bits += Logarithms.log2((float) counts[valueIndexes[row]] / selectedCounts[valueIndexes[row]]);
+        }
+        return bits / rows.length;
+    }
+
     /** Returns about {@code rowCount} rows: all those of some stretches of successive values, without very frequent ones. */
     int[] sampleValueRanges(int rowCount, int rangeCount) {
         long[] sorted = new long[distinctCount];
@@ -109,10 +129,10 @@ final class ColumnProfile {
         int balance = 0;
         for (int row = 0; row < values.length && balance > -16; row += 1 + values.length / 512) {
             if (factors[row] > 2 && values[row] != 0 && values[row] != factors[row]) {
-                balance += values[row] % factors[row] == 0 ? 1 : -1;
+                balance += values[row] / unit % factors[row] == 0 ? 1 : -2;
             }
         }
-        return balance > 8;
+        return balance > 16 && other.nullValue.isEmpty();
     }
 
     /** Returns whether the ratio to another column changes far less from row to row than this column does. */
@@ -173,6 +193,14 @@ final class ColumnProfile {
             lastDates[valueIndexes[row]] = dates[row];
         }
         return changeCount;
+    }
+
+    private static int countRuns(long[] values) {
+        int runCount = 1;
+        for (int row = 1; row < values.length; row++) {
+            runCount += values[row] == values[row - 1] ? 0 : 1;
+        }
+        return runCount;
     }
 
     private long findUnit() {

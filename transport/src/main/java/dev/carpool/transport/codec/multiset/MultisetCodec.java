@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * Encodes, or decodes, a sequence of multisets of rows for a reader that has their leading columns, in any row order.
@@ -25,11 +26,12 @@ public final class MultisetCodec {
 
     private final RangeCoder coder;
     private final Schema schema;
-    private final TablePlan tablePlan;
+    private TablePlan tablePlan;
     private final List<ColumnMapping> mappings;
     private List<PartitionModel> models = List.of();
     private StageCoder stages;
     private int plannedRowCount;
+    private long[][] firstColumns = {};
 
     /**
      * The columns of a transfer.
@@ -74,6 +76,11 @@ public final class MultisetCodec {
         return new MultisetCodec(RangeCoder.createDecoder(ByteBuffer.allocate(0)), schema, TablePlan.EMPTY);
     }
 
+    /** Returns the encoder's plan, which a later transfer of the same columns can use. */
+    public TablePlan getPlan() {
+        return tablePlan;
+    }
+
     /** {@code rows} has at least one row, with the given columns and then the added ones. */
     public byte[] encode(ColumnBatch rows) {
         MultisetDigest digest = new MultisetDigest(rows.rowCount());
@@ -81,7 +88,7 @@ public final class MultisetCodec {
             codeDigest("given", digest.addColumns(rows.columns().subList(0, schema.givenCount())));
         }
         long[][] columns = toIntegers(rows);
-        codeColumns(columns, choosePlans(columns));
+        codeColumns(columns, updatePlans(columns));
         codeDigest("decoded", digest.addColumns(rows.columns().subList(schema.givenCount(), columns.length)));
         ByteArrayOutputStream output = new ByteArrayOutputStream();
         coder.finish(output);
@@ -113,9 +120,7 @@ public final class MultisetCodec {
         MultisetCodec codec = createEncoder(schema, TablePlan.EMPTY);
         codec.codePlans(plans);
         return new Measurement(
-                new TablePlan(
-                        schema.columns(), plans.stream().map(StagePlan::stage).toList(), rows.rowCount()),
-                chunks.stream().map(codec::measureSize).toList());
+                planner.getPlan(), chunks.stream().map(codec::measureSize).toList());
     }
 
     private ChunkSize measureSize(ColumnBatch rows) {
@@ -158,28 +163,47 @@ public final class MultisetCodec {
         return columns;
     }
 
-    /** Returns nothing if the plans stay, which they do until a chunk is far larger than the one they were chosen on. */
-    private List<StagePlan> choosePlans(long[][] columns) {
-        int rowCount = columns[0].length;
-        if (rowCount <= REPLAN_FACTOR * plannedRowCount) {
+    /**
+     * Returns nothing if the plans stay. They change for a chunk that is far larger than the one they were chosen on.
+     * One date does not show which values recur, so a plan from one date is chosen again on two chunks.
+     */
+    private List<StagePlan> updatePlans(long[][] columns) {
+        long[][] earlier = firstColumns;
+        firstColumns = new long[0][];
+        if (earlier.length > 0) {
+            tablePlan = TablePlan.EMPTY;
+            Arrays.setAll(
+                    earlier,
+                    column -> LongStream.concat(LongStream.of(earlier[column]), LongStream.of(columns[column]))
+                            .toArray());
+            return choosePlans(earlier);
+        }
+        if (columns[0].length <= REPLAN_FACTOR * plannedRowCount) {
             return List.of();
         }
+        List<StagePlan> plans = choosePlans(columns);
+        firstColumns = tablePlan.isFromOneDate() ? columns.clone() : firstColumns;
+        return plans;
+    }
+
+    private List<StagePlan> choosePlans(long[][] columns) {
+        int rowCount = columns[0].length;
         plannedRowCount = rowCount;
-        long[] dates = schema.dateIndex() < 0 ? new long[1] : columns[schema.dateIndex()];
-        long[] varyingDates =
-                Arrays.mismatch(dates, 1, dates.length, dates, 0, dates.length - 1) < 0 ? new long[0] : dates;
+        long[] dates = schema.dateIndex() < 0 ? new long[0] : columns[schema.dateIndex()];
         List<ColumnProfile> profiles = IntStream.range(0, columns.length)
                 .mapToObj(column ->
-                        new ColumnProfile(columns[column], mappings.get(column).findNullValue(), varyingDates))
+                        new ColumnProfile(columns[column], mappings.get(column).findNullValue(), dates))
                 .toList();
-        return tablePlan
-                .findStages(schema)
-                .filter(_ -> rowCount <= REPLAN_FACTOR * tablePlan.getRowCount())
-                .orElseGet(() ->
-                        StageSearch.chooseStages(schema.getTypes(), profiles, schema.givenCount(), schema.dateIndex()))
-                .stream()
-                .map(stage -> StagePlan.create(stage, profiles))
-                .toList();
+        List<Stage> chosen = tablePlan.findStages(schema).orElse(List.of());
+        if (chosen.isEmpty() || rowCount > REPLAN_FACTOR * tablePlan.getRowCount()) {
+            chosen = StageSearch.chooseStages(schema.getTypes(), profiles, schema.givenCount(), schema.dateIndex());
+            tablePlan = new TablePlan(
+                    schema.columns(),
+                    chosen,
+                    rowCount,
+                    dates.length > 0 && profiles.get(schema.dateIndex()).entropyBits < 0.5);
+        }
+        return chosen.stream().map(stage -> StagePlan.create(stage, profiles)).toList();
     }
 
     private void codeColumns(long[][] columns, List<StagePlan> newPlans) {

@@ -84,6 +84,10 @@ abstract class PartitionModel {
     /** Lets this model use what the models of the other columns have learned in earlier chunks. */
     void linkModels(List<PartitionModel> models) {}
 
+    final int getKeyCount() {
+        return seenKeyCount;
+    }
+
     /** Returns the index of a key's state in the usual context. */
     final int findStateIndex(long keyValue) {
         return 2 + 2 * keys.findIndex(keyValue);

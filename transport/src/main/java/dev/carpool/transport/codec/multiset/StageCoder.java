@@ -26,6 +26,10 @@ final class StageCoder {
         return layout.rows.length;
     }
 
+    int getPartitionCount() {
+        return partitionStarts.length - 1;
+    }
+
     /** The decoder fills the arrays of the columns that it decodes. */
     StageCoder startChunk(long[][] columns) {
         rowCount = columns[0].length;

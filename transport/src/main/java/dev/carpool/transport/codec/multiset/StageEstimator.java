@@ -6,6 +6,7 @@ import dev.carpool.transport.codec.RangeCoder;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.IntStream;
 
 /**
@@ -28,7 +29,7 @@ final class StageEstimator {
     private final Map<Stage, Double> estimates = new HashMap<>();
 
     @SuppressWarnings("ArrayRecordComponent") // Never modified, and never compared by content.
-    private record Sample(int rowCount, double[] entropyBits, StageCoder stages) {}
+    private record Sample(int[] rows, double[] entropyBits, StageCoder stages) {}
 
     StageEstimator(List<ColumnProfile> profiles) {
         this.profiles = profiles;
@@ -52,12 +53,18 @@ final class StageEstimator {
         sample.stages.codeMultisets(model);
         if (stage.kind() == Stage.Kind.REPEAT
                 && stage.hasOption(Stage.SHARED_STATE)
-                && profiles.get(stage.column()).isRecurring) {
+                && profiles.get(stage.column()).isRecurringKey) {
             startBits += AMORTIZED_SHARE * model.firstOccurrenceBits;
+        } else if (stage.base() != Stage.NONE) {
+            // A cost predicts the first amount of a product better than a quantity does, but not the many later ones.
+            startBits += Math.clamp(3 - 3.0 * model.getKeyCount() / sample.stages.getPartitionCount(), 0, 0.9)
+                    * model.firstOccurrenceBits;
         }
-        double bits = (coder.getBitCount() - startBits + sample.stages.getOrderBits()) / sample.rowCount;
+        double bits = (coder.getBitCount() - startBits + sample.stages.getOrderBits()) / sample.rows.length;
         if (isByValue && hasManyValues(sampleColumn)) {
-            bits += Logarithms.log2((float) rowCount / sample.rowCount);
+            bits += stage.date() == Stage.NONE
+                    ? Logarithms.log2((float) rowCount / sample.rows.length)
+                    : profiles.get(stage.date()).getSelectionBits(sample.rows);
         }
         // Samples differ in how many rare values they have. The column's entropy in each corrects for that.
         return bits * (profiles.get(stage.column()).entropyBits + 0.01) / (sample.entropyBits[stage.column()] + 0.01);
@@ -72,13 +79,19 @@ final class StageEstimator {
                 && profile.getCount(profile.mode) < 0.7 * rowCount;
     }
 
+    /** Returns one random row from each of some equal stretches. */
+    private int[] sampleRows(int count) {
+        Random random = new Random(1);
+        return IntStream.range(0, count)
+                .map(index -> random.nextInt(
+                        (int) ((long) index * rowCount / count), (int) ((index + 1L) * rowCount / count)))
+                .toArray();
+    }
+
     private Sample createSample(int column) {
         int count = Math.min(rowCount, sampleRowCount);
-        int[] rows = column == Stage.NONE
-                ? IntStream.range(0, count)
-                        .map(index -> (int) (index * 1_000_003L % rowCount))
-                        .toArray()
-                : profiles.get(column).sampleValueRanges(count, RANGE_COUNT);
+        int[] rows =
+                column == Stage.NONE ? sampleRows(count) : profiles.get(column).sampleValueRanges(count, RANGE_COUNT);
         long[][] columns = new long[profiles.size()][];
         double[] entropyBits = new double[columns.length];
         for (int index = 0; index < columns.length; index++) {
@@ -87,6 +100,6 @@ final class StageEstimator {
                     .getValues();
             entropyBits[index] = profiles.get(index).getEntropyBits(rows);
         }
-        return new Sample(rows.length, entropyBits, new StageCoder(coder, rows.length).startChunk(columns));
+        return new Sample(rows, entropyBits, new StageCoder(coder, rows.length).startChunk(columns));
     }
 }

@@ -17,6 +17,9 @@ record StagePlan(Stage stage, List<Long> commonValues, long unit, long usualCont
             new StagePlan(Stage.of(0, Stage.Kind.DELTA, Stage.NONE, Stage.NONE), List.of(), 1, 0, 0);
     static final int FULL_CONTEXT_MASK = 7;
 
+    /** A column with at most this many values is categorical. */
+    static final int MAX_CATEGORY_COUNT = 16;
+
     static StagePlan create(Stage stage, List<ColumnProfile> profiles) {
         ColumnProfile column = profiles.get(stage.column());
         List<Long> commonValues = stage.offset() != Stage.NONE || stage.kind() == Stage.Kind.HISTOGRAM
@@ -28,7 +31,7 @@ record StagePlan(Stage stage, List<Long> commonValues, long unit, long usualCont
                 commonValues,
                 stage.base() == Stage.NONE ? column.unit : profiles.get(stage.base()).unit,
                 context == null ? 0 : context.mode,
-                context != null && context.distinctCount <= 16 ? StagePlan.FULL_CONTEXT_MASK : 0);
+                context != null && context.distinctCount <= MAX_CATEGORY_COUNT ? StagePlan.FULL_CONTEXT_MASK : 0);
     }
 
     /** Writes this plan, or ignores it and returns the one read. */

@@ -21,11 +21,17 @@ final class StageSearch {
     private static final int MAX_KEY_COUNT = 6;
     private static final int MAX_INPUT_COUNT = 6;
 
-    /** An input makes a column depend on another and costs time, so it must save this many bits per row, and 2%. */
+    /** An input makes a column depend on another and costs time, so it must save this many bits per row. */
     private static final double INPUT_BITS = 0.015;
+
+    /** An input or an option must also save this share, since less may be noise in the sample. */
+    private static final double MIN_GAIN = 0.02;
 
     /** A context from under another key makes a hub fetch that key too, so it must save this share of the key's bits. */
     private static final double FOREIGN_KEY_SHARE = 0.1;
+
+    /** A stage that is unlikely to be right for a column must reduce its cost to this share. */
+    private static final double CLEAR_GAIN_FACTOR = 0.8;
 
     private final List<SqlType> types;
     private final List<ColumnProfile> profiles;
@@ -112,19 +118,26 @@ final class StageSearch {
         List<Integer> bases = ordered.subList(0, Math.min(ordered.size(), 3));
         bases.stream()
                 .min(Comparator.comparingDouble(base -> stages.values().stream()
-                        .mapToDouble(stage -> getCost(
-                                stage.column() == base
-                                        ? stage
-                                        : selectBetter(
-                                                stage,
-                                                createStage(stage.column(), Stage.Kind.RATIO, stage.key())
-                                                        .withBase(base))))
+                        .mapToDouble(stage -> getCostGivenBase(stage, base))
                         .sum()))
                 .ifPresent(base -> {
                     ordered.removeIf(base::equals);
                     ordered.addFirst(base);
                 });
         ordered.forEach(column -> addStage(chooseStage(column)));
+    }
+
+    private double getCostGivenBase(Stage stage, int base) {
+        double cost = getCost(stage);
+        for (int key : stage.key() == Stage.NONE ? findKeys() : List.of(stage.key())) {
+            if (stage.column() != base) {
+                cost = Math.min(
+                        cost,
+                        getCost(createStage(stage.column(), Stage.Kind.RATIO, key)
+                                .withBase(base)));
+            }
+        }
+        return cost;
     }
 
     private Stage chooseStage(int column) {
@@ -134,34 +147,7 @@ final class StageSearch {
                 : isTime(column) && types.get(input).equals(types.get(column)));
         Stage difference = createStage(column, Stage.Kind.DISTRIBUTION, Stage.NONE);
         if (measures.get(column)) {
-            Stage ratio = createStage(column, Stage.Kind.RATIO, best.key());
-            for (int base : operands) {
-                ratio = selectBetter(ratio, ratio.withBase(base));
-            }
-            for (int key : ratio.base() == Stage.NONE ? List.<Integer>of() : findKeys()) {
-                ratio = selectBetter(
-                        ratio, createStage(column, Stage.Kind.RATIO, key).withBase(ratio.base()));
-            }
-            // A percentage, such as a rate of discount, is the key of the ratio between two amounts.
-            for (int key : findKnownColumns(input -> input != date
-                    && isContext(input)
-                    && profiles.get(input).distinctCount <= 16
-                    && types.get(input).isExactNumber())) {
-                for (int base : findKnownColumns(
-                        input -> measures.get(input) && profiles.get(column).isProportionalTo(profiles.get(input)))) {
-                    ratio = selectBetter(
-                            ratio, createStage(column, Stage.Kind.RATIO, key).withBase(base));
-                }
-            }
-            Stage plain = ratio;
-            for (int offset : operands) {
-                if (offset != plain.base()) {
-                    ratio = selectBetter(
-                            selectBetter(ratio, plain.withOffset(offset)),
-                            plain.withOffset(offset).toggleOption(Stage.ADD_OFFSET));
-                }
-            }
-            best = selectBetter(best, ratio);
+            best = selectBetter(best, chooseRatio(column, best.key(), operands));
         }
         for (int offset : operands) {
             best = selectBetter(best, difference.withOffset(offset));
@@ -169,6 +155,40 @@ final class StageSearch {
         int key = best.key();
         for (int context : findKnownColumns(input -> input != date && input != key && isContext(input))) {
             best = selectBetter(best, best.withContext(context));
+        }
+        if (key != Stage.NONE && !best.hasOption(Stage.SHARED_STATE) && best.kind() == Stage.Kind.DELTA) {
+            Stage shared = best.toggleOption(Stage.SHARED_STATE);
+            best = getCost(shared) < CLEAR_GAIN_FACTOR * getCost(best) ? shared : best;
+        }
+        return chooseOptions(best);
+    }
+
+    private Stage chooseRatio(int column, int likelyKey, List<Integer> operands) {
+        Stage best = createStage(column, Stage.Kind.RATIO, likelyKey);
+        for (int base : operands) {
+            best = selectBetter(best, best.withBase(base));
+        }
+        for (int key : best.base() == Stage.NONE ? List.<Integer>of() : findKeys()) {
+            best = selectBetter(best, createStage(column, Stage.Kind.RATIO, key).withBase(best.base()));
+        }
+        // Without its offset, the right base is hardly better than others. It is usually the first measure.
+        Stage plain = best;
+        for (int base : operands.isEmpty() ? operands : List.of(operands.getLast(), plain.base())) {
+            for (int offset : operands) {
+                if (offset != base) {
+                    Stage shifted = plain.withBase(base).withOffset(offset);
+                    best = selectBetter(selectBetter(best, shifted), shifted.toggleOption(Stage.ADD_OFFSET));
+                }
+            }
+        }
+        // A percentage, such as a rate of discount, is the key of the ratio between two amounts.
+        for (int key : findKnownColumns(input -> profiles.get(input).distinctCount <= StagePlan.MAX_CATEGORY_COUNT
+                && types.get(input).isExactNumber())) {
+            for (int base : findKnownColumns(
+                    input -> measures.get(input) && profiles.get(column).isProportionalTo(profiles.get(input)))) {
+                best = selectBetter(
+                        best, createStage(column, Stage.Kind.RATIO, key).withBase(base));
+            }
         }
         return chooseOptions(best);
     }
@@ -182,16 +202,31 @@ final class StageSearch {
                 && profile.isRecurring
                 && (long) profile.distinctCount * profiles.get(date).distinctCount > 4L * profile.values.length;
         best = getCost(undated) < getCost(best) * (isSparse ? 1.01 : 0.99) ? undated : best;
-        best = selectBetter(best, createStage(column, Stage.Kind.DISTRIBUTION, Stage.NONE));
+        if (profile.isRecurringKey || date == Stage.NONE) {
+            best = selectBetter(best, createStage(column, Stage.Kind.DISTRIBUTION, Stage.NONE));
+        }
         for (int key : findKeys()) {
+            if (roots[key] != key
+                    && profiles.get(roots[key]).distinctCount >= profiles.get(key).distinctCount
+                    && (measures.get(column) || !profiles.get(key).isRecurringKey)
+                    && profiles.get(key).distinctCount > StagePlan.MAX_CATEGORY_COUNT) {
+                // The key's own key predicts at least as well.
+                continue;
+            }
             if (getCost(best) < 0.15 * profile.entropyBits + INPUT_BITS) {
                 break;
             }
             // An earlier key that determines this one is the better choice, unless the samples differ clearly.
             boolean isDetermined =
-                    best.key() != Stage.NONE && (roots[key] == best.key() || !profiles.get(key).isRecurring);
+                    best.key() != Stage.NONE && (roots[key] == best.key() || !profiles.get(key).isRecurringKey);
+            boolean isTransactionByDimension = !measures.get(column)
+                    && !profile.isRecurringKey
+                    && profiles.get(key).isRecurringKey
+                    && profiles.get(key).distinctCount > StagePlan.MAX_CATEGORY_COUNT;
             Stage keyed = chooseKind(column, key);
-            best = getCost(keyed) < getCost(best) * (isDetermined ? 0.8 : 1) ? keyed : best;
+            best = getCost(keyed) < getCost(best) * (isDetermined || isTransactionByDimension ? CLEAR_GAIN_FACTOR : 1)
+                    ? keyed
+                    : best;
         }
         return best;
     }
@@ -203,8 +238,8 @@ final class StageSearch {
         boolean isIdentifier = !measures.get(column)
                 && !isTime(column)
                 && profiles.get(column).isRecurring
-                && profiles.get(key).isRecurring;
-        Stage best = getCost(delta) < getCost(repeat) * (isIdentifier ? 0.85 : 1) ? delta : repeat;
+                && profiles.get(key).isRecurringKey;
+        Stage best = getCost(delta) < getCost(repeat) * (isIdentifier ? CLEAR_GAIN_FACTOR : 1) ? delta : repeat;
         if (measures.get(column) || profiles.get(column).getFrequentValues().size() > 1) {
             Stage distribution = createStage(column, Stage.Kind.DISTRIBUTION, key);
             best = selectBetter(
@@ -217,14 +252,15 @@ final class StageSearch {
     private Stage chooseOptions(Stage stage) {
         Stage best = stage;
         for (int option = 0; option < best.kind().optionCount; option++) {
-            best = selectBetter(best, best.toggleOption(1 << option));
+            Stage changed = best.toggleOption(1 << option);
+            best = getCost(changed) * (1 + MIN_GAIN) < getCost(best) ? changed : best;
         }
         return best;
     }
 
     private Stage createStage(int column, Stage.Kind kind, int key) {
         Stage stage = Stage.of(column, kind, date, key);
-        return key != Stage.NONE && (kind == Stage.Kind.HISTOGRAM || !profiles.get(key).isRecurring)
+        return key != Stage.NONE && (kind == Stage.Kind.HISTOGRAM || !profiles.get(key).isRecurringKey)
                 ? stage.toggleOption(Stage.SHARED_STATE)
                 : stage;
     }
@@ -240,7 +276,7 @@ final class StageSearch {
         double foreignBits = hasForeignContext && roots[stage.context()] != stage.context()
                 ? profiles.get(roots[stage.context()]).entropyBits
                 : 0;
-        return estimator.estimateBits(stage) * (1 + 0.02 * inputCount)
+        return estimator.estimateBits(stage) * (1 + MIN_GAIN * inputCount)
                 + INPUT_BITS * inputCount
                 + FOREIGN_KEY_SHARE * foreignBits;
     }
@@ -249,7 +285,8 @@ final class StageSearch {
         return knownColumns.stream()
                 .filter(column -> column != date
                         && profiles.get(column).distinctCount > 1
-                        && (!measures.get(column) || profiles.get(column).distinctCount <= 16))
+                        && (!measures.get(column)
+                                || profiles.get(column).distinctCount <= StagePlan.MAX_CATEGORY_COUNT))
                 .sorted(getDistinctCountOrder())
                 .limit(MAX_KEY_COUNT)
                 .toList();
@@ -270,7 +307,8 @@ final class StageSearch {
     private boolean isContext(int column) {
         ColumnProfile profile = profiles.get(column);
         return profile.distinctCount > 1
-                && (profile.distinctCount <= 16 || profile.getCount(profile.mode) > profile.values.length / 5);
+                && (profile.distinctCount <= StagePlan.MAX_CATEGORY_COUNT
+                        || profile.getCount(profile.mode) > profile.values.length / 5);
     }
 
     private boolean isTime(int column) {

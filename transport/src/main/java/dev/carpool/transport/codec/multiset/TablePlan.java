@@ -6,18 +6,24 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
 
-/** The stages that were chosen on a sample of all columns of a table. A transfer that can use them needs no search. */
+/** The stages that were chosen for some columns of a table. A transfer that can use them needs no search. */
 public final class TablePlan {
-    public static final TablePlan EMPTY = new TablePlan(List.of(), List.of(), 0);
+    public static final TablePlan EMPTY = new TablePlan(List.of(), List.of(), 0, false);
 
     private final List<Column> columns;
     private final List<Stage> stages;
     private final int rowCount;
+    private final boolean isFromOneDate;
 
-    TablePlan(List<Column> columns, List<Stage> stages, int rowCount) {
+    TablePlan(List<Column> columns, List<Stage> stages, int rowCount, boolean isFromOneDate) {
+        this.isFromOneDate = isFromOneDate;
         this.columns = columns;
         this.stages = stages;
         this.rowCount = rowCount;
+    }
+
+    boolean isFromOneDate() {
+        return isFromOneDate;
     }
 
     int getRowCount() {
@@ -47,6 +53,6 @@ public final class TablePlan {
                 added.add(stage.mapColumns(renumbering));
             }
         }
-        return Optional.of(added);
+        return Optional.of(added).filter(_ -> added.size() == schema.columns().size() - schema.givenCount());
     }
 }

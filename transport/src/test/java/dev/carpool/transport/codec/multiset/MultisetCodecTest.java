@@ -18,6 +18,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MultisetCodecTest {
     private static final long[] EXTREMES = {
@@ -58,7 +60,9 @@ class MultisetCodecTest {
                                 .toList()));
             }
             transfer(
-                    schema, seed % 8 == 0 ? TablePlan.EMPTY : new TablePlan(schema.columns(), stages, 1 << 20), chunks);
+                    schema,
+                    seed % 8 == 0 ? TablePlan.EMPTY : new TablePlan(schema.columns(), stages, 1 << 20, false),
+                    chunks);
         }
     }
 
@@ -78,7 +82,8 @@ class MultisetCodecTest {
         for (Stage.Kind kind : Stage.Kind.values()) {
             transfer(
                     schema,
-                    new TablePlan(schema.columns(), List.of(Stage.of(1, kind, Stage.NONE, Stage.NONE)), rowCount),
+                    new TablePlan(
+                            schema.columns(), List.of(Stage.of(1, kind, Stage.NONE, Stage.NONE)), rowCount, false),
                     List.of(rows));
         }
     }
@@ -97,8 +102,9 @@ class MultisetCodecTest {
     }
 
     /** Each order has a time and four lines, each with one of 1,024 products and one of four quantities. */
-    @Test
-    void ordersCostAboutTheirEntropyAtOnceAndInSteps() {
+    @ParameterizedTest
+    @ValueSource(ints = {8000, 40_000})
+    void ordersCostAboutTheirEntropyAtOnceAndInSteps(int linesPerDay) {
         Random random = new Random(1);
         long[] prices = random.longs(1024, 50, 5000).toArray();
         List<SqlType> types = List.of(
@@ -116,7 +122,7 @@ class MultisetCodecTest {
             for (int row = 0; row < rowCount; row++) {
                 int line = chunk * rowCount + row;
                 time += row % 4 == 0 ? 1_000_000L * random.nextInt(16) : 0;
-                columns[0][row] = line / 8000;
+                columns[0][row] = line / linesPerDay;
                 columns[1][row] = random.nextInt(prices.length);
                 columns[2][row] = 1000L * (1 + random.nextInt(4));
                 columns[3][row] = columns[2][row] / 1000 * prices[(int) columns[1][row]];
