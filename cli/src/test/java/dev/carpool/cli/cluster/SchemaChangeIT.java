@@ -168,6 +168,8 @@ class SchemaChangeIT {
     private void addReferenceColumn() throws Exception {
         changeSchema("name text NOT NULL", "brand text, name text NOT NULL");
         assertFails(BY_BRAND, "42703", "products.brand does not exist at site 0");
+        assertFails("SELECT count(brand) FROM products", "42703", "products.brand does not exist at site 0");
+        assertFails("SELECT count(*) FROM sales JOIN products p ON p.product_id = site_id WHERE brand = 'b1'", "42703", "products.brand");
         execute(0, "UPDATE products SET name = 'renamed' WHERE product_id = 1");
         assertEqualToPostgres(BY_PRODUCT);
 

@@ -48,7 +48,7 @@ final class ChangedDates {
         }
         Interval interval = new Interval(endVersion, reader.findChangedDates(startVersion, endVersion));
         synchronized (this) {
-            if (incarnation == reader.getIncarnation()) {
+            if (incarnation == reader.getIncarnation() && catalogVersion == reader.getCatalogVersion()) {
                 intervalsByStart.put(startVersion, interval);
                 if (intervalsByStart.size() > MAX_INTERVAL_COUNT) {
                     intervalsByStart.pollFirstEntry();

@@ -130,8 +130,9 @@ final class PayloadProducer {
             long baseVersion = Math.min(Math.max(1, store.getOldestVersion()), toVersion);
             try (StoreReader reader = openReader(baseVersion, requester)) {
                 List<TableReport> tables = new ArrayList<>();
-                ReferenceLayout layout = ReferenceLayout.of(store.getCatalog(), store.getColumnStates());
-                for (TableSchema table : store.getCatalog().tables()) {
+                Catalog stored = store.getCatalog();
+ReferenceLayout layout = ReferenceLayout.of(stored, store.getColumnStates());
+ for (TableSchema table : stored.tables()) {
                     if (table.isReference()) {
                         String signedSql = HistoryTable.getCopySql(
                                 reader.getSnapshotSql(table.name(), baseVersion),

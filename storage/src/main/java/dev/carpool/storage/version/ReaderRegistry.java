@@ -2,9 +2,10 @@ package dev.carpool.storage.version;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /** The open readers, which keep history from being purged and tables from being replaced. It is thread-safe. */
@@ -12,7 +13,6 @@ final class ReaderRegistry {
     private final Map<StoreReader, Long> pinnedVersions = new HashMap<>();
     private long oldestVersion;
     private long closedVersion;
-    private boolean isSuspended;
 
     /** Returns the version up to which every commit is in the tables. */
     synchronized long getClosedVersion() {
@@ -29,7 +29,6 @@ final class ReaderRegistry {
 
     /** Pins a version for the reader that {@code factory} creates. The factory runs under this object's monitor. */
     synchronized StoreReader register(long version, Supplier<StoreReader> factory) {
-        waitWhile(() -> isSuspended);
         StoreReader reader = factory.get();
         if (version < oldestVersion) {
             throw new CarpoolException(
@@ -51,30 +50,16 @@ final class ReaderRegistry {
         return oldestVersion;
     }
 
-    /** Runs an action once no reader is open. Only from then on do new readers wait, since a reader may open another. */
-    void runExclusively(Runnable action) {
-        synchronized (this) {
-            awaitNoReaders();
-            isSuspended = true;
-        }
-        try {
-            action.run();
-        } finally {
-            synchronized (this) {
-                isSuspended = false;
-                notifyAll();
-            }
-        }
-    }
-
     synchronized void awaitNoReaders() {
-        waitWhile(() -> !pinnedVersions.isEmpty());
+        awaitNoReaders(Duration.ofNanos(Long.MAX_VALUE));
     }
 
-    private void waitWhile(BooleanSupplier condition) {
+    /** Returns after the timeout even if readers are open. */
+    synchronized void awaitNoReaders(Duration timeout) {
+        long startNanos = System.nanoTime();
         try {
-            while (condition.getAsBoolean()) {
-                wait();
+            while (!pinnedVersions.isEmpty() && System.nanoTime() - startNanos < timeout.toNanos()) {
+                TimeUnit.NANOSECONDS.timedWait(this, timeout.toNanos() - (System.nanoTime() - startNanos));
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();

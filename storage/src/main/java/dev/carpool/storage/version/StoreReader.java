@@ -26,11 +26,13 @@ public final class StoreReader implements AutoCloseable {
     private final ReaderRegistry registry;
     private final long pinnedVersion;
     private final long incarnation;
+    private final long catalogVersion;
 
     StoreReader(Database database, StoreTables tables, ReaderRegistry registry, long pinnedVersion) {
         this.database = database;
         this.tables = tables;
         this.registry = registry;
+        this.catalogVersion = tables.getCatalog().version();
         this.pinnedVersion = pinnedVersion;
         this.incarnation = tables.getState().incarnation().number();
     }
@@ -39,8 +41,9 @@ public final class StoreReader implements AutoCloseable {
         return incarnation;
     }
 
+    /** Returns the catalog version at which this reader was opened. */
     public long getCatalogVersion() {
-        return tables.getCatalog().version();
+        return catalogVersion;
     }
 
     /** Returns the table's rows at a version. */

@@ -11,6 +11,7 @@ import dev.carpool.storage.Database;
 import dev.carpool.storage.version.StoreState.Incarnation;
 import io.micrometer.core.instrument.Metrics;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,12 @@ public final class VersionedStore implements AutoCloseable {
 
     /** How far the persisted bound runs ahead of the closed version, so that frequent closes share one fsync. */
     private static final long CLOSED_BOUND_LEAD_MICROS = 1_000_000;
+
+    /**
+     * A reader's SQL names every column, and so fails once one is dropped. Scans end within this time, since their hubs
+     * disconnect at a schema change. Background work may take longer, and is repeated if it fails.
+     */
+    private static final Duration READER_TIMEOUT = Duration.ofSeconds(5);
 
     private static final String RECOVERY_HINT = " To recover, restart the site on an up-to-date data directory, or POST"
             + " /v1/recovery as an operator with {\"mode\": \"import\"} to load its import directory again, or with"
@@ -196,10 +203,20 @@ public final class VersionedStore implements AutoCloseable {
     /** Alters the tables if {@code catalog} is newer than theirs. The source must add no change meanwhile. */
     public synchronized void changeCatalog(CatalogSnapshot catalog) {
         if (catalog.version() > getCatalog().version()) {
-            readers.runExclusively(() -> runLocked(() -> {
+            if (!tables.getTables().stream()
+                    .map(VersionedTable::getSchema)
+                    .allMatch(table -> table.columns().stream()
+                            .allMatch(column -> catalog.isCurrent(table.name(), column.name())))) {
+                readers.awaitNoReaders(READER_TIMEOUT);
+            }
+            long startNanos = System.nanoTime();
+            runLocked(() -> {
                 flush();
                 tables.changeCatalog(catalog, addedTableLoader);
-            }));
+            });
+            LOGGER.info(
+                    "Altered the tables in elapsed_ms={}",
+                    TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
         }
     }
 
