@@ -169,7 +169,10 @@ class SchemaChangeIT {
         changeSchema("name text NOT NULL", "brand text, name text NOT NULL");
         assertFails(BY_BRAND, "42703", "products.brand does not exist at site 0");
         assertFails("SELECT count(brand) FROM products", "42703", "products.brand does not exist at site 0");
-        assertFails("SELECT count(*) FROM sales JOIN products p ON p.product_id = site_id WHERE brand = 'b1'", "42703", "products.brand");
+        assertFails(
+                "SELECT count(*) FROM sales JOIN products p ON p.product_id = site_id WHERE brand = 'b1'",
+                "42703",
+                "products.brand");
         execute(0, "UPDATE products SET name = 'renamed' WHERE product_id = 1");
         assertEqualToPostgres(BY_PRODUCT);
 
@@ -213,7 +216,12 @@ class SchemaChangeIT {
                 JsonFiles.write(
                         files.getNodeFile(name),
                         JsonFiles.read(files.getNodeFile(name), ObjectNode.class)
-                                .putPOJO("catalog", SchemaParser.parse(schemaSql, Set.of("products"), Settings.EMPTY)));
+                                .putPOJO(
+                                        "catalog",
+                                        SchemaParser.parse(
+                                                schemaSql + "CREATE TABLE \"" + name + "\" (id int)",
+                                                Set.of("products"),
+                                                Settings.EMPTY)));
                 Future<?> start = executor.submit(() -> {
                     chain.cluster.startNode(name);
                     return null;

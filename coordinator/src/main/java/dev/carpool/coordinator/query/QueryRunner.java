@@ -73,14 +73,17 @@ final class QueryRunner implements AutoCloseable {
         OptionalLong expiredCount =
                 expiry.observe(System.nanoTime(), log.getTable().getFinishedCount());
         Membership membership = log.getTable().findMembership().orElse(null);
-        // A change of the catalog advances the membership's version. Since the catalog is read second, an attempt under
-        // an older catalog has an older membership version, and so cannot finish.
         CatalogSnapshot catalog = compiler.getCatalog();
         if (term.isEmpty()
                 || membership == null
                 || !log.getTable().findCatalog().map(catalog::equals).orElse(true)) {
             endTerm();
             precompiler.compileNewQueries();
+            return;
+        }
+        // A change of the catalog advances the membership's version, which fences the attempts and runs under the old
+        // catalog. So the two must be read from one state of the log.
+        if (!log.getTable().findMembership().equals(Optional.of(membership))) {
             return;
         }
         LeaderTerm current = leaderTerm;

@@ -62,7 +62,9 @@ final class SiteRegistry {
                 .forEach(slice -> sitesBySlice
                         .computeIfAbsent(slice, _ -> IntStream.builder())
                         .add(siteId)));
+        // Maintenance removes the aggregates of dropped columns only later, and until then they must serve no plan.
         return sitesBySlice.entrySet().stream()
+                .filter(entry -> entry.getKey().definition().isCurrent(services.catalog()))
                 .map(entry -> new Slice(
                         entry.getKey().definition(),
                         IntRanges.from(entry.getValue().build()),

@@ -131,8 +131,8 @@ final class PayloadProducer {
             try (StoreReader reader = openReader(baseVersion, requester)) {
                 List<TableReport> tables = new ArrayList<>();
                 Catalog stored = store.getCatalog();
-ReferenceLayout layout = ReferenceLayout.of(stored, store.getColumnStates());
- for (TableSchema table : stored.tables()) {
+                ReferenceLayout layout = ReferenceLayout.of(stored, store.getColumnStates());
+                for (TableSchema table : stored.tables()) {
                     if (table.isReference()) {
                         String signedSql = HistoryTable.getCopySql(
                                 reader.getSnapshotSql(table.name(), baseVersion),
