@@ -47,7 +47,8 @@ final class TestingSites implements AutoCloseable {
             CREATE TABLE stock (site_id integer NOT NULL, product integer NOT NULL, on_hand numeric(12, 3), PRIMARY KEY (site_id, product));
             CREATE TABLE sales (site_id integer NOT NULL, receipt bigint NOT NULL, day date NOT NULL, sold_at timestamp NOT NULL,
                 customer bigint, channel text, product integer NOT NULL, promotion integer, quantity numeric(9, 3) NOT NULL,
-                amount numeric(10, 2) NOT NULL, discount numeric(10, 2), ratio double precision, wide numeric(30, 2));""";
+                amount numeric(10, 2) NOT NULL, discount numeric(10, 2), ratio double precision, wide numeric(30, 2),
+                line integer NOT NULL, PRIMARY KEY (site_id, receipt, line));""";
 
     final Database database = Database.open(new Database.Options(null, 1, 1024, null));
     final Catalog catalog = SchemaParser.parse(SCHEMA, Set.of("sites", "suppliers", "products"), Settings.EMPTY);
@@ -200,7 +201,7 @@ final class TestingSites implements AutoCloseable {
                     CASE WHEN h %% 3 > 0 THEN (h %% 83) * 1000000007 END, nullif('ch' || h %% 4, 'ch3'), product,
                     CASE WHEN product %% 5 = 0 THEN product + week(day) END, quantity, quantity * (product + 1) * 1.25,
                     CASE WHEN g %% 7 > 0 THEN g %% 3 END, (g %% 5) / 4,
-                    CASE WHEN g %% 997 = 0 THEN 100000000000000000000 ELSE g %% 9 * 10000000000000000 END
+                    CASE WHEN g %% 997 = 0 THEN 100000000000000000000 ELSE g %% 9 * 10000000000000000 END, line
                 FROM (
                     SELECT *, 1 + receipt %% 4 AS site_id, hash(receipt, %1$d) AS h, hash(h + line) AS g, g %% 40 * (g // 40 %% 2) + g // 80 %% 2 AS product,
                         CASE WHEN g %% 31 = 0 THEN -1 WHEN g %% 11 = 0 THEN g %% 1000 / 1000 ELSE 1 END AS quantity,
@@ -210,16 +211,10 @@ final class TestingSites implements AutoCloseable {
     }
 
     private Segment readRange(SiteTable key, int index) {
-        TableSchema table = catalog.getTable(key.table());
-        TableSchema clustered = new TableSchema(
-                table.name(),
-                table.columns(),
-                List.of(getColumns(key).getFirst().name()),
-                table.siteColumn());
         return readSegment(
                 "SELECT * EXCLUDE (site_id) FROM %s WHERE %s".formatted(key.table(), getRangeSql(key, index)),
                 getColumns(key),
-                new SegmentWriter(getColumns(key), key.siteId() < SITE_COUNT ? clustered : table));
+                key.siteId() < SITE_COUNT ? new SegmentWriter(getColumns(key), catalog.getTable(key.table())) : new SegmentWriter(getColumns(key), getDateName(key)));
     }
 
     private Segment readChanges(SiteTable key) {
