@@ -244,7 +244,9 @@ public final class FragmentEvaluator implements AutoCloseable {
         SqlEvaluator sql =
                 new SqlEvaluator(database, new ComputeContext(catalog, aggregator, caches, request.references()));
         List<Consumer<Consumer<ColumnBatch>>> statements = new ArrayList<>();
-        rows.forEach(input -> statements.add(output -> sql.aggregateRows(request.fragment(), input, output)));
+        Preaggregation preaggregation = rows.isEmpty() ? null : Preaggregation.find(sql.context(), request.fragment());
+        rows.forEach(input ->
+                statements.add(output -> sql.aggregateRows(request.fragment(), input, preaggregation, output)));
         if (!cells.isEmpty()) {
             Rollup rollup = Rollup.fromCells(request.cover(), request.fragment(), catalog)
                     .orElseThrow();

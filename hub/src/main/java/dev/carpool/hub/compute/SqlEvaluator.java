@@ -37,7 +37,12 @@ import org.jspecify.annotations.Nullable;
  */
 record SqlEvaluator(Database database, ComputeContext context) {
     /** Aggregates one site's rows. */
-    void aggregateRows(AggregateDefinition fragment, RowInput input, Consumer<ColumnBatch> output) {
+    void aggregateRows(
+            AggregateDefinition fragment,
+            RowInput input,
+            @Nullable Preaggregation preaggregation,
+            Consumer<ColumnBatch> output) {
+        List<ColumnBatch> cells = preaggregation == null ? null : preaggregation.findCells(input);
         try (OpenScans scans = new OpenScans()) {
             Map<String, String> siteTables = new HashMap<>();
             fragment.getReadColumns().forEach((name, columns) -> {
@@ -46,6 +51,9 @@ record SqlEvaluator(Database database, ComputeContext context) {
                     boolean isLookedUp = fragment.streamExpressions()
                             .flatMap(Expressions::streamLookups)
                             .anyMatch(lookup -> lookup.table().equals(name));
+                    if (cells != null && !isLookedUp) {
+                        return;
+                    }
                     Set<String> names = new TreeSet<>(columns);
                     names.addAll(isLookedUp ? table.primaryKey() : List.of());
                     siteTables.put(
@@ -58,6 +66,17 @@ record SqlEvaluator(Database database, ComputeContext context) {
                                     isLookedUp ? null : TransactionFilter.find(context, fragment, table)));
                 }
             });
+            if (preaggregation != null && cells != null) {
+                List<LazyBatch> batches = cells.stream()
+                        .map(batch -> new LazyBatch(List.of(), batch.rowCount(), () -> batch))
+                        .toList();
+                exportCells(
+                        preaggregation.rollup,
+                        scans.open(Cells.SITE, input.siteId(), Cells.getColumns(preaggregation.cover), batches),
+                        siteTables,
+                        output);
+                return;
+            }
             String sourceSql = switch (fragment.source()) {
                 case Source.Table table -> getTableSql(siteTables, table.name());
                 case Source.Derived derived -> derived.toSql(table -> getTableSql(siteTables, table));

@@ -121,7 +121,7 @@ class FragmentEvaluatorTest {
                     + " WHERE category = 'k3') GROUP BY 1",
             "SELECT sum(amount) FROM sales a WHERE quantity < 0 AND NOT EXISTS (SELECT FROM sales b WHERE b.site_id = a.site_id AND b.receipt = a.receipt AND b.product = 1)",
             "SELECT receipt, line, category, amount, channel" + JOINS + " WHERE amount > 1 AND category <> 'k2'",
-"SELECT count(*) FROM stock",
+            "SELECT count(*) FROM stock",
             "SELECT category, sum(on_hand * list_price), max(on_hand) FROM stock JOIN products USING (product) GROUP BY 1",
             "SELECT product, sum(amount) FROM sales JOIN stock USING (site_id, product) WHERE on_hand <= 0 GROUP BY 1",
             "SELECT lines, count(*), max(total) FROM (SELECT count(*) AS lines, sum(amount) AS total FROM sales GROUP BY site_id, receipt) b GROUP BY 1",
@@ -153,7 +153,8 @@ class FragmentEvaluatorTest {
     void repeatedFragmentsMatchSqlWhileRowsAndReferencesChange() {
         List<Read> reads = Stream.concat(
                         QUERIES.stream(),
-                        Stream.generate(() -> random.nextInt(6) == 0 ? createBasketQuery() : createQuery()).limit(Integer.getInteger("carpool.queryCount", 25)))
+                        Stream.generate(() -> random.nextInt(6) == 0 ? createBasketQuery() : createQuery())
+                                .limit(Integer.getInteger("carpool.queryCount", 25)))
                 .flatMap(sql -> compile(sql).map(fragment -> createRead(sql, fragment)))
                 .toList();
         List<Snapshot> snapshots = new ArrayList<>();
@@ -390,8 +391,13 @@ class FragmentEvaluatorTest {
         return """
                 SELECT key, %s FROM (SELECT %s AS key, %s FILTER (WHERE %s) AS value %s WHERE %s
                 GROUP BY 1, s.site_id, s.receipt HAVING %s) b GROUP BY 1""".formatted(
-                        choose(List.of("count(value)", "max(value)", "count(DISTINCT value)")), choose(KEYS), choose(MEASURES), choose(CONDITIONS), JOINS,
-                        random.nextBoolean() ? "true" : choose(CONDITIONS), choose(List.of("true", "count(*) > 2", "bool_or(s.product = 7)", "bool_and(s.discount > 0)")));
+                        choose(List.of("count(value)", "max(value)", "count(DISTINCT value)")),
+                        choose(KEYS),
+                        choose(MEASURES),
+                        choose(CONDITIONS),
+                        JOINS,
+                        random.nextBoolean() ? "true" : choose(CONDITIONS),
+                        choose(List.of("true", "count(*) > 2", "bool_or(s.product = 7)", "bool_and(s.discount > 0)")));
     }
 
     private <T> T choose(List<T> values) {

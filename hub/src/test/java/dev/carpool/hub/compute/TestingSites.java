@@ -8,7 +8,6 @@ import dev.carpool.core.aggregate.DateRanges;
 import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
-import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.config.Settings;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.hub.link.Freshness;
@@ -214,7 +213,9 @@ final class TestingSites implements AutoCloseable {
         return readSegment(
                 "SELECT * EXCLUDE (site_id) FROM %s WHERE %s".formatted(key.table(), getRangeSql(key, index)),
                 getColumns(key),
-                key.siteId() < SITE_COUNT ? new SegmentWriter(getColumns(key), catalog.getTable(key.table())) : new SegmentWriter(getColumns(key), getDateName(key)));
+                key.siteId() < SITE_COUNT
+                        ? new SegmentWriter(getColumns(key), catalog.getTable(key.table()))
+                        : new SegmentWriter(getColumns(key), getDateName(key)));
     }
 
     private Segment readChanges(SiteTable key) {

@@ -208,8 +208,7 @@ public final class Aggregation {
             int rowCount = cursor.count;
             scan.isNarrowing = scan.isFiltering && scan.passRate < 0.5;
             if (scan.isNarrowing && rowCount > 0) {
-                scan.part.codes().evaluate(cursor, codes);
-                cursor.retainRows(codes, scan.entries);
+                cursor.retainRows(scan.part.codes(), scan.part.map().getFlags(), codes);
                 scan.recordPassRate(cursor.count, rowCount);
             }
         }

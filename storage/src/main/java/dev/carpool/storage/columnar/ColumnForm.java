@@ -1,5 +1,6 @@
 package dev.carpool.storage.columnar;
 
+import dev.carpool.transport.codec.multiset.LongIndex;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

@@ -1,5 +1,6 @@
 package dev.carpool.storage.columnar;
 
+import dev.carpool.transport.codec.multiset.LongIndex;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -184,8 +185,9 @@ public final class DatePatch {
             long[] rowValues = count == 0 ? new long[0] : readRows(base, form, rows, count);
             count = 0;
             for (int index = 0; index < rowValues.length; index++) {
-                int value = values.find(rowValues[index]);
-                int refinedClass = value < 0 ? -1 : refinedClasses.find(LongIndex.toPairKey(classes[index], value));
+                int value = values.findIndex(rowValues[index]);
+                int refinedClass =
+                        value < 0 ? -1 : refinedClasses.findIndex(LongIndex.toPairKey(classes[index], value));
                 if (refinedClass >= 0) {
                     rows[count] = rows[index];
                     classes[count++] = refinedClass;

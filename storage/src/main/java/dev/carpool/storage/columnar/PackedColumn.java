@@ -206,6 +206,23 @@ public final class PackedColumn implements Sized {
         }
     }
 
+    /**
+     * Lists the rows of a range whose code has the flag 1, without widening the codes first. Returns their count, or -1
+     * unless there is a code of 2 bytes for each row.
+     */
+    int selectFlaggedRows(int start, int count, byte[] flags, int[] rows) {
+        if (runs != null || !(offsets instanceof short[] codes)) {
+            return -1;
+        }
+        int codeBase = (int) base;
+        int keptCount = 0;
+        for (int row = start; row < start + count; row++) {
+            rows[keptCount] = row;
+            keptCount += flags[codeBase + codes[row]];
+        }
+        return keptCount;
+    }
+
     /** Writes the integers of the first count rows of a list to the start of output. */
     void readRows(int[] rows, int count, long[] output) {
         if (runs == null) {

@@ -54,21 +54,20 @@ final class ScanCursor {
         }
     }
 
-    /** Keeps the selected rows whose code has a non-negative entry in map. */
-    void retainRows(long[] codes, int[] map) {
+    /** Keeps the selected rows whose code has the flag 1. */
+    void retainRows(RowFunction codeFunction, byte[] flags, long[] codes) {
         if (rows.length == 0) {
             rows = new int[VECTOR_SIZE];
         }
-        int keptCount = 0;
-        if (isRange) {
+        int keptCount = (isRange && codeFunction instanceof RowFunction.Input(int inputIndex))
+                ? columns[inputIndex].selectFlaggedRows(start, count, flags, rows)
+                : -1;
+        if (keptCount < 0) {
+            codeFunction.evaluate(this, codes);
+            keptCount = 0;
             for (int index = 0; index < count; index++) {
-                rows[keptCount & (VECTOR_SIZE - 1)] = start + index;
-                keptCount += ~map[(int) codes[index]] >>> 31;
-            }
-        } else {
-            for (int index = 0; index < count; index++) {
-                rows[keptCount & (VECTOR_SIZE - 1)] = rows[index];
-                keptCount += ~map[(int) codes[index]] >>> 31;
+                rows[keptCount] = isRange ? start + index : rows[index];
+                keptCount += flags[(int) codes[index]];
             }
         }
         isRange = isRange && keptCount == count;

@@ -1,6 +1,7 @@
 package dev.carpool.storage.columnar;
 
 import dev.carpool.core.IntRanges;
+import dev.carpool.transport.codec.multiset.LongIndex;
 import java.util.BitSet;
 
 /** Selects the rows whose value of a column occurs in other blocks. It is not thread-safe while values are added. */
@@ -15,7 +16,7 @@ public final class SemiJoin {
     }
 
     public int getValueCount() {
-        return values.size();
+        return values.getSize();
     }
 
     /** Returns the rows on some dates that have one of the values in a column of numbers. It probes each run once. */
@@ -29,7 +30,7 @@ public final class SemiJoin {
             int end = starts == null
                     ? start + 1
                     : index == stored.length - 1 ? block.getRowCount() : starts.nextSetBit(start + 1);
-            if (values.find(stored[index]) >= 0) {
+            if (values.findIndex(stored[index]) >= 0) {
                 rows.set(start, end);
             }
             start = end;

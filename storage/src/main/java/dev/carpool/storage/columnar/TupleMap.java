@@ -1,5 +1,6 @@
 package dev.carpool.storage.columnar;
 
+import dev.carpool.transport.codec.multiset.LongIndex;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -24,6 +25,7 @@ final class TupleMap extends CodeMap {
     /** For each key and tuple, the code of the key's value. */
     private final int[][] keyCodes;
 
+    private volatile byte[] acceptedFlags = {};
     private volatile int tupleCount;
     private volatile boolean isFiltering;
 
@@ -44,6 +46,11 @@ final class TupleMap extends CodeMap {
     /** Returns whether {@link #getEntries} may have returned a negative entry so far. */
     boolean isFiltering() {
         return isFiltering;
+    }
+
+    /** Returns 1 for each accepted code that {@link #getEntries} has covered. Unlike the entries, it fits the first-level cache. */
+    byte[] getFlags() {
+        return acceptedFlags;
     }
 
     ValueDictionary getKeyValues(int keyIndex) {
@@ -79,14 +86,17 @@ final class TupleMap extends CodeMap {
         int[] entries = new int[end - start];
         Arrays.fill(entries, REJECTED);
         int newTupleCount = tupleCount;
+        byte[] newFlags = Arrays.copyOf(acceptedFlags, end);
         for (int index = 0; index < count; index++) {
             int tuple = isInjective ? newTupleCount : findTuple(codes, index);
             entries[(int) accepted[index] - start] = tuple;
+            newFlags[(int) accepted[index]] = 1;
             if (tuple == newTupleCount) {
                 addTuple(newTupleCount++, codes, index);
             }
         }
         tupleCount = newTupleCount;
+        acceptedFlags = newFlags;
         isFiltering = isFiltering || count < entries.length;
         return entries;
     }

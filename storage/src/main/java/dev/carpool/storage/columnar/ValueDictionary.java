@@ -2,6 +2,7 @@ package dev.carpool.storage.columnar;
 
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.transport.codec.ColumnVector;
+import dev.carpool.transport.codec.multiset.LongIndex;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -186,7 +187,7 @@ public final class ValueDictionary {
 
     private int addNumber(long value) {
         long number = type.hasDistinctEqualValues() ? removeNanPayload(value) : value;
-        int previousSize = numberIndex.size();
+        int previousSize = numberIndex.getSize();
         int index = numberIndex.add(number);
         if (index == previousSize) {
             if (index == codesByNumberIndex.length) {

@@ -1,7 +1,7 @@
 package dev.carpool.storage.segment;
 
-import dev.carpool.storage.columnar.LongIndex;
 import dev.carpool.storage.columnar.RowOrder;
+import dev.carpool.transport.codec.multiset.LongIndex;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -3,7 +3,7 @@ package dev.carpool.transport.codec.multiset;
 import java.util.Arrays;
 
 /** Numbers distinct values in the order of their first occurrence. */
-final class LongIndex {
+public final class LongIndex {
     private static final int MAX_DIRECT_VALUE = 1 << 18;
 
     private long[] values = new long[16];
@@ -16,7 +16,21 @@ final class LongIndex {
 
     private int size;
 
-    int getSize() {
+    /** Returns a value that identifies two non-negative integers. */
+    public static long toPairKey(int first, int second) {
+        return (long) first << Integer.SIZE | second;
+    }
+
+    /** Replaces each element by its index among the distinct values, and returns those. */
+    public static long[] replaceWithIndexes(long[] elements) {
+        LongIndex index = new LongIndex();
+        for (int row = 0; row < elements.length; row++) {
+            elements[row] = index.add(elements[row]);
+        }
+        return Arrays.copyOf(index.values, index.size);
+    }
+
+    public int getSize() {
         return size;
     }
 
@@ -25,12 +39,12 @@ final class LongIndex {
     }
 
     /** Returns -1 for an absent value. */
-    int findIndex(long value) {
+    public int findIndex(long value) {
         return (value >= 0 && value < directSlots.length ? directSlots[(int) value] : slots[findSlot(value)]) - 1;
     }
 
     /** Returns the value's index, after adding it if it is absent. */
-    int add(long value) {
+    public int add(long value) {
         int index = findIndex(value);
         return index >= 0 ? index : append(value);
     }

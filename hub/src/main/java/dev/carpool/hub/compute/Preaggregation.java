@@ -1,0 +1,118 @@
+package dev.carpool.hub.compute;
+
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.Measure;
+import dev.carpool.core.aggregate.Rollup;
+import dev.carpool.core.aggregate.Source;
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expressions;
+import dev.carpool.storage.columnar.Aggregation;
+import dev.carpool.storage.columnar.UnsupportedAggregationException;
+import dev.carpool.transport.codec.ColumnBatch;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Shrinks the input of a fragment that only DuckDB can finish. The columnar engine groups a site's rows by the operands of
+ * what it cannot evaluate, so DuckDB reads a cell for each product, say, instead of every sale.
+ */
+final class Preaggregation {
+    /** More cells than this are no gain over streaming the rows. */
+    private static final long MAX_BYTES = 16 << 20;
+
+    final AggregateDefinition cover;
+
+    /** Computes the fragment from the cover's cells. */
+    final Rollup rollup;
+
+    private final ScanSource.TableRows table;
+
+    private Preaggregation(ScanSource.TableRows table, AggregateDefinition cover, Rollup rollup) {
+        this.table = table;
+        this.cover = cover;
+        this.rollup = rollup;
+    }
+
+    static @Nullable Preaggregation find(ComputeContext context, AggregateDefinition fragment) {
+        if (!(fragment.source() instanceof Source.Table source)) {
+            return null;
+        }
+        ScanSource.TableRows table = new ScanSource.TableRows(context, source);
+        List<Expression> conjuncts = fragment.predicate().stream()
+                .filter(conjunct -> isSupported(table, List.of(conjunct), List.of()))
+                .toList();
+        List<Measure> measures = fragment.measures().stream()
+                .filter(measure -> measure.kind() != Measure.Kind.COUNT_DISTINCT
+                        && isSupported(table, List.of(), List.of(measure)))
+                .toList();
+        List<Expression> remaining = new ArrayList<>(fragment.keys());
+        fragment.predicate().stream()
+                .filter(conjunct -> !conjuncts.contains(conjunct))
+                .forEach(remaining::add);
+        fragment.measures().stream()
+                .filter(measure -> !measures.contains(measure))
+                .flatMap(Measure::streamExpressions)
+                .forEach(remaining::add);
+        AggregateDefinition cover = new AggregateDefinition(
+                source,
+                conjuncts,
+                remaining.stream()
+                        .flatMap(expression -> streamOperands(table, expression))
+                        .toList(),
+                measures);
+        // The site's own tables are at hand, so a cell can look them up like reference tables.
+        Catalog lookupCatalog = Catalog.of(fragment.getReadColumns().keySet().stream()
+                .map(name -> new TableSchema(name, List.of(), List.of(), null))
+                .toList());
+        return Rollup.fromCells(cover, fragment, lookupCatalog)
+                .map(rollup -> new Preaggregation(table, cover, rollup))
+                .orElse(null);
+    }
+
+    /** Returns one site's cells of the cover, or null if they are too many. */
+    @Nullable
+    List<ColumnBatch> findCells(FragmentEvaluator.RowInput input) {
+        try {
+            SiteBlocks site = table.listBlocks(input.siteId(), input.getRows(table.table()));
+            FragmentScan scan = new FragmentScan(table, cover, List.of(site));
+            Aggregation merge = scan.planMerge().start();
+            PartialCells cells = new PartialCells(MAX_BYTES, () -> {}, block -> {
+                merge.add(block, IntRanges.ALL);
+                if (merge.getByteCount() > MAX_BYTES) {
+                    throw new UnsupportedAggregationException("Too many cells: byteCount=" + merge.getByteCount());
+                }
+            });
+            scan.scanSite(site, cells);
+            cells.finish();
+            return merge.finish();
+        } catch (UnsupportedAggregationException e) {
+            return null;
+        }
+    }
+
+    private static Stream<Expression> streamOperands(ScanSource.TableRows table, Expression expression) {
+        if (Expressions.streamColumns(expression).allMatch(Cells.SITE::equals)) {
+            return Stream.empty();
+        }
+        return isSupported(table, List.of(expression), List.of())
+                ? Stream.of(expression)
+                : expression.getChildren().stream().flatMap(child -> streamOperands(table, child));
+    }
+
+    private static boolean isSupported(ScanSource.TableRows table, List<Expression> keys, List<Measure> measures) {
+        try {
+            var _ = table.plan(
+                    new AggregateDefinition(new Source.Table(table.table()), List.of(), keys, measures),
+                    table.context().references());
+            return true;
+        } catch (UnsupportedAggregationException e) {
+            return false;
+        }
+    }
+}
