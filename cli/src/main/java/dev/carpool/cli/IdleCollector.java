@@ -1,5 +1,7 @@
 package dev.carpool.cli;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.function.Supplier;
 
@@ -23,6 +25,21 @@ final class IdleCollector {
         this.cpuClock = cpuClock;
         this.collection = collection;
         sampledAtNanos = nowNanos;
+    }
+
+    /**
+     * Collects with little free space allowed. A busy site keeps the launcher's larger share, since each growth of its heap
+     * takes a full collection. The JVM requires that the minimum never exceeds the maximum.
+     */
+    static void shrinkHeap() {
+        HotSpotDiagnosticMXBean options = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+        String minimum = options.getVMOption("MinHeapFreeRatio").getValue();
+        String maximum = options.getVMOption("MaxHeapFreeRatio").getValue();
+        options.setVMOption("MinHeapFreeRatio", "0");
+        options.setVMOption("MaxHeapFreeRatio", "20");
+        System.gc();
+        options.setVMOption("MaxHeapFreeRatio", maximum);
+        options.setVMOption("MinHeapFreeRatio", minimum);
     }
 
     /** The owner calls this periodically. */

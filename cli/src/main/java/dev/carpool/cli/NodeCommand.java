@@ -54,7 +54,8 @@ final class NodeCommand implements Callable<Integer> {
                 () -> config.dataDirectory().toFile().getUsableSpace() >= MIN_FREE_MIB << 20,
                 System.nanoTime());
         Runtime.getRuntime().addShutdownHook(new Thread(supervisor::close));
-        IdleCollector collector = new IdleCollector(NodeMetrics::getCpuTime, System::gc, System.nanoTime());
+        IdleCollector collector =
+                new IdleCollector(NodeMetrics::getCpuTime, IdleCollector::shrinkHeap, System.nanoTime());
         while (true) {
             Thread.sleep(CHECK_INTERVAL);
             supervisor.checkNode(System.nanoTime());

@@ -82,7 +82,7 @@ public sealed interface Source {
      * @param inputs the columns that {@code sql} reads, by table name
      * @param datedInput null if the dates of a slice do not apply
      * @param maxRowCount the most rows that sql returns at one site, for estimates; Long.MAX_VALUE if it has no limit
-     * @param structure is not sent to sites
+     * @param structure of which sites receive only the grouping
      */
     record Derived(
             String sql,

@@ -24,7 +24,7 @@ public final class SiteLinks implements AutoCloseable {
     private static final long TIMEOUT_CHECK_INTERVAL_MS = 250;
 
     private final ExecutorService databaseExecutor = Executors.newFixedThreadPool(
-            2, Thread.ofPlatform().name("hub-reference-", 0).daemon().factory());
+            4, Thread.ofPlatform().name("hub-reference-", 0).daemon().factory());
     private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(
             3, Thread.ofPlatform().name("hub-links-", 0).daemon().factory());
     private final HighWaterMarks highWaterMarks;

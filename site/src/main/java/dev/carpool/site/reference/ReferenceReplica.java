@@ -3,6 +3,7 @@ package dev.carpool.site.reference;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.replica.GivenColumns;
 import dev.carpool.storage.replica.HistorySchema;
@@ -53,7 +54,7 @@ public final class ReferenceReplica {
     private final Executor databaseExecutor;
     private final LongSupplier oldestReadableVersion;
     private final Map<ReferenceProjection, Slot> slots = new ConcurrentHashMap<>();
-    private final Map<String, ReentrantLock> copyLocks = new ConcurrentHashMap<>();
+    private final Map<String, OrderedLock> copyLocks = new ConcurrentHashMap<>();
 
     /** A projection that is known from baseVersion to toVersion. */
     private record Copy(long incarnation, HistoryTable table, long baseVersion, long toVersion) {
@@ -140,8 +141,11 @@ public final class ReferenceReplica {
                 return readChanges(copy, key, hub, Map.of());
             }
             // The columns of a table are copied one at a time, so that each is predicted from those before it.
-            ReentrantLock copyLock = copyLocks.computeIfAbsent(projection.table(), _ -> new ReentrantLock(true));
-            copyLock.lock();
+            // Sites that copy them in the same order share the hub's encoded chunks.
+            OrderedLock copyLock = copyLocks.computeIfAbsent(projection.table(), _ -> new OrderedLock());
+            TableSchema table = catalog.getTable(projection.table());
+            copyLock.lock(
+                    table.columns().indexOf(table.getColumn(projection.columns().getLast())));
             try {
                 return readChanges(null, key, hub, findOtherCopies(key.stamp().incarnation()));
             } finally {

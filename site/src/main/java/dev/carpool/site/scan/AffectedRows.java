@@ -4,6 +4,7 @@ import static dev.carpool.core.SqlText.quoteIdentifier;
 
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.SqlText;
+import dev.carpool.core.aggregate.Cells;
 import dev.carpool.core.aggregate.LookupJoins;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.TableSchema;
@@ -97,7 +98,9 @@ final class AffectedRows {
         Optional<String> datedTable = source.findDatedTable();
         if (source instanceof Source.Derived derived
                 && derived.inputs().keySet().stream()
-                        .anyMatch(table -> !datedTable.equals(Optional.of(table)) && hasChanged(table))) {
+                        .anyMatch(table -> !datedTable.equals(Optional.of(table))
+                                && hasChanged(table)
+                                && readsChangedRows(derived, table))) {
             return key.dates();
         }
         IntRanges dates =
@@ -106,6 +109,28 @@ final class AffectedRows {
                 ? dates.intersect(
                         findDatesWithReadChanges(derived, inputs.catalog().getTable(datedTable.orElseThrow())))
                 : dates;
+    }
+
+    /** A source that looks up only this site's row of a table is not affected when another site's row changes. */
+    private boolean readsChangedRows(Source.Derived derived, String table) {
+        Source.Grouping grouping = derived.structure().grouping();
+        if (grouping == null || !inputs.catalog().getTable(table).isReference()) {
+            return true;
+        }
+        List<List<Expression>> keys = Stream.of(
+                        grouping.definition().streamExpressions(),
+                        grouping.conjuncts().stream(),
+                        grouping.outputs().stream())
+                .flatMap(expressions -> expressions)
+                .flatMap(Expressions::streamLookups)
+                .filter(lookup -> lookup.table().equals(table))
+                .map(Lookup::key)
+                .distinct()
+                .toList();
+        return !keys.equals(List.of(List.of(Cells.SITE)))
+                || findChangedKeysSql(table)
+                        .filter(sql -> inputs.hasRows("FROM (%s) AS c(k) WHERE k = %d".formatted(sql, inputs.siteId())))
+                        .isPresent();
     }
 
     /** A derived source is computed again in full, so this excludes updates of columns that it does not read. */

@@ -1,7 +1,5 @@
 package dev.carpool.site.scan;
 
-import dev.carpool.core.CarpoolException;
-import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.site.preaggregate.Preaggregates.OpenCells;
 import dev.carpool.site.scan.BlockFile.StoredBlock;
@@ -50,24 +48,17 @@ final class BlockCache implements AutoCloseable {
 
         /** Passes on blocks whose rows of some dates add up to the cells. They may have rows of other dates too. */
         void readBlocks(Connection connection, OpenCells cells, IntRanges readDates, Consumer<Block> output) {
-            try {
-                Snapshot snapshot = load(connection, cells, readDates);
-                snapshot.blocks().stream()
-                        .filter(block -> block.dates().intersects(readDates))
-                        .map(file::openBlock)
-                        .forEach(output);
-                IntRanges missingDates = readDates.subtract(snapshot.dates());
-                if (!missingDates.isEmpty()) {
-                    source.streamBlocks(connection, cells.getStoredSql(0, snapshot.version(), missingDates), output);
-                }
-                cells.findDifferenceSql(snapshot.version(), readDates)
-                        .ifPresent(sql -> source.streamBlocks(connection, sql, output));
-            } catch (CarpoolException e) {
-                if (e.getCode() == ErrorCode.IO_ERROR) {
-                    drop();
-                }
-                throw e;
+            Snapshot snapshot = load(connection, cells, readDates);
+            snapshot.blocks().stream()
+                    .filter(block -> block.dates().intersects(readDates))
+                    .map(file::openBlock)
+                    .forEach(output);
+            IntRanges missingDates = readDates.subtract(snapshot.dates());
+            if (!missingDates.isEmpty()) {
+                source.streamBlocks(connection, cells.getStoredSql(0, snapshot.version(), missingDates), output);
             }
+            cells.findDifferenceSql(snapshot.version(), readDates)
+                    .ifPresent(sql -> source.streamBlocks(connection, sql, output));
         }
 
         /** Catches up with the appended cells, and adds the missing dates if they fit. */
@@ -106,7 +97,9 @@ final class BlockCache implements AutoCloseable {
     }
 
     Entry getEntry(long preaggregateId, Supplier<BlockSource> sourceFactory) {
-        return entriesById.computeIfAbsent(preaggregateId, id -> new Entry(id, sourceFactory.get()));
+        return entriesById.compute(
+                preaggregateId,
+                (id, entry) -> entry != null && entry.file.isOpen() ? entry : new Entry(id, sourceFactory.get()));
     }
 
     /** Returns whether some dates of a pre-aggregate are cached, or are estimated to fit. */

@@ -92,7 +92,7 @@ final class BlockFile implements AutoCloseable {
         return blocks;
     }
 
-    /** Returns a block that reads each column on its first use, and throws IO_ERROR if the file is closed or corrupt. */
+    /** Returns a block that reads each column on its first use. A failed read closes the file, and throws IO_ERROR. */
     Block openBlock(StoredBlock stored) {
         Map<ColumnForm, PackedColumn> columns = new ConcurrentHashMap<>();
         return new Block() {
@@ -162,6 +162,7 @@ final class BlockFile implements AutoCloseable {
                 throw new IOException("Checksum mismatch at offset=" + extent.offset());
             }
         } catch (IOException e) {
+            close();
             throw createIoError(e);
         }
         return PackedColumn.fromBytes(bytes, extent.dictionary());

@@ -115,13 +115,7 @@ final class DependencyVerifier {
                 List.of(new Measure(Measure.Kind.COUNT_DISTINCT, transactionKey, List.of())),
                 dateKeys);
         verify(
-                new ScanInputs(
-                        inputs.connection(),
-                        inputs.siteId(),
-                        inputs.catalog(),
-                        counts,
-                        inputs.reader(),
-                        inputs.references()),
+                inputs.withDefinition(counts),
                 new TransferKey(
                         counts, transfer.dates(), transfer.fromVersion(), transfer.toVersion(), transfer.stamp()));
     }

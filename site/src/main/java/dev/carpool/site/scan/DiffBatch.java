@@ -295,7 +295,8 @@ final class DiffBatch {
         return new Target(
                 rollup,
                 dates,
-                context.lookupVersions().createTables(batch, diff.inputs, version),
+                context.lookupVersions()
+                        .createTables(batch.scope(), diff.task.getKey().getLaterVersion(), diff.inputs, version),
                 diff.task::isAbandoned,
                 cells -> CellMap.create(rollup.target(), cells).ifPresent(operand));
     }

@@ -2,7 +2,7 @@ package dev.carpool.site.scan;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import dev.carpool.site.scan.ScanRoute.Batch;
+import dev.carpool.site.scan.ScanRoute.Scope;
 import dev.carpool.storage.columnar.LookupTables;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -24,9 +24,8 @@ final class LookupVersions {
 
     private record ColumnKey(long incarnation, long referenceIncarnation, String table, String column) {}
 
-    /** Returns a task's looked-up tables at one of its batch's versions. */
-    LookupTables createTables(Batch batch, ScanInputs inputs, long version) {
-        long laterVersion = Math.max(batch.fromVersion(), batch.toVersion());
+    /** Returns a task's looked-up tables at one of its two versions. */
+    LookupTables createTables(Scope scope, long laterVersion, ScanInputs inputs, long version) {
         return new LookupTables() {
             @Override
             public String getRelationSql(String table) {
@@ -35,8 +34,7 @@ final class LookupVersions {
 
             @Override
             public long getLastChangeVersion(String table, String column) {
-                ColumnKey key =
-                        new ColumnKey(batch.scope().incarnation(), batch.scope().referenceIncarnation(), table, column);
+                ColumnKey key = new ColumnKey(scope.incarnation(), scope.referenceIncarnation(), table, column);
                 long lastChangeVersion = inputs.catalog().getTable(table).isReference()
                         ? inputs.references().getLastChangeVersion(table, column)
                         : inputs.reader().getLastChangeVersion(table);

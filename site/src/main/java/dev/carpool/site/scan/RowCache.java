@@ -141,7 +141,7 @@ final class RowCache implements AutoCloseable {
     }
 
     /** A pass that still reads the table's file fails, and its tasks run in SQL. */
-    void dropTable(String table) {
+    private void dropTable(String table) {
         Optional.ofNullable(rowsByTable.remove(table))
                 .ifPresent(rows -> rows.file().close());
     }
@@ -153,7 +153,8 @@ final class RowCache implements AutoCloseable {
 
     private Optional<TableRows> findRows(AggregateDefinition definition) {
         return definition.source() instanceof Source.Table(String table)
-                ? Optional.ofNullable(rowsByTable.get(table)).filter(rows -> rows.hasColumns(definition))
+                ? Optional.ofNullable(rowsByTable.get(table))
+                        .filter(rows -> rows.file().isOpen() && rows.hasColumns(definition))
                 : Optional.empty();
     }
 
@@ -222,7 +223,7 @@ final class RowCache implements AutoCloseable {
         if (dates.intersect(statistics.dates()).getSize() < dateCount) {
             return dates;
         }
-        int end = statistics.dates().getEnd(0);
+        int end = statistics.dates().bounds().getLast();
         return dates.intersect(IntRanges.range((int) (end - dateCount), end));
     }
 

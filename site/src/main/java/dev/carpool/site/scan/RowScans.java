@@ -1,7 +1,5 @@
 package dev.carpool.site.scan;
 
-import dev.carpool.core.CarpoolException;
-import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Measure;
@@ -29,13 +27,16 @@ import java.util.stream.Stream;
 /** Aggregates a table's rows at one version: from the {@link RowCache} where it is valid, and otherwise from DuckDB. */
 final class RowScans {
     /** The distinct values of this many rows stay in the CPU cache, and a statement's fixed cost is small beside them. */
-    private static final long ROWS_PER_PARTITION = 1_000_000;
+    private static final long ROWS_PER_PARTITION = 500_000;
+
+    private static final int GROUP_BYTES_PER_ROW = 8;
+    private static final int DISTINCT_BYTES_PER_ROW = 64;
 
     private final SharedPasses passes;
     private final RowCache cache;
     private final Preaggregates preaggregates;
     private final KeyDependencies dependencies;
-    private final long partitionRowCount;
+    private final long maxPassBytes;
 
     /** {@code maxPassBytes} limits the groups of one pass. */
     RowScans(SharedPasses passes, RowCache cache, PreaggregateMaintenance maintenance, long maxPassBytes) {
@@ -43,7 +44,7 @@ final class RowScans {
         this.cache = cache;
         preaggregates = maintenance.getPreaggregates();
         dependencies = maintenance.getDependencies();
-        partitionRowCount = Math.min(ROWS_PER_PARTITION, maxPassBytes / Long.SIZE);
+        this.maxPassBytes = maxPassBytes;
     }
 
     /** Returns a value that is equal for the definitions whose scans should share a pass. */
@@ -53,6 +54,17 @@ final class RowScans {
                 : RowProjection.findKeys(
                         definition,
                         ScanInputs.findDateColumn(definition, catalog).orElse(null));
+    }
+
+    /** Returns whether the cache has a definition's columns, and the dates have so few rows that the groups probably fit. */
+    boolean isShortCachedScan(AggregateDefinition definition, IntRanges dates) {
+        String table = definition.source().findDatedTable().orElseThrow();
+        double rowCount = preaggregates.estimateShare(table, dates)
+                * preaggregates
+                        .findStatistics(table)
+                        .map(TableStatistics::rowCount)
+                        .orElse(0L);
+        return cache.hasColumns(definition) && rowCount * GROUP_BYTES_PER_ROW <= maxPassBytes;
     }
 
     /** Runs roll-ups from rows. {@code inputs} may be those of any target. */
@@ -104,14 +116,7 @@ final class RowScans {
             }
             streamReader.readBlocks(dates.subtract(cached.dates()), output);
         };
-        try {
-            passes.run(new PassInput(scope, cached.source(), partitions, reader), targets);
-        } catch (CarpoolException e) {
-            if (e.getCode() == ErrorCode.IO_ERROR) {
-                cache.dropTable(getTable(inputs));
-            }
-            throw e;
-        }
+        passes.run(new PassInput(scope, cached.source(), partitions, reader), targets);
     }
 
     private static BlockReader createStreamReader(ScanInputs inputs, long version, BlockSource source) {
@@ -152,6 +157,7 @@ final class RowScans {
         TableStatistics statistics = preaggregates.findStatistics(table).orElse(null);
         if (statistics != null && !statistics.dates().isEmpty()) {
             IntRanges span = statistics.dates();
+            long partitionRowCount = Math.min(ROWS_PER_PARTITION, maxPassBytes / DISTINCT_BYTES_PER_ROW);
             long dateCount = Math.max(1, span.getSize() * partitionRowCount / Math.max(1, statistics.rowCount()));
             for (long end = span.getStart(0) + dateCount; end < span.getEnd(0); end += dateCount) {
                 partitions.add(IntRanges.range(start, (int) end));

@@ -28,7 +28,7 @@ record ScanInputs(
         AggregateDefinition definition,
         StoreReader reader,
         ReferenceView references,
-        @Nullable SummedRows summedRows) {
+        @Nullable DerivedRows derivedRows) {
 
     ScanInputs(
             DuckDBConnection connection,
@@ -38,6 +38,10 @@ record ScanInputs(
             StoreReader reader,
             ReferenceView references) {
         this(connection, siteId, catalog, definition, reader, references, null);
+    }
+
+    ScanInputs withDefinition(AggregateDefinition other) {
+        return new ScanInputs(connection, siteId, catalog, other, reader, references);
     }
 
     /** Returns the source's rows on some dates, with {@link Cells#SITE}. */
@@ -122,14 +126,16 @@ record ScanInputs(
     }
 
     private String getInputSql(Source.Derived derived, String table, long version, IntRanges dates) {
-        return Optional.ofNullable(summedRows)
+        return Optional.ofNullable(derivedRows)
                 .filter(_ -> derived.findDatedTable().equals(Optional.of(table)))
-                .flatMap(rows -> rows.findRowsSql(derived, version, dates))
+                .flatMap(rows -> rows.findRowsSql(this, version, dates))
                 .orElseGet(() -> "(SELECT * FROM %s AS t WHERE %s)"
                         .formatted(getTableSql(table, version), getDatesSql(derived, table, dates)));
     }
 
     private String getDerivedSql(Source.Derived derived, long version, IntRanges dates) {
-        return derived.toSql(table -> getInputSql(derived, table, version, dates));
+        return Optional.ofNullable(derivedRows)
+                .flatMap(rows -> rows.findOutputSql(this, derived, version, dates))
+                .orElseGet(() -> derived.toSql(table -> getInputSql(derived, table, version, dates)));
     }
 }

@@ -51,7 +51,7 @@ final class ScanRouter {
                 .map(statistics -> (long) (share * (double) statistics.rowCount()))
                 .orElse(0L);
         if (definition.source() instanceof Source.Derived derived) {
-            long scanNanos = SummedRows.findDefinition(derived, catalog)
+            long scanNanos = DerivedRows.findDefinition(derived, catalog)
                     .flatMap(sums -> preaggregates.findMatch(incarnation, sums))
                     .map(match -> (long) (share * (double) match.cellCount() * PASS_NANOS_PER_CELL))
                     .orElse(rowCount * SQL_NANOS_PER_ROW);

@@ -15,6 +15,9 @@ public interface ScanTask {
 
     boolean isAbandoned();
 
+    /** Blocks for a bounded time while more urgent work needs the core. A pass calls it between blocks. */
+    default void yieldCore() {}
+
     /** Ends the task with the chunks that {@code producer} passes on. If this throws, the task has not ended. */
     void complete(Consumer<Consumer<byte[]>> producer);
 }

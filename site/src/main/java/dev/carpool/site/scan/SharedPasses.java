@@ -43,6 +43,9 @@ final class SharedPasses {
     private static final Logger LOG = LoggerFactory.getLogger(SharedPasses.class);
     private static final double PRELOADED_SHARE = 0.1;
 
+    /** A target reads this many blocks before the next target evicts its code maps and groups from the CPU cache. */
+    private static final int BLOCKS_PER_STEP = 16;
+
     private final Database database;
     private final Catalog catalog;
     private final int siteId;
@@ -90,6 +93,8 @@ final class SharedPasses {
 
     /** Passes share the dictionary of a value, and with it the evaluation of lookups and filters on that value. */
     private record DictionaryKey(Source source, Expression value) {}
+
+    private record SelectedBlock(Block block, IntRanges dates) {}
 
     private record RunningTarget(Target target, Aggregation aggregation) {}
 
@@ -200,10 +205,7 @@ final class SharedPasses {
                 for (IntRanges partition : input.partitions()) {
                     if (partition.intersects(dates)) {
                         running.forEach(member -> member.aggregation().clearDistinctValues());
-                        input.reader()
-                                .readBlocks(
-                                        partition.intersect(dates),
-                                        (block, blockDates) -> scanBlock(block, blockDates, running, pending));
+                        scanBlocks(input.reader(), partition.intersect(dates), running, pending);
                     }
                 }
             }
@@ -228,12 +230,24 @@ final class SharedPasses {
         }
     }
 
+    private void scanBlocks(BlockReader reader, IntRanges dates, List<RunningTarget> running, List<Target> deferred) {
+        List<SelectedBlock> blocks = new ArrayList<>();
+        reader.readBlocks(dates, (block, blockDates) -> {
+            blocks.add(new SelectedBlock(block, blockDates));
+            if (blocks.size() == BLOCKS_PER_STEP) {
+                addBlocks(blocks, running, deferred);
+                blocks.clear();
+            }
+        });
+        addBlocks(blocks, running, deferred);
+    }
+
     /** The first target that stays is never deferred, so each pass ends at least one. */
-    private void scanBlock(Block block, IntRanges dates, List<RunningTarget> running, List<Target> deferred) {
+    private void addBlocks(List<SelectedBlock> blocks, List<RunningTarget> running, List<Target> deferred) {
         long groupBytes = 0;
         for (Iterator<RunningTarget> members = running.iterator(); members.hasNext(); ) {
             RunningTarget member = members.next();
-            if (!addBlock(member, block, dates)) {
+            if (!tryAddBlocks(member, blocks)) {
                 members.remove();
             } else if (groupBytes > 0 && groupBytes + member.aggregation().getByteCount() > maxBytes) {
                 members.remove();
@@ -245,15 +259,17 @@ final class SharedPasses {
     }
 
     /** Returns false if the target drops out. */
-    private static boolean addBlock(RunningTarget member, Block block, IntRanges dates) {
-        if (!member.target().dates().intersects(block.getDateRuns().getSpan())) {
-            return true;
-        }
+    private static boolean tryAddBlocks(RunningTarget member, List<SelectedBlock> blocks) {
         if (member.target().isAbandoned().getAsBoolean()) {
             return false;
         }
         try {
-            member.aggregation().add(block, member.target().dates().intersect(dates));
+            IntRanges dates = member.target().dates();
+            for (SelectedBlock selected : blocks) {
+                if (dates.intersects(selected.block().getDateRuns().getSpan())) {
+                    member.aggregation().add(selected.block(), dates.intersect(selected.dates()));
+                }
+            }
             return true;
         } catch (UnsupportedAggregationException e) {
             LOG.debug("Leaving a scan to SQL: {}", e.getMessage());

@@ -176,11 +176,13 @@ public final class SiteScanner implements TaskScanner, AutoCloseable {
     public void scanAlone(DuckDBConnection connection, ScanTask task) {
         TransferKey key = task.getKey();
         try (StoreReader reader = openReader(store, key.getEarlierVersion(), task.getIncarnation());
-                SummedRows summedRows = new SummedRows(
-                        new SummedRows.Context(options.siteId(), catalog, preaggregates, passes),
+                DerivedRows derivedRows = new DerivedRows(
+                        new DerivedRows.Context(
+                                options.siteId(), catalog, preaggregates, passes, rowScans, lookupVersions),
                         connection,
-                        task.getIncarnation())) {
-            ScanInputs inputs = createInputs(connection, task, reader, summedRows);
+                        task.getIncarnation(),
+                        key)) {
+            ScanInputs inputs = createInputs(connection, task, reader, derivedRows);
             verifier.verify(inputs, key);
             countScan("sql");
             Optional<Preaggregates.Match> match =
@@ -238,8 +240,12 @@ public final class SiteScanner implements TaskScanner, AutoCloseable {
                     return new Target(
                             rollup.apply(key.definition()),
                             key.dates(),
-                            lookupVersions.createTables(batch, entry.getValue(), key.toVersion()),
-                            task::isAbandoned,
+                            lookupVersions.createTables(
+                                    batch.scope(), key.getLaterVersion(), entry.getValue(), key.toVersion()),
+                            () -> {
+                                task.yieldCore();
+                                return task.isAbandoned();
+                            },
                             cells -> {
                                 if (CellCache.isUseful(key.definition(), catalog)) {
                                     cache.putNewCells(task.getIncarnation(), key, ChunkCodec.encodeFast(cells));
@@ -286,7 +292,7 @@ public final class SiteScanner implements TaskScanner, AutoCloseable {
     }
 
     private ScanInputs createInputs(
-            DuckDBConnection connection, ScanTask task, StoreReader reader, @Nullable SummedRows summedRows) {
+            DuckDBConnection connection, ScanTask task, StoreReader reader, @Nullable DerivedRows derivedRows) {
         return new ScanInputs(
                 connection,
                 options.siteId(),
@@ -294,7 +300,7 @@ public final class SiteScanner implements TaskScanner, AutoCloseable {
                 task.getKey().definition(),
                 reader,
                 task.getReferences(),
-                summedRows);
+                derivedRows);
     }
 
     private static void countScan(String source) {

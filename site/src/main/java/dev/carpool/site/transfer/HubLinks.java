@@ -104,8 +104,7 @@ public final class HubLinks implements AutoCloseable {
         HubLinks links = new HubLinks(config, database, store);
         store.addIncarnationListener(() -> links.sessions.keySet().forEach(RpcConnection::close));
         links.registerMetrics();
-        links.maintenance.start(
-                StoreOptions.of(config).historyRetention(), links.producer.getScanner()::updateBlockCache);
+        links.maintenance.start(StoreOptions.of(config).historyRetention(), links.producer::prepareScans);
         var _ = links.timer.scheduleWithFixedDelay(
                 links::runMaintenance, 0, MAINTENANCE_INTERVAL_MS, TimeUnit.MILLISECONDS);
         return links;

@@ -7,8 +7,10 @@ import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.SiteLink;
 import dev.carpool.site.preaggregate.PreaggregateMaintenance;
+import dev.carpool.site.preaggregate.Preaggregates;
 import dev.carpool.site.reference.ReferenceReplica;
 import dev.carpool.site.reference.ReferenceView;
+import dev.carpool.site.scan.ScanWarmUp;
 import dev.carpool.site.scan.SiteScanner;
 import dev.carpool.site.transfer.ScanQueue.SpoolKey;
 import dev.carpool.site.transfer.Spool.Payload;
@@ -30,6 +32,7 @@ import dev.carpool.transport.protocol.SiteRequest.Advance;
 import dev.carpool.transport.protocol.SiteRequest.Fetch;
 import dev.carpool.transport.protocol.StatisticsCodec;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -53,6 +56,8 @@ final class PayloadProducer {
     private final ReferenceReplica replica;
     private final AtomicLong closedVersion = new AtomicLong();
     private final SiteScanner scanner;
+    private final Preaggregates preaggregates;
+    private final ScanWarmUp warmUp;
     private final ScanQueue diffQueue;
     private final ScanQueue scanQueue;
     private final ColumnProducer columns;
@@ -96,8 +101,16 @@ final class PayloadProducer {
                         config.dataDirectory(),
                         config.settings().getLong("site.block_cache_mib", 2048) << 20));
         this.replica = new ReferenceReplica(catalog, database, pools.getChangeExecutor(), store::getOldestVersion);
-        ScanQueue.Context context =
-                new ScanQueue.Context(database, new ReentrantReadWriteLock(), scanner, spool, System::nanoTime);
+        ScanQueue.Context context = new ScanQueue.Context(
+                database,
+                new ReentrantReadWriteLock(),
+                scanner,
+                spool,
+                System::nanoTime,
+                Runtime.getRuntime().availableProcessors(),
+                pools::isApplyingChanges);
+        this.warmUp = new ScanWarmUp(database, catalog, maintenance.getPreaggregates(), scanner);
+        this.preaggregates = maintenance.getPreaggregates();
         this.columns = new ColumnProducer(catalog, database, store, pools, spool);
         this.diffQueue = new ScanQueue(context, pools.getDiffExecutor(), 1);
         this.scanQueue = new ScanQueue(context, pools.getScanExecutor(), pools.getScanThreadCount());
@@ -207,6 +220,25 @@ final class PayloadProducer {
         store.getColumnStates()
                 .getStates(ColumnStates.Status.PENDING)
                 .forEach(state -> state.checkReadable(catalog, SiteLink.REFERENCE_SITE_ID, 0));
+    }
+
+    /** Does ahead of the first queries what they would otherwise wait for. It runs after each round of maintenance. */
+    void prepareScans() {
+        scanner.updateBlockCache();
+        Map<String, Long> rowCounts = new HashMap<>();
+        catalog.tables()
+                .forEach(table -> preaggregates
+                        .findStatistics(table.name())
+                        .ifPresent(statistics -> rowCounts.put(table.name(), statistics.rowCount())));
+        rowCounts.entrySet().stream()
+                .filter(table -> table.getValue() >= ScanWarmUp.MIN_ROW_COUNT
+                        && store.findUnavailableReason().isEmpty())
+                .max(Map.Entry.comparingByValue())
+                .map(Map.Entry::getKey)
+                .ifPresent(table -> {
+                    columns.getCosts(table, store.getIncarnation());
+                    warmUp.runScans(store.getIncarnation(), table, pools::isServingQueries);
+                });
     }
 
     SiteScanner getScanner() {

@@ -64,6 +64,10 @@ final class ScanPools implements AutoCloseable {
                 .anyMatch(pool -> pool.getActiveCount() > 0);
     }
 
+    boolean isApplyingChanges() {
+        return changePool.getActiveCount() > 0;
+    }
+
     int getScanThreadCount() {
         return scanPool.getCorePoolSize();
     }

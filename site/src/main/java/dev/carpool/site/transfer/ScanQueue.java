@@ -26,6 +26,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -42,13 +43,18 @@ import org.slf4j.LoggerFactory;
  */
 final class ScanQueue {
     private static final Logger LOG = LoggerFactory.getLogger(ScanQueue.class);
-    /** The delay of a task that takes one second for one query. A delay is proportional to the square root of that time. */
-    private static final long UNIT_DELAY_NANOS = TimeUnit.SECONDS.toNanos(25);
+    /** The CPU time for each query at which a task gets half of the maximum delay. */
+    private static final double HALF_DELAY_CPU_NANOS = 100e6;
 
     private static final long MAX_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-    /** A pass also takes the tasks whose delay exceeds twice that of its first task by at most this. */
-    private static final long BATCH_SLACK_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
+    /** A pass also takes the tasks whose delay exceeds that of its first task by at most this. */
+    private static final long BATCH_SLACK_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    /** The tasks of a pass finish together, so a pass of light tasks takes no more once it has this much work. */
+    private static final long MAX_LIGHT_RUN_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
+    private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
     /** A hub that has lost its connection may repeat the request within this time. */
     static final Duration INTERRUPT_DELAY = Duration.ofSeconds(4);
@@ -60,6 +66,8 @@ final class ScanQueue {
     private final Executor executor;
     private final int maxWorkerCount;
     private final LongSupplier nanoClock;
+    private final boolean areCoresShared;
+    private final BooleanSupplier isApplyingChanges;
     private final long createdAtNanos;
     private final Map<SpoolKey, Task> tasksByKey = new HashMap<>();
     private final NavigableSet<Task> queuedTasks = new TreeSet<>(
@@ -68,9 +76,18 @@ final class ScanQueue {
     private int workerCount;
     private long taskCount;
 
-    /** What the queues of one site share. Each SQL scan holds {@code statementLock}, normally for reading. */
+    /** What the queues of one site share. Each SQL scan holds {@code statementLock}, normally for reading.
+     *
+     * @param isApplyingChanges whether the site reads a change log or copies reference columns, for which many tasks wait
+     */
     record Context(
-            Database database, ReadWriteLock statementLock, TaskScanner scanner, Spool spool, LongSupplier nanoClock) {}
+            Database database,
+            ReadWriteLock statementLock,
+            TaskScanner scanner,
+            Spool spool,
+            LongSupplier nanoClock,
+            int coreCount,
+            BooleanSupplier isApplyingChanges) {}
 
     /** Identifies the payload of a transfer. */
     record SpoolKey(long incarnation, TransferKey transfer) {}
@@ -96,6 +113,8 @@ final class ScanQueue {
         this.scanner = context.scanner();
         this.spool = context.spool();
         this.nanoClock = context.nanoClock();
+        this.areCoresShared = context.coreCount() < maxWorkerCount;
+        this.isApplyingChanges = context.isApplyingChanges();
         this.createdAtNanos = nanoClock.getAsLong();
         this.executor = executor;
         this.maxWorkerCount = maxWorkerCount;
@@ -105,8 +124,8 @@ final class ScanQueue {
     CompletableFuture<Payload> submit(
             SpoolKey key, ReferenceView references, int queryCount, BooleanSupplier isAbandoned) {
         ScanRoute route = scanner.findRoute(key.incarnation(), key.transfer());
-        long delayNanos = Math.min(MAX_DELAY_NANOS, (long)
-                (UNIT_DELAY_NANOS * Math.sqrt(route.estimatedNanos() / 1e9 / Math.max(1, queryCount))));
+        double weight = Math.sqrt(route.estimatedNanos() / HALF_DELAY_CPU_NANOS / Math.max(1, queryCount));
+        long delayNanos = (long) (MAX_DELAY_NANOS * weight / (1 + weight));
         synchronized (this) {
             Task task = tasksByKey.get(key);
             if (task == null) {
@@ -213,10 +232,15 @@ final class ScanQueue {
                     : queuedTasks.stream()
                             .filter(task -> batch.equals(task.route.batch())
                                     && task.route.isHeavy() == first.route.isHeavy()
-                                    && task.delayNanos <= 2 * first.delayNanos + BATCH_SLACK_NANOS)
+                                    && task.delayNanos <= first.delayNanos + BATCH_SLACK_NANOS)
                             .toList();
             List<Task> tasks = new ArrayList<>();
+            long remainingNanos = first.route.isHeavy() ? Long.MAX_VALUE : MAX_LIGHT_RUN_NANOS;
             for (Task task : candidates) {
+                if (remainingNanos <= 0) {
+                    break;
+                }
+                remainingNanos -= task.route.estimatedNanos();
                 queuedTasks.remove(task);
                 if (task.isAbandoned()) {
                     task.cancel();
@@ -243,6 +267,10 @@ final class ScanQueue {
                 startWorker();
             }
         }
+    }
+
+    private synchronized boolean hasLightRun() {
+        return runs.stream().anyMatch(run -> !run.route.isHeavy());
     }
 
     private final class Task implements ScanTask {
@@ -285,9 +313,20 @@ final class ScanQueue {
             return abandonmentChecks.stream().allMatch(BooleanSupplier::getAsBoolean);
         }
 
+        /** A task in SQL holds the statement lock, which a light run may be waiting for, so it never pauses. */
+        @Override
+        public void yieldCore() {
+            while (areCoresShared
+                    && route.batch() != null
+                    && nanoClock.getAsLong() - createdAtNanos < deadlineNanos
+                    && (isApplyingChanges.getAsBoolean() || (route.isHeavy() && hasLightRun()))) {
+                LockSupport.parkNanos(PAUSE_NANOS);
+            }
+        }
+
         @Override
         public void complete(Consumer<Consumer<byte[]>> producer) {
-            Payload written = spool.writeChunks(key, producer);
+            Payload written = spool.writeChunks(key, output -> producer.accept(output.andThen(_ -> yieldCore())));
             long elapsedNanos = nanoClock.getAsLong() - startNanos;
             Metrics.timer("carpool.site.scan", "kind", getKey().isDiff() ? "diff" : "full")
                     .record(elapsedNanos, TimeUnit.NANOSECONDS);

@@ -6,6 +6,7 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.Cells;
 import dev.carpool.core.aggregate.Measure;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.SqlType;
@@ -73,7 +74,7 @@ class SiteScannerTest {
                 .limit(40)
                 .toList();
         site.runTasks(slices);
-        List<Long> versions = List.of(1L, site.addLine(), site.commitChanges(30), site.moveProduct(), 1L);
+        List<Long> versions = List.of(1L, site.addLine(), site.commitChanges(30), site.moveProduct(0, 10), 1L);
 
         for (int index = 1; index < versions.size(); index++) {
             long fromVersion = versions.get(index - 1);
@@ -110,17 +111,35 @@ class SiteScannerTest {
 
     /** The last interval splits a receipt across two dates, so the cells of single dates no longer add up. */
     @Test
-    void diffsOfAPerReceiptSubqueryEqualSqlWhileTheDateIsProvenAndAfterwards() {
+    void diffsOfAPerReceiptSubqueryEqualSqlWhileTheDateIsProvenAndAfterwards(@TempDir Path directory) {
+        site.close();
+        site = new TestingScanSite(directory, 4 << 20);
         site.runMaintenance();
         Column lineCount = new Column("line_count", SqlType.BIGINT);
         Column total = new Column("total", SqlType.numeric(38, 2));
+        Measure firstDate = Measure.of(Measure.Kind.MIN, TestingScanSite.DATE);
+        Measure sum = Measure.of(Measure.Kind.SUM, TestingScanSite.AMOUNT);
+        AggregateDefinition byReceipt = new AggregateDefinition(
+                TestingScanSite.SALES, List.of(), List.of(TestingScanSite.RECEIPT), List.of(firstDate, sum));
         Source receipts = new Source.Derived(
                 """
-                SELECT min(sale_date), count(*), CAST(sum(amount) AS DECIMAL(38,2)) FROM "sales" GROUP BY receipt_id""",
+                SELECT min(sale_date), count(*), CAST(coalesce(sum(amount), 0) AS DECIMAL(38,2)) FROM "sales"
+                GROUP BY receipt_id""",
                 List.of(TestingScanSite.DATE, lineCount, total),
                 Map.of("sales", List.of("amount", "receipt_id", "sale_date")),
                 new Source.DatedInput("sales", List.of("receipt_id")),
-                Long.MAX_VALUE);
+                Long.MAX_VALUE,
+                new Source.Structure(
+                        new Source.Grouping(
+                                byReceipt,
+                                List.of(),
+                                List.of(
+                                        Cells.getMeasureColumn(
+                                                byReceipt, byReceipt.measures().indexOf(firstDate)),
+                                        Cells.ROW_COUNT,
+                                        Cells.getMeasureColumn(
+                                                byReceipt, byReceipt.measures().indexOf(sum)))),
+                        List.of()));
         AggregateDefinition basketSizes = new AggregateDefinition(
                 receipts, List.of(), List.of(lineCount), List.of(Measure.of(Measure.Kind.SUM, total)));
         List<Long> versions = List.of(1L, site.addLine(), site.addReceipt(), site.deleteLine(5999, 0), 1L);
@@ -129,7 +148,8 @@ class SiteScannerTest {
         assertThat(site.isDateProven(split)).isFalse();
 
         List<Task> diffs = new ArrayList<>();
-        for (IntRanges dates : List.of(IntRanges.ALL, IntRanges.of(0, 5), IntRanges.of(1, 2))) {
+        for (IntRanges dates : List.of(IntRanges.ALL, IntRanges.of(0, 5), IntRanges.of(1, 2), IntRanges.of(5))) {
+            diffs.add(site.createTask(basketSizes, dates, 0, split));
             for (int index = 1; index < versions.size(); index++) {
                 diffs.add(site.createTask(basketSizes, dates, versions.get(index - 1), versions.get(index)));
             }
@@ -138,7 +158,38 @@ class SiteScannerTest {
         site.runTasks(diffs);
 
         diffs.forEach(site::verifyCells);
-        assertThat(diffs.subList(0, versions.size())).noneMatch(diff -> diff.chunks.isEmpty());
+        assertThat(diffs.subList(0, versions.size() + 1)).noneMatch(diff -> diff.chunks.isEmpty());
+    }
+
+    /** The subquery looks up the product whose id is the site's, which is 1. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void subqueryChangesOnlyWithTheSitesOwnReferenceRow(int movedId) {
+        site.runMaintenance();
+        Column category = new Column("category", SqlType.INTEGER);
+        AggregateDefinition bySite = new AggregateDefinition(
+                TestingScanSite.SALES,
+                List.of(),
+                List.of(new Expression.Lookup("products", "category", List.of(Cells.SITE), SqlType.INTEGER)),
+                List.of());
+        Source source = new Source.Derived(
+                "SELECT category, count(*) FROM \"sales\" s LEFT JOIN \"products\" p ON p.product_id = site_id GROUP BY 1",
+                List.of(category, new Column("line_count", SqlType.BIGINT)),
+                Map.of("sales", List.of("site_id"), "products", List.of("category", "product_id")),
+                new Source.DatedInput("sales", List.of()),
+                Long.MAX_VALUE,
+                new Source.Structure(
+                        new Source.Grouping(bySite, List.of(), List.copyOf(Cells.getColumns(bySite))), List.of()));
+        Task diff = site.createTask(
+                new AggregateDefinition(source, List.of(), List.of(category), List.of()),
+                IntRanges.ALL,
+                1,
+                site.moveProduct(movedId, 0));
+
+        site.runTasks(List.of(diff));
+
+        site.verifyCells(diff);
+        assertThat(diff.chunks).hasSize(movedId);
     }
 
     @Test

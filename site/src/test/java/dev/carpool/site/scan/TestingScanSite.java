@@ -193,6 +193,14 @@ final class TestingScanSite implements AutoCloseable {
         return maintenance.getDependencies().isProven("sales", List.of("receipt_id"), List.of("sale_date"), version);
     }
 
+    long getIncarnation() {
+        return store.getIncarnation();
+    }
+
+    ScanWarmUp createWarmUp() {
+        return new ScanWarmUp(database, CATALOG, maintenance.getPreaggregates(), scanner);
+    }
+
     Database getDatabase() {
         return database;
     }
@@ -241,12 +249,12 @@ final class TestingScanSite implements AutoCloseable {
         return commit(List.of(createSale(receiptId, LocalDate.ofEpochDay(DAY_COUNT))));
     }
 
-    /** Moves product 0 from category 0 to 1, at a version that also changes sales. */
-    long moveProduct() {
-        moveVersion = commitChanges(10);
+    /** Moves product 0 or 1 to the next category, at a version that also changes sales. */
+    long moveProduct(int productId, int changeCount) {
+        moveVersion = commitChanges(changeCount);
         addProductChanges(
-                "(FROM (VALUES (%1$d, -1, 0, 0), (%1$d, 1, 0, 1)) t(\"$version\", \"$weight\", product_id, category))"
-                        .formatted(moveVersion));
+                "(FROM (VALUES (%1$d, -1, %2$d, %2$d), (%1$d, 1, %2$d, %2$d + 1)) t(\"$version\", \"$weight\", product_id, category))"
+                        .formatted(moveVersion, productId));
         return moveVersion;
     }
 
@@ -347,7 +355,8 @@ final class TestingScanSite implements AutoCloseable {
                 CATALOG,
                 store,
                 maintenance,
-                new SiteScanner.Options(1, Compression.FAST, 64 << 10, directory, maxCacheBytes));
+                new SiteScanner.Options(
+                        1, Compression.FAST, Math.max(64 << 10, maxCacheBytes / 4), directory, maxCacheBytes));
     }
 
     private void addProductChanges(String signedSql) {

@@ -55,7 +55,9 @@ class ScanQueueTest implements TaskScanner {
         Spool spool =
                 new Spool(directory, new Spool.Limits(1 << 20, 1 << 20, Duration.ofHours(1)), InstantSource.system());
         queue = new ScanQueue(
-                new ScanQueue.Context(database, statementLock, this, spool, () -> nowNanos), workers::add, 2);
+                new ScanQueue.Context(database, statementLock, this, spool, () -> nowNanos, 2, () -> false),
+                workers::add,
+                2);
     }
 
     @AfterEach

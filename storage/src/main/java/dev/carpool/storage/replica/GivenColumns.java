@@ -2,6 +2,9 @@ package dev.carpool.storage.replica;
 
 import static dev.carpool.core.SqlText.quoteIdentifier;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Scheduler;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.storage.Database;
@@ -9,6 +12,7 @@ import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.codec.ColumnVector;
 import dev.carpool.transport.codec.Compression;
 import dev.carpool.transport.protocol.ReferenceProjection;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -19,9 +23,21 @@ import java.util.stream.IntStream;
  * category. Rows are in the order of the primary key. A chunk's checksum fails if the two sides' columns differ.
  */
 public final class GivenColumns {
+    /** A table's columns are copied one after the other, and each is predicted from all that precede it. */
+    private static final Cache<RanksKey, ColumnVector> RECENT_RANKS = Caffeine.newBuilder()
+            .maximumWeight(2_000_000)
+            .weigher((RanksKey _, ColumnVector ranks) -> ranks.size())
+            .expireAfterAccess(Duration.ofSeconds(20))
+            .scheduler(Scheduler.systemScheduler())
+            .executor(Runnable::run)
+            .build();
+
     private final Database database;
     private final Catalog catalog;
     private final List<ColumnVector> columns = new ArrayList<>();
+
+    /** Tables compare by identity, and their content at a version never changes. */
+    private record RanksKey(HistoryTable table, ReferenceProjection projection, long version) {}
 
     public GivenColumns(Database database, Catalog catalog) {
         this.database = database;
@@ -30,6 +46,11 @@ public final class GivenColumns {
 
     /** Adds the ranks of the last column of a projection, whose other columns are the primary key. */
     public void addColumn(ReferenceProjection projection, HistoryTable table, long version) {
+        columns.add(
+                RECENT_RANKS.get(new RanksKey(table, projection, version), _ -> readRanks(projection, table, version)));
+    }
+
+    private ColumnVector readRanks(ReferenceProjection projection, HistoryTable table, long version) {
         List<String> sortKeys = new ArrayList<>();
         for (ColumnSchema column : projection.getColumnSchemas(catalog)) {
             sortKeys.add(column.type().toSortKeySql(quoteIdentifier(column.name())));
@@ -37,8 +58,7 @@ public final class GivenColumns {
         String sql = "SELECT dense_rank() OVER (ORDER BY %s) FROM %s ORDER BY %s"
                 .formatted(sortKeys.getLast(), table.getSnapshotSql(version), String.join(", ", sortKeys));
         List<Long> ranks = database.call(connection -> Database.query(connection, sql, row -> row.getLong(1)));
-        columns.add(
-                ColumnVector.Longs.of(ranks.stream().mapToLong(Long::longValue).toArray()));
+        return ColumnVector.Longs.of(ranks.stream().mapToLong(Long::longValue).toArray());
     }
 
     /** Converts the chunks of the table's rows to ones for a site link. */

@@ -54,9 +54,9 @@ final class PlaneFormat {
     private static void writeColumn(ByteArrayOutputStream output, IntegerColumn column) {
         long[] values = column.values;
         long minimum = values.length == 0 ? 0 : values[0];
-for (long value : values) {
-minimum = Math.min(minimum, value);
-}
+        for (long value : values) {
+            minimum = Math.min(minimum, value);
+        }
         long offsetBits = 0;
         long deltaBits = 0;
         for (int row = 1; row < values.length; row++) {

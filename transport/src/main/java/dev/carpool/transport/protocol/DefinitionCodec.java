@@ -101,6 +101,8 @@ final class DefinitionCodec {
                 output.writeList(Stream.ofNullable(derived.datedInput()).toList(), this::writeDatedInput);
                 // No limit wraps around to 0, which takes one byte.
                 output.writeUnsigned((derived.maxRowCount() + 1) & Long.MAX_VALUE);
+                output.writeList(
+                        Stream.ofNullable(derived.structure().grouping()).toList(), this::writeGrouping);
             }
         }
     }
@@ -118,7 +120,22 @@ final class DefinitionCodec {
                                 .stream()
                                 .findFirst()
                                 .orElse(null),
-                        (input.readUnsigned() - 1) & Long.MAX_VALUE);
+                        (input.readUnsigned() - 1) & Long.MAX_VALUE,
+                        new Source.Structure(
+                                input.readList(this::readGrouping).stream()
+                                        .findFirst()
+                                        .orElse(null),
+                                List.of()));
+    }
+
+    private void writeGrouping(WireWriter output, Source.Grouping grouping) {
+        writeDefinition(output, grouping.definition());
+        expressionLists.write(output, grouping.conjuncts());
+        expressionLists.write(output, grouping.outputs());
+    }
+
+    private Source.Grouping readGrouping(WireReader input) {
+        return new Source.Grouping(readDefinition(input), expressionLists.read(input), expressionLists.read(input));
     }
 
     private void writeDatedInput(WireWriter output, Source.DatedInput datedInput) {

@@ -7,7 +7,9 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.LookupJoins;
 import dev.carpool.core.aggregate.Measure;
+import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.TableSchema;
@@ -18,32 +20,44 @@ import dev.carpool.site.preaggregate.Preaggregates.OpenCells;
 import dev.carpool.site.scan.ScanRoute.Scope;
 import dev.carpool.site.scan.SharedPasses.Target;
 import dev.carpool.storage.ChunkScan;
+import dev.carpool.storage.columnar.LookupTables;
 import dev.carpool.transport.codec.ColumnBatch;
+import dev.carpool.transport.protocol.TransferKey;
 import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Supplies a derived source that only sums some columns of its dated table with partial sums from a pre-aggregate, in
- * the shape of that table's rows. The relations stay readable until it is closed.
+ * Lets the columnar engine do the first aggregation of a derived source. A source that is one aggregate gets its output
+ * rows, and one that only sums some columns gets partial sums in the shape of its table's rows. The relations stay readable until it is closed.
  */
-final class SummedRows implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(SummedRows.class);
+final class DerivedRows implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(DerivedRows.class);
 
     private final Context context;
     private final Connection connection;
     private final long incarnation;
+    private final TransferKey key;
     private final List<ChunkScan> scans = new ArrayList<>();
 
     /** What the scans of one site share. */
-    record Context(int siteId, Catalog catalog, Preaggregates preaggregates, SharedPasses passes) {}
+    record Context(
+            int siteId,
+            Catalog catalog,
+            Preaggregates preaggregates,
+            SharedPasses passes,
+            RowScans rowScans,
+            LookupVersions lookupVersions) {}
 
-    SummedRows(Context context, Connection connection, long incarnation) {
+    DerivedRows(Context context, Connection connection, long incarnation, TransferKey key) {
+        this.key = key;
         this.context = context;
         this.connection = connection;
         this.incarnation = incarnation;
@@ -72,11 +86,35 @@ final class SummedRows implements AutoCloseable {
         return Optional.of(new AggregateDefinition(new Source.Table(table.name()), List.of(), keys, sums));
     }
 
-    /** Returns a relation with the columns that the source reads of its dated table, if a pre-aggregate has them. */
-    Optional<String> findRowsSql(Source source, long version, IntRanges dates) {
-        return findDefinition(source, context.catalog())
+    /** Returns a relation with the columns that the source reads of its dated table, if the engine can sum them. */
+    Optional<String> findRowsSql(ScanInputs inputs, long version, IntRanges dates) {
+        return findDefinition(inputs.definition().source(), context.catalog())
+                .filter(definition -> context.preaggregates()
+                        .findMatch(incarnation, definition)
+                        .isPresent())
                 .flatMap(definition ->
-                        computeCells(definition, version, dates).map(cells -> openRelation(definition, cells)));
+                        computeCells(inputs, definition, version, dates).map(cells -> openRelation(definition, cells)));
+    }
+
+    /** Returns the output of a source that is one aggregate of its dated table, if the engine can compute that. */
+    Optional<String> findOutputSql(ScanInputs inputs, Source.Derived derived, long version, IntRanges dates) {
+        Source.Grouping grouping = derived.structure().grouping();
+        if (grouping == null
+                || derived.columns().isEmpty()
+                || !derived.findDatedTable()
+                        .equals(grouping.definition().source().findDatedTable())) {
+            return Optional.empty();
+        }
+        return computeCells(inputs, grouping.definition(), version, dates).map(cells -> {
+            LookupJoins joins = inputs.createJoins(version);
+            String outputsSql = IntStream.range(0, derived.columns().size())
+                    .mapToObj(index -> joins.toSql(grouping.outputs().get(index)) + " AS "
+                            + quoteIdentifier(derived.columns().get(index).name()))
+                    .collect(Collectors.joining(", "));
+            String conditionSql = joins.toConjunctionSql(grouping.conjuncts());
+            return "(SELECT %s%s WHERE %s)"
+                    .formatted(outputsSql, joins.getFromSql(openCells(grouping.definition(), cells)), conditionSql);
+        });
     }
 
     @Override
@@ -84,30 +122,39 @@ final class SummedRows implements AutoCloseable {
         scans.forEach(ChunkScan::close);
     }
 
-    private Optional<List<ColumnBatch>> computeCells(AggregateDefinition definition, long version, IntRanges dates) {
+    private Optional<List<ColumnBatch>> computeCells(
+            ScanInputs inputs, AggregateDefinition definition, long version, IntRanges dates) {
+        Scope scope = new Scope(incarnation, key.stamp().incarnation(), definition.source());
+        LookupTables tables = context.lookupVersions().createTables(scope, key.getLaterVersion(), inputs, version);
         AtomicReference<List<ColumnBatch>> result = new AtomicReference<>();
         try (OpenCells cells = context.preaggregates()
                 .findMatch(incarnation, definition)
                 .flatMap(match -> context.preaggregates().openCells(match.id(), version))
                 .orElse(null)) {
             if (cells != null) {
-                Target target = new Target(cells.createRollup(definition), dates, null, () -> false, result::set);
-                context.passes()
-                        .run(connection, new Scope(incarnation, 0, definition.source()), cells, List.of(target));
+                Target target = new Target(cells.createRollup(definition), dates, tables, () -> false, result::set);
+                context.passes().run(connection, scope, cells, List.of(target));
+            } else if (context.rowScans().isShortCachedScan(definition, dates)) {
+                Target target = new Target(Rollup.fromRows(definition, null), dates, tables, () -> false, result::set);
+                context.rowScans().scanRows(scope, inputs.withDefinition(definition), version, List.of(target));
             }
         } catch (CarpoolException e) {
             if (e.getCode() != ErrorCode.IO_ERROR) {
                 throw e;
             }
             // The block cache's file is corrupt, or was dropped during the pass. The table's rows serve instead.
-            LOG.info("Cannot read partial sums of source={}: {}", definition.source(), e.getMessage());
+            LOG.info("Cannot aggregate source={}: {}", definition.source(), e.getMessage());
         }
         return Optional.ofNullable(result.get());
     }
 
-    private String openRelation(AggregateDefinition definition, List<ColumnBatch> cells) {
+    private String openCells(AggregateDefinition definition, List<ColumnBatch> cells) {
         ChunkScan scan = ChunkScan.openDecoded(Cells.getColumns(definition), cells);
         scans.add(scan);
+        return scan.getRelationSql();
+    }
+
+    private String openRelation(AggregateDefinition definition, List<ColumnBatch> cells) {
         TableSchema table = context.catalog().getTable(((Source.Table) definition.source()).name());
         String siteColumn = Objects.requireNonNull(table.siteColumn());
         List<String> outputs = new ArrayList<>(List.of("CAST(%d AS %s) AS %s"
@@ -124,7 +171,7 @@ final class SummedRows implements AutoCloseable {
                     Cells.getMeasureColumn(definition, index),
                     definition.measures().get(index).arguments().getFirst()));
         }
-        return "(SELECT %s FROM %s)".formatted(String.join(", ", outputs), scan.getRelationSql());
+        return "(SELECT %s FROM %s)".formatted(String.join(", ", outputs), openCells(definition, cells));
     }
 
     private static String renameColumn(Column cellColumn, Expression tableColumn) {

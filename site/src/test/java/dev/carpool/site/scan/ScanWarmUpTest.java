@@ -1,0 +1,24 @@
+package dev.carpool.site.scan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ScanWarmUpTest {
+    @Test
+    void runsItsScansInSharedPassesOnceAndOnlyWhileTheSiteIsIdle(@TempDir Path directory) {
+        try (TestingScanSite site = new TestingScanSite(directory, 4 << 20)) {
+            site.runMaintenance();
+            ScanWarmUp warmUp = site.createWarmUp();
+
+            assertThat(warmUp.runScans(site.getIncarnation(), "sales", () -> true))
+                    .isZero();
+            assertThat(warmUp.runScans(site.getIncarnation(), "sales", () -> false))
+                    .isGreaterThan(250);
+            assertThat(warmUp.runScans(site.getIncarnation(), "sales", () -> false))
+                    .isZero();
+        }
+    }
+}
