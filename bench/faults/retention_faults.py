@@ -1,7 +1,8 @@
 """What hubs retain must survive restarts, whether it is columns or aggregates."""
 
+import contextlib
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 from cluster import Cluster, Environment, start_cluster, wait_until
 from link_faults import BULK_SQL, CUT_LINK, SITE_ID, create_probes, require_answers
@@ -12,31 +13,33 @@ DURATION_S = 15
 RARE_SQL = "SELECT channel, min(sold_at), max(sold_at) FROM sales GROUP BY 1 ORDER BY 1"
 
 
-def restart_nodes(cluster: Cluster, names: list[str]) -> None:
+def restart_nodes(cluster: Cluster, names: Sequence[str]) -> None:
+    """One hub returns before the others."""
     cluster.kill(*names)
+    cluster.start("hub-1")
     cluster.run_command("up")
 
 
-def replay_burst(cluster: Cluster, name: str) -> tuple[Case, int]:
+def replay_burst(cluster: Cluster, name: str, restarted_names: Sequence[str] = ()) -> tuple[Case, int]:
     """Returns the case, and the bytes that the stores have sent since the cluster was created."""
     with Replay(cluster, f"{cluster.directory.name}-{name}", DURATION_S, [3], create_probes(DURATION_S)) as replay:
-        pass
+        if restarted_names:
+            restart_nodes(cluster, restarted_names)
     replay.require_no_failure()
     stores = set(cluster.get_names("site")) - {"site-0"}
     return replay.case, sum(cluster.get_json(store, "/v1/bytes")["transfer_bytes_sent"] for store in stores)
 
 
 def measure_restart_bytes(cluster: Cluster) -> Iterator[Case]:
-    """Replays the same queries on a cold cluster, on a warm one, and after each restart."""
+    """Replays the same queries on a cold cluster, on a warm one, and during each restart."""
     case, cold_bytes = replay_burst(cluster, "cold")
     yield case
     case, total_bytes = replay_burst(cluster, "warm")
     warm_bytes = total_bytes - cold_bytes
     yield case
     for name, role in (("hubs-restarted", "hub"), ("cluster-restarted", None)):
-        restart_nodes(cluster, cluster.get_names(role))
         previous_bytes = total_bytes
-        case, total_bytes = replay_burst(cluster, name)
+        case, total_bytes = replay_burst(cluster, name, cluster.get_names(role))
         restart_bytes = total_bytes - previous_bytes
         case.figures |= {"cold_bytes": cold_bytes, "warm_bytes": warm_bytes, "restart_bytes": restart_bytes}
         case.require_at_most("extra_percent_of_cold", 100 * (restart_bytes - warm_bytes) / cold_bytes, 5)
@@ -46,16 +49,17 @@ def measure_restart_bytes(cluster: Cluster) -> Iterator[Case]:
 def restart_without_site(cluster: Cluster, site_id: int) -> Case:
     """Every other node restarts while a site's link is cut."""
     name = f"{cluster.directory.name}-restarted-without-site-{site_id}"
-    with Replay(cluster, name, 100, [80], create_probes(100), ["--timeout", 60]) as replay:
+    with Replay(cluster, name, 125, [100], create_probes(125), ["--timeout", 60]) as replay:
         replay.sleep_until(12)
         with cluster.shape_link(site_id, CUT_LINK):
             cut_at = time.time()
-            replay.sleep_until(30)
-            restart_nodes(cluster, [node for node in cluster.get_names() if node != f"site-{site_id}"])
-            replay.sleep_until(105)
-    require_answers(replay.case, "covered_stale", replay.get_queries("reference", cut_at + 62, cut_at + 80), site_id)
+            replay.sleep_until(20)
+            with contextlib.suppress(RuntimeError):  # cluster up reports the site that it cannot reach.
+                restart_nodes(cluster, [node for node in cluster.get_names() if node != f"site-{site_id}"])
+            replay.sleep_until(135)
+    require_answers(replay.case, "covered_stale", replay.get_queries("reference", cut_at + 62, cut_at + 86), site_id)
     burst = replay.get_queries(BURST_PREFIX)
-    answer_count = sum(bool(query.answer) and (query.finished_at or 0) < replay.started_at + 105 for query in burst)
+    answer_count = sum(bool(query.answer) and (query.finished_at or 0) < replay.started_at + 135 for query in burst)
     replay.case.figures["burst_answered_during_outage"] = f"{answer_count}/{len(burst)}"
     return replay.case
 

@@ -26,7 +26,7 @@ public interface AggregateStore {
     /** Returns the retained columns, for the planner. */
     List<HeldColumns> getHeldColumns();
 
-    /** Returns the sites whose data this hub is still copying from another after its start. It should not read them yet. */
+    /** Returns the sites that this hub should not read yet after its start, since another hub has their data. */
     IntRanges getUnfilledSites();
 
     /** A cover and the fragments that will read it, all restricted to the sites that this hub reads. */

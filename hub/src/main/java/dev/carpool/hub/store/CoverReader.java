@@ -41,7 +41,11 @@ final class CoverReader implements AggregateStore.CoverLease {
     private final ReadContext context;
     private final SiteReader siteReader;
 
-    CoverReader(StoreServices services, SiteRegistry sites, CoverDemand demand, long version) {
+    /** The sites that count as unavailable whether or not they are connected. */
+    private final IntRanges deferredSites;
+
+    CoverReader(StoreServices services, SiteRegistry sites, CoverDemand demand, long version, IntRanges deferredSites) {
+        this.deferredSites = deferredSites;
         this.services = services;
         this.sites = sites;
         this.cover = demand.cover().slice().definition();
@@ -51,6 +55,10 @@ final class CoverReader implements AggregateStore.CoverLease {
 
     @Override
     public CompletableFuture<FragmentCells> read(FragmentPlan fragment) {
+        if (fragment.slice().sites().intersects(deferredSites)) {
+            return CompletableFuture.failedFuture(
+                    new SitesUnavailableException(fragment.slice().sites().intersect(deferredSites), 0));
+        }
         return StoreServices.startTask(() -> {
             for (int attempt = 0; ; attempt++) {
                 try {

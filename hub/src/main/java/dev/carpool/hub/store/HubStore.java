@@ -48,12 +48,15 @@ public final class HubStore implements AggregateStore, AutoCloseable {
     private static final Duration SAVE_INTERVAL = Duration.ofSeconds(1);
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(5);
     private static final Duration STANDBY_INTERVAL = Duration.ofMillis(200);
+    private static final Duration PEER_START_TIMEOUT = Duration.ofSeconds(20);
     private static final int STANDBY_PAGE_BYTES = 8 << 20;
 
     private final StoreServices services;
     private final DiskBudget diskBudget;
     private final SiteRegistry sites;
     private final Evictor evictor;
+    private final long startNanos;
+    private final boolean isRestarted;
     private final Map<String, StandbyCopier> copiers = new ConcurrentHashMap<>();
     private volatile SiteRoles roles = new SiteRoles(IntRanges.ALL, IntRanges.ALL, Set.of());
     private volatile boolean isClosed;
@@ -64,7 +67,7 @@ public final class HubStore implements AggregateStore, AutoCloseable {
      * @param ownSites the sites whose primary or standby it is
      * @param pairedHubs the other hub of each of those sites
      */
-    private record SiteRoles(IntRanges primarySites, IntRanges ownSites, Set<String> pairedHubs) {}
+    record SiteRoles(IntRanges primarySites, IntRanges ownSites, Set<String> pairedHubs) {}
 
     /** The parts of a hub from which its store reads and with which it computes. */
     public record Dependencies(
@@ -83,6 +86,8 @@ public final class HubStore implements AggregateStore, AutoCloseable {
         if (services.settings().isRetaining()) {
             sites.loadSites();
         }
+        this.startNanos = services.getNanos();
+        this.isRestarted = !sites.getSites().isEmpty();
         diskBudget.setHeldBytes(SegmentDirectory.sumBytes(sites.getSites().stream()
                 .flatMap(site -> site.store().getState().streamSegments())));
     }
@@ -121,7 +126,7 @@ public final class HubStore implements AggregateStore, AutoCloseable {
     @Override
     public List<CoverLease> acquire(List<CoverDemand> covers, long version) {
         return covers.stream()
-                .<CoverLease>map(cover -> new CoverReader(services, sites, cover, version))
+                .<CoverLease>map(cover -> new CoverReader(services, sites, cover, version, getDeferredSites()))
                 .toList();
     }
 
@@ -153,7 +158,8 @@ public final class HubStore implements AggregateStore, AutoCloseable {
         return copiers.values().stream()
                 .map(StandbyCopier::getUnfilledSites)
                 .reduce(IntRanges.EMPTY, IntRanges::union)
-                .intersect(roles.ownSites());
+                .intersect(roles.ownSites())
+                .union(getDeferredSites());
     }
 
     @Override
@@ -162,6 +168,10 @@ public final class HubStore implements AggregateStore, AutoCloseable {
         if (services.settings().isRetaining()) {
             sites.getSites().parallelStream().forEach(site -> site.files().saveState());
         }
+    }
+
+    void setRoles(SiteRoles newRoles) {
+        roles = newRoles;
     }
 
     SiteRegistry getSites() {
@@ -184,6 +194,16 @@ public final class HubStore implements AggregateStore, AutoCloseable {
         evictor.evictSegments(roles.ownSites().subtract(services.gateway().getConnectedSites()));
     }
 
+    /**
+     * After a restart of all hubs, every site connects to the first that returns. That hub leaves the sites of the others
+     * unread for a while, since it would otherwise transfer again what those hubs have on their disks.
+     */
+    private IntRanges getDeferredSites() {
+        return isRestarted && !services.hasElapsed(startNanos, PEER_START_TIMEOUT)
+                ? IntRanges.ALL.subtract(roles.ownSites()).subtract(IntRanges.of(SiteLink.REFERENCE_SITE_ID))
+                : IntRanges.EMPTY;
+    }
+
     /** Computes the changes that the first reads of a version would otherwise wait for. */
     private boolean prepareChanges(SiteState state, long version) {
         state.tables()
@@ -197,12 +217,12 @@ public final class HubStore implements AggregateStore, AutoCloseable {
                 .filter(site -> site.siteId() != SiteLink.REFERENCE_SITE_ID
                         && site.hubs().stream().limit(2).anyMatch(hubName::equals))
                 .toList();
-        roles = new SiteRoles(
+        setRoles(new SiteRoles(
                 IntRanges.from(ownSites.stream()
                         .filter(site -> site.hubs().getFirst().equals(hubName))
                         .mapToInt(SiteLink::siteId)),
                 IntRanges.from(ownSites.stream().mapToInt(SiteLink::siteId)),
-                ownSites.stream().flatMap(site -> site.hubs().stream().limit(2)).collect(Collectors.toSet()));
+                ownSites.stream().flatMap(site -> site.hubs().stream().limit(2)).collect(Collectors.toSet())));
         Set<String> peers = new HashSet<>(Topology.getNames(topology.hubs()));
         peers.remove(hubName);
         copiers.keySet().retainAll(peers);

@@ -2,12 +2,14 @@ package dev.carpool.hub.store;
 
 import static dev.carpool.hub.store.TestingHub.SITES;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.TlsFiles;
 import dev.carpool.hub.link.Freshness;
+import dev.carpool.hub.link.SitesUnavailableException;
 import dev.carpool.hub.store.TestingGateway.Fetch;
 import dev.carpool.transport.rpc.RpcClient;
 import dev.carpool.transport.rpc.RpcHandlers;
@@ -17,6 +19,7 @@ import dev.carpool.transport.security.CertificateAuthority;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -132,6 +135,25 @@ class StandbyTest {
                             .filter(fetch -> !fetch.isDiff())
                             .map(Fetch::siteId))
                     .containsExactly(1, 1, 1);
+        }
+    }
+
+    @Test
+    void restartedHubLeavesOtherHubsTimeToReturn() {
+        try (TestingHub hub = createHub("restarted")) {
+            readWhileCommitting(hub, 0);
+        }
+        try (TestingHub hub = createHub("restarted")) {
+            hub.store.setRoles(new HubStore.SiteRoles(IntRanges.of(1), IntRanges.of(1, 2), Set.of()));
+
+            assertThat(hub.store.getUnfilledSites().intersect(IntRanges.range(0, 4)))
+                    .isEqualTo(IntRanges.of(3));
+            hub.verifyRead(new Slice(TestingDefinitions.FINE, IntRanges.of(1, 2), IntRanges.ALL), sources.getVersion());
+            assertThatThrownBy(() -> readWhileCommitting(hub, 0)).isInstanceOf(SitesUnavailableException.class);
+
+            hub.nanos.addAndGet(Duration.ofSeconds(21).toNanos());
+            assertThat(hub.store.getUnfilledSites()).isEqualTo(IntRanges.EMPTY);
+            readWhileCommitting(hub, 0);
         }
     }
 
