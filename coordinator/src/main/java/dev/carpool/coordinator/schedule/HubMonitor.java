@@ -281,6 +281,7 @@ final class HubMonitor {
             if (!hub.isLive) {
                 LOG.info("Hub is live: hub={}", hub.name);
                 hub.isLive = true;
+                outages.recordHubReturn(loop.getNanos());
                 retained.handleLivenessChange();
                 hub.connectedSites = hub.reportedSites.subtract(hub.probedSites);
             }

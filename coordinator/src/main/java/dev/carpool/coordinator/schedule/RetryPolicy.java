@@ -135,8 +135,7 @@ final class RetryPolicy {
                 && readableVersion > 0
                 && readableVersion < version
                 && readableVersion >= request.minVersion();
-        if (!canFallBack
-                || nowNanos - context.versions().getChosenAtNanos(readableVersion) > RECENT_FALLBACK_AGE.toNanos()) {
+        if (!canFallBack || mayBeStale(readableVersion, context)) {
             if (fallbackAtNanos.isEmpty()) {
                 // Half of the remaining time is left for the older version.
                 fallbackAtNanos =
@@ -158,6 +157,13 @@ final class RetryPolicy {
         }
         fallbackVersion = readableVersion;
         return new Retry(Duration.ZERO);
+    }
+
+    /** A hub that has returned since the version was chosen may have it only from its disk, which counts as stale. */
+    private static boolean mayBeStale(long version, Context context) {
+        long chosenAtNanos = context.versions().getChosenAtNanos(version);
+        return context.loop().getNanos() - chosenAtNanos > RECENT_FALLBACK_AGE.toNanos()
+                || context.outages().hasHubReturnedAfter(chosenAtNanos);
     }
 
     private Decision createLongWait(Context context) {

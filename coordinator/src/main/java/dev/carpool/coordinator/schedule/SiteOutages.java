@@ -2,17 +2,28 @@ package dev.carpool.coordinator.schedule;
 
 import dev.carpool.core.IntRanges;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Since when each site has been stalled or connected to no live hub, as far as this leader knows. Any thread may read it. */
 final class SiteOutages {
     private final Map<Integer, Long> startNanosBySite = new ConcurrentHashMap<>();
     private volatile IntRanges unavailableSites = IntRanges.EMPTY;
+    private volatile OptionalLong hubReturnNanos = OptionalLong.empty();
 
     void setUnavailableSites(IntRanges sites, long nowNanos) {
         unavailableSites.subtract(sites).stream().forEach(startNanosBySite::remove);
         sites.subtract(unavailableSites).stream().forEach(siteId -> startNanosBySite.put(siteId, nowNanos));
         unavailableSites = sites;
+    }
+
+    void recordHubReturn(long nowNanos) {
+        hubReturnNanos = OptionalLong.of(nowNanos);
+    }
+
+    /** Returns whether a hub has become live after an instant, so that sites may only be about to reconnect to it. */
+    boolean hasHubReturnedAfter(long nanos) {
+        return hubReturnNanos.orElse(nanos) - nanos > 0;
     }
 
     IntRanges getUnavailableSites() {

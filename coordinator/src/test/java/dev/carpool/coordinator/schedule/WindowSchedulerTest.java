@@ -643,6 +643,23 @@ class WindowSchedulerTest {
         assertThat(query.outcome.resultNow().stalenessMs() > 60_000).isEqualTo(isStale);
     }
 
+    @Test
+    void waitsForASiteToReconnectAfterTheHubsRestart() {
+        long oldVersion = runQuery(0).snapshotVersion();
+        List<String> hubs = getLiveHubs();
+        hubs.forEach(simulation.hubs::pauseHub);
+        simulation.runFor(Duration.ofSeconds(16));
+        simulation.hubs.setSiteOffline(4, true);
+        hubs.forEach(simulation.hubs::recoverHub);
+        Submission query = simulation.submit("SELECT 1", Sites.ALL);
+        simulation.runFor(Duration.ofSeconds(3));
+        simulation.hubs.setSiteOffline(4, false);
+        simulation.runFor(SECOND);
+
+        assertThat(query.outcome.resultNow().laggingSites()).isEqualTo(IntRanges.EMPTY);
+        assertThat(query.outcome.resultNow().snapshotVersion()).isGreaterThan(oldVersion + 15_000_000);
+    }
+
     private static boolean reserveRawRowQuery(TestingSimulation simulation) {
         CompletableFuture<Boolean> isAdmitted = simulation.scheduler.reserveRawRowQuery(simulation.userName);
         simulation.runFor(Duration.ZERO);
