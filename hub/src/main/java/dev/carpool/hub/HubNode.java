@@ -109,7 +109,7 @@ public final class HubNode implements Node {
         WorkerPool workers = addComponent(new WorkerPool(Math.toIntExact(settings.getLong(
                 "retention.worker_count", Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 16)))));
         FragmentEvaluator evaluator =
-                addComponent(new FragmentEvaluator(config::catalog, database, workers, memory, settings));
+                addComponent(new FragmentEvaluator(config.catalog(), database, workers, memory, settings));
         HubStore store = addComponent(HubStore.start(
                 config,
                 topology,

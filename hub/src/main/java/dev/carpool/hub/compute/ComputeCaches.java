@@ -3,17 +3,19 @@ package dev.carpool.hub.compute;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.carpool.hub.memory.MemoryPool;
+import dev.carpool.storage.columnar.ColumnAggregator;
 import dev.carpool.storage.columnar.Sized;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.function.ToLongBiFunction;
 
 /**
  * What the evaluator derives from segments. Segments are immutable and every key names its inputs, so no entry is ever
  * stale, and any entry can be evicted. No key or value refers to a segment, which would keep its file mapped.
  */
-final class ComputeCaches {
+final class ComputeCaches implements ColumnAggregator.CacheFactory {
     private static final Duration IDLE_TIMEOUT = Duration.ofHours(2);
     private static final Duration TEMPORARY_IDLE_TIMEOUT = Duration.ofSeconds(45);
     private static final int ENTRY_BYTES = 256;
@@ -30,11 +32,14 @@ final class ComputeCaches {
     /** Whether results outlive their request. */
     final boolean isRetaining;
 
+    private final MemoryPool memory;
+
     ComputeCaches(MemoryPool memory, boolean isRetaining) {
+        this.memory = memory;
         this.isRetaining = isRetaining;
-        temporary = createCache(memory, 1, isRetaining ? TEMPORARY_IDLE_TIMEOUT : Duration.ZERO);
-        columns = isRetaining ? createCache(memory, 10, IDLE_TIMEOUT) : temporary;
-        summaries = isRetaining ? createCache(memory, 3, IDLE_TIMEOUT) : temporary;
+        temporary = createExpiringCache(memory, 1, isRetaining ? TEMPORARY_IDLE_TIMEOUT : Duration.ZERO);
+        columns = isRetaining ? createExpiringCache(memory, 10, IDLE_TIMEOUT) : temporary;
+        summaries = isRetaining ? createExpiringCache(memory, 3, IDLE_TIMEOUT) : temporary;
     }
 
     /** The computation runs outside the cache's locks, so it may use the caches. Two threads may both run it. */
@@ -48,11 +53,22 @@ final class ComputeCaches {
         return type.cast(value);
     }
 
+    @Override
+    public <K, V> Cache<K, V> createCache(Caffeine<Object, Object> builder, ToLongBiFunction<K, V> weigher) {
+        return memory.createCache(1, builder, weigher);
+    }
+
+    @Override
+    public void onDictionaryEvicted() {
+        Thread.startVirtualThread(() -> List.of(columns, summaries, temporary)
+                .forEach(cache -> cache.asMap().values().removeIf(Sized::hasEvictedDictionary)));
+    }
+
     void clear() {
         List.of(columns, summaries, temporary).forEach(Cache::invalidateAll);
     }
 
-    private static Cache<Object, Sized> createCache(MemoryPool memory, double share, Duration idleTimeout) {
+    private static Cache<Object, Sized> createExpiringCache(MemoryPool memory, double share, Duration idleTimeout) {
         return memory.createCache(
                 share,
                 Caffeine.newBuilder().expireAfterAccess(idleTimeout).executor(Runnable::run),

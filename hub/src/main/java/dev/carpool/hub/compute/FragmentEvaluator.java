@@ -1,7 +1,5 @@
 package dev.carpool.hub.compute;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.Json;
 import dev.carpool.core.SharingMode;
@@ -33,7 +31,6 @@ import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.function.ToLongBiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -73,29 +70,19 @@ public final class FragmentEvaluator implements AutoCloseable {
             List<RowInput> rows,
             AggregateDefinition cover,
             List<CellInput> cells,
-            long version,
+
             @Nullable ReferenceSnapshot references) {}
 
     public FragmentEvaluator(
-            Supplier<Catalog> catalog, Database database, WorkerPool workers, MemoryPool memory, Settings settings) {
-        this.catalog = catalog.get();
+            Catalog catalog, Database database, WorkerPool workers, MemoryPool memory, Settings settings) {
+        this.catalog = catalog;
         this.database = database;
         this.workers = workers;
         this.memory = memory;
         caches = new ComputeCaches(memory, settings.getSharingMode() == SharingMode.FULL);
         maxAggregationBytes = memory.getCapacityBytes() / 4 / workers.getWorkerCount();
         maxResultMib = settings.getLong("hub.max_fragment_mib", 512);
-        aggregator = new ColumnAggregator(
-                database,
-                this.catalog,
-                new ColumnAggregator.CacheFactory() {
-                    @Override
-                    public <K, V> Cache<K, V> createCache(
-                            Caffeine<Object, Object> builder, ToLongBiFunction<K, V> weigher) {
-                        return memory.createCache(1, builder, weigher);
-                    }
-                },
-                maxAggregationBytes);
+        aggregator = new ColumnAggregator(database, catalog, caches, maxAggregationBytes);
     }
 
     /**
@@ -241,8 +228,8 @@ public final class FragmentEvaluator implements AutoCloseable {
 
     private List<byte[]> evaluateInSql(
             Request request, List<RowInput> rows, List<CellInput> cells, RequestTasks tasks) {
-        SqlEvaluator sql =
-                new SqlEvaluator(database, new ComputeContext(catalog, aggregator, caches, request.references()));
+        SqlEvaluator sql = new SqlEvaluator(
+                database, new ComputeContext(catalog, aggregator, caches, request.references()), tasks::throwIfStopped);
         List<Consumer<Consumer<ColumnBatch>>> statements = new ArrayList<>();
         Preaggregation preaggregation = rows.isEmpty() ? null : Preaggregation.find(sql.context(), request.fragment());
         rows.forEach(input ->
@@ -284,7 +271,7 @@ public final class FragmentEvaluator implements AutoCloseable {
             return aggregation.finish();
         } catch (UnsupportedAggregationException e) {
             List<ColumnBatch> cells = new ArrayList<>();
-            new SqlEvaluator(database, context)
+            new SqlEvaluator(database, context, () -> {})
                     .aggregateSegments(
                             rollup,
                             siteId,

@@ -77,12 +77,12 @@ final class Preaggregation {
 
     /** Returns one site's cells of the cover, or null if they are too many. */
     @Nullable
-    List<ColumnBatch> findCells(FragmentEvaluator.RowInput input) {
+    List<ColumnBatch> findCells(FragmentEvaluator.RowInput input, Runnable cancellationCheck) {
         try {
             SiteBlocks site = table.listBlocks(input.siteId(), input.getRows(table.table()));
             FragmentScan scan = new FragmentScan(table, cover, List.of(site));
             Aggregation merge = scan.planMerge().start();
-            PartialCells cells = new PartialCells(MAX_BYTES, () -> {}, block -> {
+            PartialCells cells = new PartialCells(MAX_BYTES, cancellationCheck, block -> {
                 merge.add(block, IntRanges.ALL);
                 if (merge.getByteCount() > MAX_BYTES) {
                     throw new UnsupportedAggregationException("Too many cells: byteCount=" + merge.getByteCount());

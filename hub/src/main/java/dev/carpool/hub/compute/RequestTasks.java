@@ -89,6 +89,8 @@ final class RequestTasks {
             throwIfStopped();
             return work.apply(input);
         } catch (RuntimeException e) {
+            // DuckDB passes on only the message of the exception that stopped its statement.
+            throwIfStopped();
             failure.compareAndSet(null, e);
             throw e;
         } finally {

@@ -34,16 +34,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * Computes cells in DuckDB, which supports every fragment and spills. It streams the segments one block at a time. Each
  * method runs one statement on the calling thread, and omits the cells whose counts and sums are all 0.
+ *
+ * @param cancellationCheck runs before each block, and stops the statement by throwing
  */
-record SqlEvaluator(Database database, ComputeContext context) {
+record SqlEvaluator(Database database, ComputeContext context, Runnable cancellationCheck) {
     /** Aggregates one site's rows. */
     void aggregateRows(
             AggregateDefinition fragment,
             RowInput input,
             @Nullable Preaggregation preaggregation,
             Consumer<ColumnBatch> output) {
-        List<ColumnBatch> cells = preaggregation == null ? null : preaggregation.findCells(input);
-        try (OpenScans scans = new OpenScans()) {
+        List<ColumnBatch> cells = preaggregation == null ? null : preaggregation.findCells(input, cancellationCheck);
+        try (OpenScans scans = new OpenScans(cancellationCheck)) {
             Map<String, String> siteTables = new HashMap<>();
             fragment.getReadColumns().forEach((name, columns) -> {
                 TableSchema table = context.catalog().getTable(name);
@@ -90,7 +92,7 @@ record SqlEvaluator(Database database, ComputeContext context) {
     /** Rolls up one site's cells of a cover. */
     void aggregateCells(AggregateDefinition cover, Rollup rollup, CellInput input, Consumer<ColumnBatch> output) {
         SiteRows cells = input.cells();
-        try (OpenScans scans = new OpenScans()) {
+        try (OpenScans scans = new OpenScans(cancellationCheck)) {
             List<Segment> segments = Stream.concat(cells.segments().stream(), Stream.ofNullable(cells.changes()))
                     .toList();
             String inputSql = openSegments(scans, input.siteId(), segments, Cells.getColumns(cover), cells.dates());
@@ -114,7 +116,7 @@ record SqlEvaluator(Database database, ComputeContext context) {
             List<Column> columns,
             IntRanges dates,
             Consumer<ColumnBatch> output) {
-        try (OpenScans scans = new OpenScans()) {
+        try (OpenScans scans = new OpenScans(cancellationCheck)) {
             exportCells(rollup, openSegments(scans, siteId, segments, columns, dates), Map.of(), output);
         }
     }
@@ -178,12 +180,20 @@ record SqlEvaluator(Database database, ComputeContext context) {
     /** The relations of one statement. */
     private static final class OpenScans implements AutoCloseable {
         private final List<ChunkScan> scans = new ArrayList<>();
+        private final Runnable cancellationCheck;
+
+        OpenScans(Runnable cancellationCheck) {
+            this.cancellationCheck = cancellationCheck;
+        }
 
         String open(Column siteColumn, long siteId, List<Column> columns, List<LazyBatch> batches) {
             scans.add(ChunkScan.openBatches(
                     Stream.concat(Stream.of(siteColumn), columns.stream()).toList(),
                     batches.stream()
-                            .map(batch -> new LazyBatch(List.of(siteId), batch.estimatedRowCount(), batch.supplier()))
+                            .map(batch -> new LazyBatch(List.of(siteId), batch.estimatedRowCount(), () -> {
+                                cancellationCheck.run();
+                                return batch.supplier().get();
+                            }))
                             .toList()));
             return scans.getLast().getRelationSql();
         }

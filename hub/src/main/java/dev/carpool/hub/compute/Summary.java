@@ -16,6 +16,11 @@ record Summary(Key key, ColumnBlock cells, ReferenceVersions references, AtomicL
     record Key(Object blockId, long viewId, IntRanges dates) {}
 
     @Override
+    public boolean hasEvictedDictionary() {
+        return cells.hasEvictedDictionary();
+    }
+
+    @Override
     public long getByteCount() {
         return 128 + cells.getByteCount();
     }

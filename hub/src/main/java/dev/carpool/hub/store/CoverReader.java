@@ -144,8 +144,7 @@ final class CoverReader implements AggregateStore.CoverLease {
                 inputs.stream().flatMap(input -> input.cells().stream()).toList();
         List<byte[]> chunks = services.evaluator()
                 .evaluate(
-                        new FragmentEvaluator.Request(
-                                slice.definition(), rows, readCover, cells, context.version(), references),
+                        new FragmentEvaluator.Request(slice.definition(), rows, readCover, cells, references),
                         context::isClosed);
         String source =
                 inputs.stream().anyMatch(SiteInput::neededSite) ? "site" : cells.isEmpty() ? "columns" : "aggregate";

@@ -242,7 +242,7 @@ class FragmentEvaluatorTest {
     }
 
     private FragmentEvaluator createEvaluator(long poolBytes, Settings settings) {
-        return new FragmentEvaluator(() -> sites.catalog, sites.database, workers, new MemoryPool(poolBytes), settings);
+        return new FragmentEvaluator(sites.catalog, sites.database, workers, new MemoryPool(poolBytes), settings);
     }
 
     /** Site 2 has cells instead of rows, if the wide cover or the fragment itself can serve the dates. */
@@ -263,7 +263,6 @@ class FragmentEvaluatorTest {
                 rows,
                 cover,
                 hasCells ? List.of(getCells(snapshot, 2, cover, read.dates())) : List.of(),
-                snapshot.version(),
                 readsReferences ? snapshot : null);
     }
 

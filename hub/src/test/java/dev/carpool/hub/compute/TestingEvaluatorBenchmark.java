@@ -128,7 +128,7 @@ public final class TestingEvaluatorBenchmark {
     }
 
     private FragmentEvaluator createEvaluator() {
-        return new FragmentEvaluator(() -> data.catalog, data.database, workers, MemoryPool.create(settings), settings);
+        return new FragmentEvaluator(data.catalog, data.database, workers, MemoryPool.create(settings), settings);
     }
 
     private void runPhase(String name, List<Read> reads, int clientCount) {
@@ -224,7 +224,7 @@ public final class TestingEvaluatorBenchmark {
                                             : all;
                                 }))))
                         .toList();
-        return new Request(definition, inputs, definition, List.of(), second, references);
+        return new Request(definition, inputs, definition, List.of(), references);
     }
 
     private IntRanges evaluateFilter(FragmentFilter filter, TestingHubData.References references) {

@@ -56,7 +56,7 @@ final class TestingHub implements AutoCloseable {
     private final Database database = Database.openInMemory();
     private final WorkerPool workers = new WorkerPool(3);
     private final FragmentEvaluator evaluator = new FragmentEvaluator(
-            () -> TestingDefinitions.CATALOG, database, workers, new MemoryPool(256 << 20), Settings.EMPTY);
+            TestingDefinitions.CATALOG, database, workers, new MemoryPool(256 << 20), Settings.EMPTY);
 
     TestingHub(TestingSources sources, StoreSettings settings, Path directory) {
         this.sources = sources;

@@ -13,7 +13,6 @@ import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -28,6 +27,7 @@ final class CodeMapCache {
     private static final String ARGUMENT_NAME = "$argument";
     private static final int ENTRY_OVERHEAD_BYTES = 2048;
     private static final int MAX_UNCHARGED_VALUES = 100_000;
+    private static final int LARGE_DICTIONARY_BYTES = 4 << 20;
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(90);
     private static final Duration TUPLE_MAP_IDLE_TIMEOUT = Duration.ofMinutes(1);
 
@@ -56,11 +56,21 @@ final class CodeMapCache {
     CodeMapCache(Database database, Catalog catalog, ColumnAggregator.CacheFactory cacheFactory) {
         this.database = database;
         this.catalog = catalog;
-        Function<Duration, Cache<Key, Entry>> createCache = idleTimeout -> cacheFactory.createCache(
-                Caffeine.newBuilder().expireAfterAccess(idleTimeout).executor(Runnable::run),
+        Caffeine<Object, Object> builder = Caffeine.newBuilder()
+                .executor(Runnable::run)
+                .removalListener((_, value, cause) -> {
+                    if (cause.wasEvicted() && value instanceof Entry(ValueDictionary dictionary, int _)) {
+                        dictionary.isEvicted = true;
+                        if (dictionary.getByteCount() > LARGE_DICTIONARY_BYTES) {
+                            cacheFactory.onDictionaryEvicted();
+                        }
+                    }
+                });
+        expressionMaps =
+                cacheFactory.createCache(builder.expireAfterAccess(IDLE_TIMEOUT), (_, entry) -> entry.byteCount());
+        tupleMaps = cacheFactory.createCache(
+                Caffeine.newBuilder().executor(Runnable::run).expireAfterAccess(TUPLE_MAP_IDLE_TIMEOUT),
                 (_, entry) -> entry.byteCount());
-        expressionMaps = createCache.apply(IDLE_TIMEOUT);
-        tupleMaps = createCache.apply(TUPLE_MAP_IDLE_TIMEOUT);
         booleans.encodeNumbers(new long[] {0, 1, PackedColumn.NULL});
     }
 

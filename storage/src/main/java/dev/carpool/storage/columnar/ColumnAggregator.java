@@ -31,6 +31,9 @@ public final class ColumnAggregator {
     /** Creates a cache with a limit on the total of its entries' heap bytes. */
     public interface CacheFactory {
         <K, V> Cache<K, V> createCache(Caffeine<Object, Object> builder, ToLongBiFunction<K, V> weigher);
+
+        /** Called after a large dictionary has left its cache. It must not block. */
+        default void onDictionaryEvicted() {}
     }
 
     /**

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A block whose columns are all on the heap. */
@@ -99,6 +100,12 @@ public final class ColumnBlock implements Block, Sized {
             }
         }
         return column;
+    }
+
+    @Override
+    public boolean hasEvictedDictionary() {
+        return Stream.concat(columns.stream(), conversions.values().stream())
+                .anyMatch(PackedColumn::hasEvictedDictionary);
     }
 
     @Override

@@ -149,6 +149,11 @@ public final class PackedColumn implements Sized {
     }
 
     @Override
+    public boolean hasEvictedDictionary() {
+        return dictionary != null && dictionary.isEvicted;
+    }
+
+    @Override
     public long getByteCount() {
         return OVERHEAD_BYTES + (long) width * size + (runs == null ? 0 : runs.getByteCount());
     }

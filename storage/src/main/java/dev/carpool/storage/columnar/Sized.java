@@ -4,4 +4,9 @@ package dev.carpool.storage.columnar;
 public interface Sized {
     /** Estimates the heap that the object occupies, without the dictionaries that it shares. */
     long getByteCount();
+
+    /** Returns whether the object keeps a dictionary alive that no cache weighs any more. */
+    default boolean hasEvictedDictionary() {
+        return false;
+    }
 }

@@ -24,6 +24,9 @@ public final class ValueDictionary {
 
     private static final int RECENT_TEXT_COUNT = 256;
 
+    /** Set once the cache that weighed this dictionary has dropped it. */
+    volatile boolean isEvicted;
+
     private final SqlType type;
     private final LongIndex numberIndex = new LongIndex();
     private final Map<String, Integer> codesByText = new HashMap<>();
