@@ -1,5 +1,7 @@
 # Window scheduling and hub execution
 
+The exchange, failover and versions have since changed: see [execution-model.md](execution-model.md).
+
 The scheduler must give a lone query a short wait, keep a burst in one plan, and let no query wait for another's failure.
 
 All figures are single runs on one shared 32-core machine at a load average of 12 to 76, so they show sizes of effects and no more. The cluster had 3 coordinators, 3 hubs and 6 sites of 40,000 rows on loopback. The queries were roll-ups with random date ranges and filters, and the client compared every answer with sums that it computed from the CSV files.
