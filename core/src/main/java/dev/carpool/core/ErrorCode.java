@@ -27,6 +27,8 @@ public enum ErrorCode {
     INVALID_PARAMETER_VALUE("22023"),
     INVALID_ESCAPE_SEQUENCE("22025"),
     ARRAY_SUBSCRIPT_ERROR("2202E"),
+    /** Internal. The leader runs such a query again, without selecting dates by their keys. */
+    DATE_KEY_OUT_OF_RANGE("22K01"),
     INVALID_TEXT_REPRESENTATION("22P02"),
     INVALID_BINARY_REPRESENTATION("22P03"),
     BAD_COPY_FILE_FORMAT("22P04"),

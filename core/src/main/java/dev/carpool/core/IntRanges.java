@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** An immutable set of integers, held as sorted disjoint ranges: site ids, or dates as days since 1970-01-01. */
+/** An immutable set of integers, held as sorted disjoint ranges: site ids, or dates. */
 @Immutable
 public final class IntRanges {
     public static final IntRanges EMPTY = new IntRanges(new int[0]);

@@ -36,6 +36,7 @@ public final class Planner {
     private static final int MAX_OBSERVED_COVER_COUNT = 20_000;
 
     private final SharingMode mode;
+    private final Catalog catalog;
     private final CostModel costModel;
     private final SharingSearch search;
     private final HeldColumnIndex heldColumns;
@@ -49,9 +50,14 @@ public final class Planner {
 
     public Planner(Catalog catalog, SharingMode mode, Set<Mechanism> mechanisms) {
         this.mode = mode;
+        this.catalog = catalog;
         costModel = new CostModel(catalog);
         heldColumns = new HeldColumnIndex(catalog, costModel);
         search = new SharingSearch(catalog, mode, mechanisms, costModel, heldColumns);
+    }
+
+    public Catalog getCatalog() {
+        return catalog;
     }
 
     /**

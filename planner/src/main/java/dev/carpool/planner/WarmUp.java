@@ -4,6 +4,7 @@ import static dev.carpool.core.SqlText.quoteIdentifier;
 
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.SharingMode;
+import dev.carpool.core.aggregate.DateRanges;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.ColumnSchema;
@@ -88,8 +89,11 @@ public final class WarmUp {
             }
         }
         String dates = table.findDateColumn()
-                .map(column -> " AND f.%s BETWEEN DATE '1970-01-01' + %d AND DATE '1971-01-31'"
-                        .formatted(quoteIdentifier(column.name()), 7 * random.nextInt(DAY_COUNT / 7)))
+                .map(column -> " AND f.%s BETWEEN %s AND %s"
+                        .formatted(
+                                quoteIdentifier(column.name()),
+                                DateRanges.toValueSql(7 * random.nextInt(DAY_COUNT / 7), column.type()),
+                                DateRanges.toValueSql(DAY_COUNT - 5, column.type())))
                 .orElse("");
         ColumnSchema argument = choose(table.columns());
         String measure = (argument.type().isExactNumber() ? "round(avg(f.%s), 2)" : "count(DISTINCT f.%s)")

@@ -4,6 +4,7 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.SqlText;
 import dev.carpool.core.aggregate.Cells;
 import dev.carpool.core.aggregate.DateBound;
+import dev.carpool.core.aggregate.DateRanges;
 import dev.carpool.core.aggregate.LookupJoins;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.expression.Expression;
@@ -59,11 +60,12 @@ public final class FilterQuery {
                         .flatMap(Expressions::streamColumns)
                         .findFirst()
                         .orElseThrow();
-                yield "SELECT " + joins.toSql(date) + " - DATE '1970-01-01'"
+                yield "SELECT " + DateRanges.toNumberSql(joins.toSql(date), date.type())
                         + joins.getFromSql(toCandidateDatesSql(catalog, filter, date, tableSql)) + where;
             }
         };
-        return IntRanges.from(database.query(sql, row -> row.getInt(1)).stream().mapToInt(Integer::intValue));
+        return IntRanges.from(database.query(sql, row -> row.getLong(1)).stream()
+                .mapToInt(filter.domain() == FragmentFilter.Domain.DATES ? DateRanges::toExactDate : Math::toIntExact));
     }
 
     private static String toCandidateSitesSql(IntRanges sites) {
@@ -78,10 +80,11 @@ public final class FilterQuery {
                 .filter(lookup -> lookup.key().equals(List.of(date)))
                 .map(Expression.Lookup::table)
                 .distinct()
-                .map(table -> "SELECT CAST(%s AS DATE) AS %s FROM %s AS t"
+                .map(table -> "SELECT TRY_CAST(%s AS %s) AS %s FROM %s AS t"
                         .formatted(
                                 SqlText.quoteIdentifier(
                                         catalog.getTable(table).primaryKey().getFirst()),
+                                date.type().getDuckDbType(),
                                 SqlText.quoteIdentifier(date.name()),
                                 tableSql.apply(table)))
                 .collect(Collectors.joining(" UNION ", "(", ")"));

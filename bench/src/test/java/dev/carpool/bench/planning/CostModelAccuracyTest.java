@@ -104,7 +104,8 @@ class CostModelAccuracyTest {
         String rowsSql = "(SELECT *, 1 AS %s FROM sales WHERE %s)"
                 .formatted(
                         SqlText.quoteIdentifier(Cells.SITE.name()),
-                        DateRanges.toPredicateSql("sale_date", cover.dates()));
+                        DateRanges.toPredicateSql(
+                                catalog.getTable("sales").findDateColumn().orElseThrow(), cover.dates()));
         String cellsSql = Rollup.fromRows(cover.definition(), null).toSql(rowsSql, catalog, SqlText::quoteIdentifier);
         List<byte[]> chunks = new ArrayList<>();
         database.run(connection ->

@@ -122,9 +122,14 @@ public final class ClusterDirectory {
     /** Writes the directories without a running cluster, which alone can extend the history of a changed schema. */
     public void write(ClusterSpec spec) throws IOException {
         Catalog declared = parseCatalog(spec);
-        Optional<CatalogSnapshot> changed = findWrittenCatalog().filter(catalog -> catalog.version() > 0);
+        // The data directories depend on the date keys, so only a schema change replaces those.
+        Optional<CatalogSnapshot> changed = findWrittenCatalog()
+                .filter(catalog -> catalog.version() > 0
+                        || catalog.withoutDateKeys()
+                                .equals(declared.getSnapshot().withoutDateKeys()));
         ClusterSpec.require(
                 changed.isEmpty()
+                        || changed.get().version() == 0
                         || SchemaChange.derive(changed.get(), declared.tables())
                                 .steps()
                                 .isEmpty(),

@@ -2,10 +2,13 @@ package dev.carpool.cli.cluster;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.carpool.core.Json;
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.DateKeys;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.TlsFiles;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Set;
 
 /** node.json: a {@link NodeConfig} and a format version. Relative paths start at the file's directory. */
 public final class NodeFile {
@@ -28,6 +31,11 @@ public final class NodeFile {
         JsonFiles.checkFormatVersion(fields.path("format_version").asInt(), FORMAT_VERSION);
         fields.remove("format_version");
         NodeConfig config = Json.MAPPER.treeToValue(fields, NodeConfig.class);
+        // A file that predates date keys gets those that its names show. All nodes choose the same ones.
+        Catalog catalog = fields.at("/catalog/tables/0").has("date_key")
+                        || config.catalog().getSnapshot().version() > 0
+                ? config.catalog()
+                : Catalog.of(DateKeys.assignKeys(config.catalog().tables(), Set.of()));
         Path absoluteFile = file.toAbsolutePath();
         Path importDirectory = config.importDirectory();
         return new NodeConfig(
@@ -45,7 +53,7 @@ public final class NodeFile {
                         absoluteFile.resolveSibling(config.tls().certificateFile()),
                         absoluteFile.resolveSibling(config.tls().keyFile())),
                 config.users(),
-                config.catalog(),
+                catalog,
                 config.topology(),
                 config.settings());
     }

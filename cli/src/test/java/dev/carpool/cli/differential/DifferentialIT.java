@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -120,6 +121,31 @@ class DifferentialIT {
             databases.executeOnPostgres(TestingGrammar.readResource("clinic-rows.sql"));
             try (TestingMirroredCluster cluster = startCluster(databases, SharingMode.FULL)) {
                 runRounds(cluster, grammar, List.of(), () -> grammar.generateSql("query"), ROUND_COUNT);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"NONE, never", "WINDOW, never", "FULL, never", "FULL, always"})
+    void answersQueriesOverDateKeys(SharingMode mode, String materialization) throws Exception {
+        TestingGrammar grammar = new TestingGrammar("star.txt", random);
+        try (TestingDatabases databases = new TestingDatabases(
+                TestingGrammar.readResource("star-schema.sql"), Set.of("date_dim", "calendar", "item"), Map.of(), 3)) {
+            databases.executeOnPostgres(TestingGrammar.readResource("star-rows.sql"));
+            Map<String, String> settings = Map.of(
+                    "retention.materialization",
+                    materialization,
+                    "site.preaggregate_min_rows",
+                    "1",
+                    "planner.min_reduction_bytes",
+                    "-1");
+            try (TestingMirroredCluster cluster = startCluster(databases, mode, settings)) {
+                runRounds(
+                        cluster,
+                        grammar,
+                        List.of(),
+                        () -> grammar.generateSql("query"),
+                        mode == SharingMode.FULL ? ROUND_COUNT : Math.ceilDiv(ROUND_COUNT, 3));
             }
         }
     }

@@ -31,9 +31,9 @@ final class CompilerPool implements AutoCloseable {
     private volatile Current current;
 
     /** Each catalog has its own compiler, and so its own cache. */
-    private record Current(CatalogSnapshot catalog, SqlCompiler compiler) {
+    private record Current(CatalogSnapshot catalog, SqlCompiler compiler, SqlCompiler compilerWithoutDateKeys) {
         Current(CatalogSnapshot catalog) {
-            this(catalog, new SqlCompiler(catalog));
+            this(catalog, new SqlCompiler(catalog), new SqlCompiler(catalog.withoutDateKeys()));
         }
     }
 
@@ -54,6 +54,12 @@ final class CompilerPool implements AutoCloseable {
                 .orElseGet(() -> CompletableFuture.supplyAsync(
                         () -> current.compiler.compile(submission.sql(), submission.context()),
                         getExecutor(submission.userName())));
+    }
+
+    CompletableFuture<CompiledQuery> compileWithoutDateKeys(Submission submission) {
+        return CompletableFuture.supplyAsync(
+                () -> current.compilerWithoutDateKeys.compile(submission.sql(), submission.context()),
+                getExecutor(submission.userName()));
     }
 
     CompletableFuture<QueryDescription> describe(String sql, QueryContext context) {

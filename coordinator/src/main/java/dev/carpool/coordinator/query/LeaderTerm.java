@@ -92,6 +92,10 @@ final class LeaderTerm implements AutoCloseable {
         long timeoutMs = query.submission().timeoutMs();
         var _ = compiler.compile(query.submission())
                 .thenCompose(compiled -> executeQuery(query, compiled, watch))
+                .exceptionallyCompose(error -> CarpoolException.from(error).getCode() == ErrorCode.DATE_KEY_OUT_OF_RANGE
+                        ? compiler.compileWithoutDateKeys(query.submission())
+                                .thenCompose(compiled -> executeQuery(query, compiled, watch))
+                        : CompletableFuture.failedFuture(error))
                 .orTimeout(
                         getRemainingTime(query, watch)
                                 .plus(TIMEOUT_GRACE_PERIOD)

@@ -166,7 +166,7 @@ final class ExplainText {
                                 profile.backboneBytes())));
         lines.add("       " + SliceText.formatDefinition(slice.definition()));
         lines.add("       Sites: %s; dates: %s"
-                .formatted(SliceText.formatSites(slice.sites()), SliceText.formatDates(slice.dates())));
+                .formatted(SliceText.formatSites(slice.sites()), SliceText.formatDates(slice, window.catalog)));
         lines.addAll(transferLines);
         return lines;
     }

@@ -2,6 +2,7 @@ package dev.carpool.coordinator.schedule;
 
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.Slice;
+import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.query.WindowPlan;
 import dev.carpool.core.query.WindowPlan.Cover;
 import dev.carpool.core.query.WindowPlan.QueryPlan;
@@ -21,6 +22,7 @@ final class PlacedWindow {
     final long windowId;
     final long version;
     final WindowPlan plan;
+    final Catalog catalog;
 
     private final boolean isBurst;
     private final long closedAtMs;
@@ -51,9 +53,10 @@ final class PlacedWindow {
             long actualBytes,
             long estimatedUnsharedBytes) {}
 
-    PlacedWindow(long windowId, Window window, WindowPlan plan, EventLoop loop) {
+    PlacedWindow(long windowId, Window window, WindowPlan plan, Catalog catalog, EventLoop loop) {
         this.windowId = windowId;
         this.plan = plan;
+        this.catalog = catalog;
         version = window.version();
         isBurst = window.isBurst();
         planningMs = TimeUnit.NANOSECONDS.toMicros(loop.getNanos() - window.closedAtNanos()) / 1000.0;

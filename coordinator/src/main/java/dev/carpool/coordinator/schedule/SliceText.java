@@ -3,8 +3,12 @@ package dev.carpool.coordinator.schedule;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.SqlText;
 import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.DateRanges;
 import dev.carpool.core.aggregate.Measure;
+import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.aggregate.Source;
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Call;
@@ -44,14 +48,28 @@ final class SliceText {
         return formatRanges(sites, Integer::toString);
     }
 
-    static String formatDates(IntRanges dates) {
-        return dates.equals(IntRanges.ALL)
-                ? "all"
-                : formatRanges(
-                        dates,
-                        day -> day == Integer.MIN_VALUE || day == Integer.MAX_VALUE - 1
-                                ? ""
-                                : LocalDate.ofEpochDay(day).toString());
+    static String formatDates(Slice slice, Catalog catalog) {
+        ColumnSchema column = slice.definition()
+                .source()
+                .findDatedTable()
+                .flatMap(table -> catalog.getTable(table).findDateColumn())
+                .orElse(null);
+        if (column == null || slice.dates().equals(IntRanges.ALL)) {
+            return "all";
+        }
+        IntRanges dates = slice.dates().subtract(DateRanges.getNullDates(column));
+        String text = formatRanges(dates, date -> formatDate(date, column.type()));
+        return dates.equals(slice.dates()) ? text : dates.isEmpty() ? "NULL" : "NULL, " + text;
+    }
+
+    /** An open end is empty. */
+    private static String formatDate(int date, SqlType type) {
+        if (date <= DateRanges.FIRST_DATE || date == DateRanges.LAST_DATE) {
+            return "";
+        }
+        return type.isInteger()
+                ? Integer.toString(date)
+                : LocalDate.ofEpochDay(date).toString();
     }
 
     private static String formatRanges(IntRanges ranges, IntFunction<String> formatValue) {

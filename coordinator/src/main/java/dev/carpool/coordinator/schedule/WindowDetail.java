@@ -51,7 +51,7 @@ record WindowDetail(
                 coverIndex,
                 SliceText.formatDefinition(slice.definition()),
                 SliceText.formatSites(slice.sites()),
-                SliceText.formatDates(slice.dates()),
+                SliceText.formatDates(slice, window.catalog),
                 List.copyOf(window.assignSites(slice).keySet()),
                 formatQueryIds(window, cover.queryIds()),
                 cover.estimatedBytes(),
@@ -65,7 +65,7 @@ record WindowDetail(
                 window.getCoverIndex(fragmentIndex),
                 SliceText.formatDefinition(slice.definition()),
                 SliceText.formatSites(slice.sites()),
-                SliceText.formatDates(slice.dates()),
+                SliceText.formatDates(slice, window.catalog),
                 List.copyOf(window.assignSites(slice).keySet()));
     }
 

@@ -2,6 +2,7 @@ package dev.carpool.coordinator.schedule;
 
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.config.Membership;
 import dev.carpool.core.config.Topology;
 import dev.carpool.core.query.WindowPlan;
@@ -52,6 +53,7 @@ final class WindowScheduler implements QueryScheduler {
     private final RunTakeover takeover;
     private final VersionAnnouncer announcer;
     private final SliceResolver resolver;
+    private final Catalog catalog;
     private final PlannerQueue planner;
 
     private final DispatchedWindow.Context dispatchContext;
@@ -88,6 +90,7 @@ final class WindowScheduler implements QueryScheduler {
         versions.observeCommit(membership.getSitesVersion());
         loads = new UserLoads(options.maxRunningQueries());
         gatherer = new WindowGatherer(loop, options, loads, this::closeWindowIfDue);
+        catalog = planner.getCatalog();
         this.planner = new PlannerQueue(loop, environment.plannerExecutor, planner, options);
         takeover = new RunTakeover(term, loop, calls);
         tracker = new QueryTracker(
@@ -286,7 +289,7 @@ final class WindowScheduler implements QueryScheduler {
         if (window.attempts().isEmpty()) {
             if (window.reusedQueryCount() > 0) {
                 WindowPlan plan = new WindowPlan(List.of(), List.of(), List.of(), Map.of());
-                history.add(new PlacedWindow(nextWindowId++, window, plan, loop));
+                history.add(new PlacedWindow(nextWindowId++, window, plan, catalog, loop));
             }
             return;
         }
@@ -352,7 +355,7 @@ final class WindowScheduler implements QueryScheduler {
     }
 
     private void dispatchWindow(Window window, WindowPlan plan) {
-        PlacedWindow placed = new PlacedWindow(nextWindowId++, window, plan, loop);
+        PlacedWindow placed = new PlacedWindow(nextWindowId++, window, plan, catalog, loop);
         if (window.attempts().getFirst().key.explainMode() == ExplainMode.PLAN) {
 
             window.attempts()

@@ -21,10 +21,11 @@ import org.jspecify.annotations.Nullable;
  * (SELECT max(week_start) FROM calendar)}. A hub evaluates it before the transfer, so it selects dates like a constant.
  *
  * @param operator one of {@code = <> < <= > >=}, with the date column on its left
- * @param sql a DuckDB SELECT of one date or timestamp, which reads reference tables by their quoted names
+ * @param sql a DuckDB SELECT of one date, timestamp or date key, which reads reference tables by their quoted names
  * @param inputs a lookup without a key for each column that sql reads, and at least one for each table
+ * @param isInteger whether the date column and the bound are integers
  */
-public record DateBound(String operator, String sql, List<Lookup> inputs) {
+public record DateBound(String operator, String sql, List<Lookup> inputs, boolean isInteger) {
     private static final String CALL_NAME = "date_bound";
     private static final long MICROS_PER_DAY = 86_400_000_000L;
 
@@ -36,7 +37,8 @@ public record DateBound(String operator, String sql, List<Lookup> inputs) {
         return Optional.of(new DateBound(
                 getText(call, 1),
                 getText(call, 2),
-                Expressions.streamLookups(call).toList()));
+                Expressions.streamLookups(call).toList(),
+                call.arguments().getFirst().type().isInteger()));
     }
 
     /** Returns a conjunct for {@link Fragment#dateFilter}. Anywhere else, its evaluation fails. */
@@ -52,13 +54,16 @@ public record DateBound(String operator, String sql, List<Lookup> inputs) {
                 false);
     }
 
-    /** Returns a SELECT of the bound in epoch microseconds, clamped to just outside the dates that a table can hold. */
+    /** Returns a SELECT of a key, or of epoch microseconds that are clamped to just outside the dates that a table can hold. */
     public String toSql(UnaryOperator<String> tableSql) {
         String tablesSql = inputs.stream()
                 .map(Lookup::table)
                 .distinct()
                 .map(table -> "%s AS (FROM %s)".formatted(SqlText.quoteIdentifier(table), tableSql.apply(table)))
                 .collect(Collectors.joining(", "));
+        if (isInteger) {
+            return "WITH %s SELECT CAST(bound AS BIGINT) FROM (%s) AS t(bound)".formatted(tablesSql, sql);
+        }
         return """
                 WITH %s SELECT epoch_us(CAST(CASE
                 WHEN bound < DATE '0001-01-01' THEN DATE '0001-01-01' - 1
@@ -66,14 +71,16 @@ public record DateBound(String operator, String sql, List<Lookup> inputs) {
                 FROM (%s) AS t(bound)""".formatted(tablesSql, sql);
     }
 
-    /** Returns the days that pass, given the result of {@link #toSql}. */
-    public IntRanges selectDates(@Nullable Long boundMicros) {
-        return boundMicros == null
-                ? IntRanges.EMPTY
-                : selectDates(
-                        operator,
-                        (int) Math.ceilDiv(boundMicros, MICROS_PER_DAY),
-                        (int) Math.floorDiv(boundMicros, MICROS_PER_DAY) + 1);
+    /** Returns the dates that pass, given the result of {@link #toSql}. {@link Fragment#dates} excludes that of NULL. */
+    public IntRanges selectDates(@Nullable Long bound) {
+        if (bound == null) {
+            return IntRanges.EMPTY;
+        }
+        long unitsPerDate = isInteger ? 1 : MICROS_PER_DAY;
+        return selectDates(
+                operator,
+                DateRanges.toExactDate(Math.ceilDiv(bound, unitsPerDate)),
+                DateRanges.toExactDate(Math.floorDiv(bound, unitsPerDate)) + 1);
     }
 
     /** Returns the days that pass a comparison with a value that equals the days from start to before end. */

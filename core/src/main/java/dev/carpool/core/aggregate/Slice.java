@@ -5,6 +5,6 @@ import dev.carpool.core.IntRanges;
 /**
  * An aggregate over some sites and dates.
  *
- * @param dates days since 1970-01-01 of the source table's date column; ALL if the source has none
+ * @param dates the {@link DateRanges dates} of the source table's date column; ALL if the source has none
  */
 public record Slice(AggregateDefinition definition, IntRanges sites, IntRanges dates) {}

@@ -57,7 +57,23 @@ public record CatalogSnapshot(
                                         column.name(), Widenings.describeType(column.type()), column.isNullable()))
                                 .toList()))
                 .toList();
-        return new Id(version, Json.computeDigest(List.of(description, ancestors)));
+        Stream<List<String>> dateKeys = tables.stream()
+                .sorted(Comparator.comparing(TableSchema::name))
+                .flatMap(table -> Stream.ofNullable(table.dateKey()).map(key -> List.of(table.name(), key)));
+        return new Id(
+                version,
+                Json.computeDigest(Stream.concat(Stream.of(description, ancestors), dateKeys)
+                        .toList()));
+    }
+
+    /** Returns a catalog under which the compiler leaves the conditions on date keys in the fragments' predicates. */
+    public CatalogSnapshot withoutDateKeys() {
+        return new CatalogSnapshot(
+                version,
+                tables.stream().map(CatalogSnapshot::removeDateKey).toList(),
+                droppedTables,
+                tableNames,
+                ancestors);
     }
 
     /** Returns whether this is the given version, or was derived from it. */
@@ -83,5 +99,11 @@ public record CatalogSnapshot(
             }
         }
         return droppedTables.stream().filter(table -> table.name().equals(name)).findFirst();
+    }
+
+    /** A table keeps its key if another column would become its date column, since sites know only the one. */
+    private static TableSchema removeDateKey(TableSchema table) {
+        TableSchema undated = table.withDateKey(null);
+        return undated.findDateColumn().isEmpty() ? undated : table;
     }
 }

@@ -74,7 +74,8 @@ public final class SchemaChange {
                 declared.name(),
                 List.of(),
                 declared.namespace(),
-                version);
+                version,
+                declared.dateKey());
     }
 
     private TableSchema alterTable(TableSchema old, TableSchema declared) {
@@ -106,6 +107,7 @@ public final class SchemaChange {
         Function<String, String> getName =
                 declaredName -> columns.get(declared.columns().indexOf(declared.getColumn(declaredName)))
                         .name();
+        String dateKey = deriveDateKey(old, declared, columns);
         Function<String, TableSchema> createTable = name -> new TableSchema(
                 name,
                 columns,
@@ -114,7 +116,8 @@ public final class SchemaChange {
                 declared.name(),
                 addDropped(old.droppedColumns(), old.columns(), columns, ColumnSchema::name),
                 declared.namespace(),
-                old.addedVersion());
+                old.addedVersion(),
+                dateKey);
         TableSchema table = createTable.apply(old.name());
         boolean keepsName = table.primaryKey().equals(old.primaryKey())
                 && Objects.equals(table.siteColumn(), old.siteColumn())
@@ -122,6 +125,25 @@ public final class SchemaChange {
                         .map(ColumnSchema::name)
                         .equals(old.findDateColumn().map(ColumnSchema::name));
         return keepsName ? table : createTable.apply(createName(declared.name(), current.tableNames()));
+    }
+
+    /** A table keeps its date column while that exists, also if it becomes nullable. */
+    private @Nullable String deriveDateKey(TableSchema old, TableSchema declared, List<ColumnSchema> columns) {
+        Optional<ColumnSchema> kept = old.findDateColumn()
+                .flatMap(date -> columns.stream().filter(date::isSameColumn).findFirst())
+                .filter(date -> date.type().isInteger() || date.type().equals(SqlType.DATE));
+        if (kept.isPresent()) {
+            return (old.dateKey() != null || kept.get().isNullable())
+                    ? kept.get().name()
+                    : null;
+        }
+        Optional<ColumnSchema> key = columns.stream()
+                .filter(column ->
+                        column.addedVersion() == 0 && column.declaredName().equals(declared.dateKey()))
+                .findFirst();
+        key.ifPresent(
+                column -> steps.add("make %s.%s the date column".formatted(declared.name(), column.declaredName())));
+        return key.map(ColumnSchema::name).orElse(null);
     }
 
     private ColumnSchema deriveColumn(TableSchema table, ColumnSchema declared) {

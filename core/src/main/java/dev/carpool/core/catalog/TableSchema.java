@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param droppedColumns every column that the table had in an earlier catalog version, and lacks now
  * @param namespace the PostgreSQL schema that the schema file qualifies the name with; null if it is unqualified
  * @param addedVersion the catalog version that added the table
+ * @param dateKey the integer or nullable date column that is the date column if there is no NOT NULL date; see {@link DateKeys}
  */
 public record TableSchema(
         String name,
@@ -29,7 +30,8 @@ public record TableSchema(
         String declaredName,
         @JsonSetter(nulls = Nulls.AS_EMPTY) List<ColumnSchema> droppedColumns,
         @Nullable String namespace,
-        long addedVersion) {
+        long addedVersion,
+        @Nullable String dateKey) {
     public TableSchema {
         columns = List.copyOf(columns);
         primaryKey = List.copyOf(primaryKey);
@@ -39,12 +41,33 @@ public record TableSchema(
     }
 
     public TableSchema(String name, List<ColumnSchema> columns, List<String> primaryKey, @Nullable String siteColumn) {
-        this(name, columns, primaryKey, siteColumn, name, List.of(), null, 0);
+        this(name, columns, primaryKey, siteColumn, name, List.of(), null, 0, null);
     }
 
     public TableSchema withNamespace(@Nullable String newNamespace) {
         return new TableSchema(
-                name, columns, primaryKey, siteColumn, declaredName, droppedColumns, newNamespace, addedVersion);
+                name,
+                columns,
+                primaryKey,
+                siteColumn,
+                declaredName,
+                droppedColumns,
+                newNamespace,
+                addedVersion,
+                dateKey);
+    }
+
+    public TableSchema withDateKey(@Nullable String newDateKey) {
+        return new TableSchema(
+                name,
+                columns,
+                primaryKey,
+                siteColumn,
+                declaredName,
+                droppedColumns,
+                namespace,
+                addedVersion,
+                newDateKey);
     }
 
     /** Returns whether two versions of a table hold the same rows: it was not dropped between them. */
@@ -82,13 +105,16 @@ public record TableSchema(
                         "column \"%s\" of relation \"%s\" does not exist".formatted(columnName, name)));
     }
 
-    /** Returns the column by which transfers of a site table are partitioned: the first NOT NULL date column that it was created with. */
+    /**
+     * Returns the column by which transfers of a site table are partitioned: the first NOT NULL date column that it was
+     * created with, or else its date key.
+     */
     public Optional<ColumnSchema> findDateColumn() {
         return columns.stream()
-                .filter(column -> !isReference()
-                        && column.addedVersion() == 0
-                        && !column.isNullable()
-                        && column.type().equals(SqlType.DATE))
+                .filter(column -> !isReference() && column.addedVersion() == 0)
+                .filter(column -> dateKey == null
+                        ? !column.isNullable() && column.type().equals(SqlType.DATE)
+                        : column.name().equals(dateKey))
                 .findFirst();
     }
 }

@@ -1,6 +1,7 @@
 package dev.carpool.core.query;
 
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.DateRanges;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Conditions;
 import dev.carpool.core.expression.Expression;
@@ -73,12 +74,13 @@ public record KeySet(List<Range> ranges, List<String> values, boolean hasNull, b
         return values.size() + ranges.stream().mapToLong(Range::valueCount).sum();
     }
 
+    /** Returns a superset of the keys' dates. */
     IntRanges toDates() {
         return ranges.stream()
                 .map(range -> IntRanges.range(
-                        Math.clamp(range.low(), Integer.MIN_VALUE, Integer.MAX_VALUE),
-                        Math.clamp(range.high() + 1, Integer.MIN_VALUE, Integer.MAX_VALUE)))
-                .reduce(IntRanges.EMPTY, IntRanges::union);
+                        Math.clamp(range.low(), Integer.MIN_VALUE, DateRanges.LAST_DATE),
+                        DateRanges.toDate(range.high()) + 1))
+                .reduce(hasNull ? IntRanges.of(DateRanges.NULL_DATE) : IntRanges.EMPTY, IntRanges::union);
     }
 
     /** Returns a condition that holds for each value of the set; empty for too many values that have no ranges. */

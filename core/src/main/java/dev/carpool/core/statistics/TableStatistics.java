@@ -7,7 +7,7 @@ import java.util.Map;
 /**
  * What the planner knows about one table at one site. Only cost estimates depend on it.
  *
- * @param dates the span of the date column; ALL if the table has none
+ * @param dates the dates that have rows, with the short gaps between them; ALL without a date column
  * @param determinedColumns the columns that appear to be determined by {@code determinant}
  * @param determinant the primary key without the site column and without its last column; may be empty
  * @param pairCounts of one day's rows if the table has a date column

@@ -1,6 +1,7 @@
 package dev.carpool.hub.compute;
 
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.DateRanges;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.storage.columnar.Aggregation;
 import dev.carpool.storage.columnar.AggregationPlan;
@@ -133,6 +134,9 @@ final class SiteBlocks {
     }
 
     private List<CachedBlock> findBases(int date) {
+        if (DateRanges.isAmbiguous(date)) {
+            throw new UnsupportedAggregationException("Several date keys have date=" + date);
+        }
         List<CachedBlock> found = new ArrayList<>();
         long rowCount = 0;
         for (CachedBlock base : bases) {

@@ -14,7 +14,7 @@ import dev.carpool.hub.store.policy.ColumnPart;
 import dev.carpool.hub.store.policy.DateHistogram;
 import dev.carpool.hub.store.table.ColumnSegment;
 import dev.carpool.hub.store.table.TableReplica;
-import dev.carpool.hub.store.table.TableRows;
+import dev.carpool.storage.columnar.DateRuns;
 import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.ColumnVector;
@@ -181,7 +181,7 @@ final class ColumnEstimator {
         for (ColumnBatch cells : ChunkCodec.decodeAll(transfer.chunks())) {
             for (int row = 0; row < cells.rowCount(); row++) {
                 rowCounts.merge(
-                        hasDate ? TableRows.getDate(cells.columns().getFirst(), row) : 0,
+                        hasDate ? DateRuns.readDate(cells.columns().getFirst(), row) : 0,
                         ((ColumnVector.Longs) cells.columns().getLast()).get(row),
                         Long::sum);
             }

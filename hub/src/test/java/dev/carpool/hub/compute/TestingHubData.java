@@ -208,7 +208,8 @@ final class TestingHubData {
                                             : "",
                                     getFileSql(key),
                                     findDateName(key)
-                                            .map(name -> DateRanges.toPredicateSql(name, dates))
+                                            .map(name -> DateRanges.toPredicateSql(
+                                                    new ColumnSchema(name, SqlType.DATE, false), dates))
                                             .orElse("true"))));
             Files.write(
                     directory.resolve(Integer.toString(index)),

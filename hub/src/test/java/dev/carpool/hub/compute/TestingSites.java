@@ -8,6 +8,8 @@ import dev.carpool.core.aggregate.DateRanges;
 import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.ColumnSchema;
+import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.config.Settings;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.hub.link.Freshness;
@@ -163,7 +165,9 @@ final class TestingSites implements AutoCloseable {
                         .formatted(
                                 snapshot.getRelationSql(prefix + table),
                                 siteId,
-                                table.equals("sales") ? DateRanges.toPredicateSql("day", dates) : "true");
+                                table.equals("sales")
+                                        ? DateRanges.toPredicateSql(new ColumnSchema("day", SqlType.DATE, false), dates)
+                                        : "true");
         String sourceSql = switch (definition.source()) {
             case Source.Table table -> tableSql.apply(table.name());
             case Source.Derived derived -> derived.toSql(tableSql);
@@ -239,7 +243,9 @@ final class TestingSites implements AutoCloseable {
                         key.siteId(),
                         getDateName(key) == null
                                 ? "true"
-                                : DateRanges.toPredicateSql("day", IntRanges.range(start, start + SEGMENT_DATE_COUNT)));
+                                : DateRanges.toPredicateSql(
+                                        new ColumnSchema("day", SqlType.DATE, false),
+                                        IntRanges.range(start, start + SEGMENT_DATE_COUNT)));
     }
 
     private List<Column> getColumns(SiteTable key) {

@@ -1,9 +1,11 @@
 package dev.carpool.planner.cost;
 
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.DateRanges;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.statistics.TableStatistics;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
@@ -20,7 +22,9 @@ public final class TableProfile {
     private final Map<IntRanges, SiteVolume> volumes = new HashMap<>();
     private final @Nullable TableStatistics largest;
     private final @Nullable Column dateColumn;
-    private final IntRanges span;
+
+    /** The latest dates that have rows, ascending; just one without a date column or statistics. */
+    private final int[] spanDates;
 
     TableProfile(TableSchema table, Map<Integer, Map<String, TableStatistics>> statistics) {
         TableStatistics largestPart = null;
@@ -36,12 +40,10 @@ public final class TableProfile {
                 .map(column -> new Column(column.name(), column.type()))
                 .orElse(null);
         IntRanges dates = largestPart == null ? IntRanges.ALL : largestPart.dates();
-        if (dates.isEmpty() || dates.equals(IntRanges.ALL)) {
-            span = IntRanges.ALL;
-        } else {
-            int end = dates.bounds().getLast();
-            span = IntRanges.range(Math.max(dates.getStart(0), end - MAX_SPAN_DAYS), end);
-        }
+        spanDates = dates.isEmpty() || dates.equals(IntRanges.ALL)
+                ? new int[] {Integer.MIN_VALUE}
+                : dates.intersect(DateRanges.selectLatest(dates, MAX_SPAN_DAYS)).stream()
+                        .toArray();
     }
 
     public @Nullable Column getDateColumn() {
@@ -54,23 +56,22 @@ public final class TableProfile {
 
     /** Returns the number of days that have rows; 1 if the table has no date column or no statistics. */
     public int getSpanDays() {
-        return span.equals(IntRanges.ALL) ? 1 : (int) span.getSize();
-    }
-
-    /** Returns the date that {@link #toDayIndexes} maps to 0. */
-    public int getSpanStart() {
-        return span.getStart(0);
+        return spanDates.length;
     }
 
     /** Returns the offsets into the span of those dates that have rows. Later dates count as the last day. */
     public BitSet toDayIndexes(IntRanges dates) {
         BitSet days = new BitSet();
         for (int index = 0; index < dates.getRangeCount(); index++) {
-            long start = Math.clamp((long) dates.getStart(index) - getSpanStart(), 0, getSpanDays() - 1);
-            long end = Math.clamp((long) dates.getEnd(index) - getSpanStart(), 0, getSpanDays());
-            days.set((int) start, (int) Math.max(start, end));
+            int start = Math.min(countDatesBefore(dates.getStart(index)), spanDates.length - 1);
+            days.set(start, Math.max(start, countDatesBefore(dates.getEnd(index))));
         }
         return days;
+    }
+
+    private int countDatesBefore(int date) {
+        int index = Arrays.binarySearch(spanDates, date);
+        return index >= 0 ? index : -index - 1;
     }
 
     public int countDays(IntRanges dates) {

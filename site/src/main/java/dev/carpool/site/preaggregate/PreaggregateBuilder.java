@@ -7,6 +7,7 @@ import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.DateRanges;
 import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expressions;
 import dev.carpool.storage.Database;
@@ -34,7 +35,7 @@ final class PreaggregateBuilder {
     private final StoreReader reader;
     private final long version;
     private final String rowsSql;
-    private final String dateSql;
+    private final ColumnSchema dateColumn;
     private final List<DateSize> dateSizes;
 
     private record DateSize(int date, long rowCount) {}
@@ -52,11 +53,10 @@ final class PreaggregateBuilder {
         this.reader = reader;
         this.version = version;
         rowsSql = reader.getSnapshotSql(table, version);
-        dateSql = quoteIdentifier(
-                catalog.getTable(table).findDateColumn().orElseThrow().name());
+        dateColumn = catalog.getTable(table).findDateColumn().orElseThrow();
         dateSizes = database.query(
-                "SELECT d - DATE '1970-01-01', n FROM (SELECT %s AS d, count(*) AS n FROM %s GROUP BY 1) WHERE isfinite(d) ORDER BY 1"
-                        .formatted(dateSql, rowsSql),
+                "SELECT %s, sum(\"$count\") FROM (SELECT %s, count(*) AS \"$count\" FROM %s GROUP BY 1) GROUP BY 1 ORDER BY 1"
+                        .formatted(DateRanges.toDateSql(dateColumn), quoteIdentifier(dateColumn.name()), rowsSql),
                 row -> new DateSize(row.getInt(1), row.getLong(2)));
     }
 
@@ -78,7 +78,7 @@ final class PreaggregateBuilder {
         // One sketch errs by 13%, so each key set gets 16 of them, for disjoint ranges of its hash values.
         List<Double> ratios = new ArrayList<>();
         String samplesSql = "CREATE OR REPLACE TEMPORARY TABLE sampled_keys AS SELECT %s FROM %s WHERE %s"
-                .formatted(hashesSql, rowsSql, DateRanges.toPredicateSql(dateSql, IntRanges.from(dates.build())));
+                .formatted(hashesSql, rowsSql, DateRanges.toPredicateSql(dateColumn, IntRanges.from(dates.build())));
         double sampleRowCount = (double) Math.max(1, rowCount);
         database.run(connection -> {
             Database.execute(connection, samplesSql);
@@ -101,7 +101,7 @@ final class PreaggregateBuilder {
         String sql = "SELECT 1 FROM %s GROUP BY %s HAVING sum(abs(CAST(%s AS DOUBLE))) > 0.5e%d LIMIT 1"
                 .formatted(
                         rowsSql,
-                        dateSql,
+                        quoteIdentifier(dateColumn.name()),
                         quoteIdentifier(column.name()),
                         PreaggregateTables.SUM_PRECISION - column.type().scale());
         return database.query(sql, _ -> true).isEmpty();

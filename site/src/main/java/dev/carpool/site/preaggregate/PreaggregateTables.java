@@ -1,7 +1,5 @@
 package dev.carpool.site.preaggregate;
 
-import static dev.carpool.core.SqlText.quoteIdentifier;
-
 import com.fasterxml.jackson.core.JsonProcessingException;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.Json;
@@ -12,6 +10,7 @@ import dev.carpool.core.aggregate.DateRanges;
 import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.storage.Database;
@@ -95,7 +94,8 @@ final class PreaggregateTables {
     }
 
     Column getDateKey(AggregateDefinition definition) {
-        return Cells.getKeyColumn(definition, definition.keys().indexOf(getDateColumn(definition)));
+        ColumnSchema date = getDateColumn(definition);
+        return Cells.getKeyColumn(definition, definition.keys().indexOf(new Column(date.name(), date.type())));
     }
 
     /**
@@ -169,13 +169,14 @@ final class PreaggregateTables {
 
     /** Returns a relation of the cells that the states after afterVersion, up to toVersion, added. They never change. */
     String getStoredSql(Preaggregate preaggregate, long afterVersion, long toVersion, IntRanges dates) {
+        Column dateKey = getDateKey(preaggregate.definition());
+        boolean isNullable = getDateColumn(preaggregate.definition()).isNullable();
         return "(SELECT * EXCLUDE (version) FROM %s WHERE version > %d AND version <= %d AND %s)"
                 .formatted(
                         getTableSql(preaggregate.id()),
                         afterVersion,
                         toVersion,
-                        DateRanges.toPredicateSql(
-                                getDateKey(preaggregate.definition()).name(), dates));
+                        DateRanges.toPredicateSql(new ColumnSchema(dateKey.name(), dateKey.type(), isNullable), dates));
     }
 
     /** Returns a relation of the signed cells between two versions, unless the table has not changed since either. */
@@ -199,17 +200,12 @@ final class PreaggregateTables {
 
     /** Returns a relation of the rows of a definition's table on some dates. */
     String restrictRows(AggregateDefinition definition, String rowsSql, IntRanges dates) {
-        return "(FROM %s WHERE %s)"
-                .formatted(
-                        rowsSql,
-                        DateRanges.toPredicateSql(
-                                quoteIdentifier(getDateColumn(definition).name()), dates));
+        return "(FROM %s WHERE %s)".formatted(rowsSql, DateRanges.toPredicateSql(getDateColumn(definition), dates));
     }
 
-    private Column getDateColumn(AggregateDefinition definition) {
+    private ColumnSchema getDateColumn(AggregateDefinition definition) {
         return catalog.getTable(((Source.Table) definition.source()).name())
                 .findDateColumn()
-                .map(column -> new Column(column.name(), column.type()))
                 .orElseThrow();
     }
 

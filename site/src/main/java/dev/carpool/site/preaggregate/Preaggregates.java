@@ -7,6 +7,7 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.DateRanges;
 import dev.carpool.core.aggregate.Measure;
 import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.aggregate.Source;
@@ -86,8 +87,7 @@ public final class Preaggregates {
             return findStatistics(state.getTable())
                     .map(TableStatistics::dates)
                     .filter(dates -> !dates.isEmpty())
-                    .map(dates -> IntRanges.range(
-                            dates.getEnd(0) - (int) Math.ceil(share * (double) dates.getSize()), Integer.MAX_VALUE))
+                    .map(dates -> DateRanges.selectLatest(dates, (long) Math.ceil(share * (double) dates.getSize())))
                     .orElse(IntRanges.EMPTY);
         }
 

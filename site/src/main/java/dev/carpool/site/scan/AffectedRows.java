@@ -1,15 +1,13 @@
 package dev.carpool.site.scan;
 
-import static dev.carpool.core.SqlText.quoteIdentifier;
-
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.SqlText;
 import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.DateRanges;
 import dev.carpool.core.aggregate.LookupJoins;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.expression.Expression;
-import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expression.Lookup;
 import dev.carpool.core.expression.Expressions;
 import dev.carpool.storage.Database;
@@ -77,15 +75,20 @@ final class AffectedRows {
     }
 
     /** Returns the dates of the affected rows. */
-    IntRanges getDates(Column dateColumn) {
+    IntRanges getDates() {
         if (!haveLookupsChanged()) {
             return getChangedDates();
         }
         if (key.definition().source() instanceof Source.Derived) {
             return key.dates();
         }
-        String sql = "SELECT DISTINCT %s - DATE '1970-01-01' FROM %s AS r"
-                .formatted(quoteIdentifier(dateColumn.name()), getRowsSql(key.fromVersion()));
+        String sql = "SELECT DISTINCT %s FROM %s AS r"
+                .formatted(
+                        DateRanges.toDateSql(inputs.catalog()
+                                .getTable(getSourceTable())
+                                .findDateColumn()
+                                .orElseThrow()),
+                        getRowsSql(key.fromVersion()));
         return queryDates(sql).union(getChangedDates());
     }
 
@@ -136,9 +139,9 @@ final class AffectedRows {
     /** A derived source is computed again in full, so this excludes updates of columns that it does not read. */
     private IntRanges findDatesWithReadChanges(Source.Derived derived, TableSchema table) {
         String date = table.findDateColumn().orElseThrow().name();
-        String sql = "SELECT DISTINCT %s - DATE '1970-01-01' FROM %s AS c GROUP BY %s HAVING sum(\"$weight\") <> 0"
+        String sql = "SELECT DISTINCT %s FROM %s AS c GROUP BY %s HAVING sum(\"$weight\") <> 0"
                 .formatted(
-                        quoteIdentifier(date),
+                        DateRanges.toDateSql(table.getColumn(date)),
                         inputs.reader().getDifferenceSql(table.name(), key.fromVersion(), key.toVersion()),
                         Stream.concat(Stream.of(date), derived.inputs().getOrDefault(table.name(), List.of()).stream())
                                 .distinct()

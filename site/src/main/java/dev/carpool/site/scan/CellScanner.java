@@ -73,7 +73,7 @@ final class CellScanner {
         if (definition.isAdditive() && definition.source() instanceof Source.Table) {
             exportDiff(inputs, key, version -> inputs.getCellsSql(affected.getRowsSql(version), version), output);
         } else if (dateKey.isPresent()) {
-            IntRanges dates = affected.getDates(dateKey.get());
+            IntRanges dates = affected.getDates();
             exportDiff(inputs, key, version -> inputs.getSnapshotCellsSql(version, dates), output);
         } else {
             exportDiffFromCache(inputs, key, affected, output);

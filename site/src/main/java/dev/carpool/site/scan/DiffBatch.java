@@ -229,9 +229,9 @@ final class DiffBatch {
 
     private IntRanges getAffectedDates(Diff diff, AffectedRows affected) {
         IntRanges dates = diff.task.getKey().dates();
-        Column dateColumn = diff.inputs.findDateColumn().orElseThrow();
+
         return affectedDatesByLookups.computeIfAbsent(
-                List.of(affected.getChangedLookups(), dates), _ -> affected.getDates(dateColumn));
+                List.of(affected.getChangedLookups(), dates), _ -> affected.getDates());
     }
 
     private void selectAffectedRows(Diff diff) {

@@ -3,12 +3,12 @@ package dev.carpool.site.scan;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
-import dev.carpool.core.SqlText;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Cells;
 import dev.carpool.core.aggregate.DateRanges;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.ColumnStates;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.expression.Expression;
@@ -224,13 +224,13 @@ final class RowCache implements AutoCloseable {
             return dates;
         }
         int end = statistics.dates().bounds().getLast();
-        return dates.intersect(IntRanges.range((int) (end - dateCount), end));
+        return dates.intersect(DateRanges.selectLatest(statistics.dates(), dateCount))
+                .intersect(IntRanges.range(Integer.MIN_VALUE, end));
     }
 
     private TableRows loadDates(
             Connection connection, StoreReader reader, String table, TableRows rows, IntRanges dates) {
-        String dateSql = SqlText.quoteIdentifier(
-                catalog.getTable(table).findDateColumn().orElseThrow().name());
+        ColumnSchema dateColumn = catalog.getTable(table).findDateColumn().orElseThrow();
         List<DatedBlock> blocks = new ArrayList<>(rows.blocks());
         rows.file()
                 .appendBlocks(output -> BlockSource.splitRanges(dates)
@@ -240,7 +240,7 @@ final class RowCache implements AutoCloseable {
                                         "(FROM %s AS r WHERE %s)"
                                                 .formatted(
                                                         reader.getSnapshotSql(table, rows.version()),
-                                                        DateRanges.toPredicateSql(dateSql, range)),
+                                                        DateRanges.toPredicateSql(dateColumn, range)),
                                         output)))
                 .forEach(block -> blocks.add(new DatedBlock(block, block.dates())));
         return new TableRows(

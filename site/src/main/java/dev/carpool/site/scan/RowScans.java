@@ -2,6 +2,7 @@ package dev.carpool.site.scan;
 
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.DateRanges;
 import dev.carpool.core.aggregate.Measure;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
@@ -159,9 +160,10 @@ final class RowScans {
             IntRanges span = statistics.dates();
             long partitionRowCount = Math.min(ROWS_PER_PARTITION, maxPassBytes / DISTINCT_BYTES_PER_ROW);
             long dateCount = Math.max(1, span.getSize() * partitionRowCount / Math.max(1, statistics.rowCount()));
-            for (long end = span.getStart(0) + dateCount; end < span.getEnd(0); end += dateCount) {
-                partitions.add(IntRanges.range(start, (int) end));
-                start = (int) end;
+            for (long laterCount = span.getSize() - dateCount; laterCount > 0; laterCount -= dateCount) {
+                int end = DateRanges.selectLatest(span, laterCount).getStart(0);
+                partitions.add(IntRanges.range(start, end));
+                start = end;
             }
         }
         partitions.add(IntRanges.range(start, Integer.MAX_VALUE));

@@ -54,9 +54,8 @@ record ScanInputs(
 
     /** Restricts a relation with the source's columns to some dates, and adds {@link Cells#SITE}. */
     String restrictRows(String relationSql, IntRanges dates) {
-        String predicate = findDateColumn()
-                .map(column -> DateRanges.toPredicateSql(quoteIdentifier(column.name()), dates))
-                .orElse("true");
+        String predicate =
+                definition.source() instanceof Source.Table table ? getDatesSql(table.name(), dates) : "true";
         return addSiteColumn(relationSql, predicate);
     }
 
@@ -117,11 +116,11 @@ record ScanInputs(
                 : reader.getSnapshotSql(table, version);
     }
 
-    private String getDatesSql(Source.Derived derived, String table, IntRanges dates) {
+    private String getDatesSql(String table, IntRanges dates) {
         return catalog.getTable(table)
                 .findDateColumn()
-                .filter(_ -> derived.findDatedTable().equals(Optional.of(table)))
-                .map(column -> DateRanges.toPredicateSql(quoteIdentifier(column.name()), dates))
+                .filter(_ -> definition.source().findDatedTable().equals(Optional.of(table)))
+                .map(column -> DateRanges.toPredicateSql(column, dates))
                 .orElse("true");
     }
 
@@ -130,7 +129,7 @@ record ScanInputs(
                 .filter(_ -> derived.findDatedTable().equals(Optional.of(table)))
                 .flatMap(rows -> rows.findRowsSql(this, version, dates))
                 .orElseGet(() -> "(SELECT * FROM %s AS t WHERE %s)"
-                        .formatted(getTableSql(table, version), getDatesSql(derived, table, dates)));
+                        .formatted(getTableSql(table, version), getDatesSql(table, dates)));
     }
 
     private String getDerivedSql(Source.Derived derived, long version, IntRanges dates) {

@@ -3,7 +3,6 @@ package dev.carpool.site.scan;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
-import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.statistics.TableStatistics;
@@ -91,12 +90,13 @@ final class ScanRouter {
                 .flatMap(preaggregates::findStatistics)
                 .map(TableStatistics::columns)
                 .orElse(Map.of());
+        Column dateColumn = key.definition().source().findDateColumn(catalog).orElse(null);
         double cellCount = 1;
         for (Expression expression : key.definition().keys()) {
             ColumnStatistics statistics = expression instanceof Column column ? columns.get(column.name()) : null;
             long valueCount = statistics == null ? COMPUTED_KEY_VALUE_COUNT : statistics.distinctCount();
             cellCount *= (double)
-                    (expression.type().equals(SqlType.DATE)
+                    (expression.equals(dateColumn)
                             ? Math.min(valueCount, key.dates().getSize())
                             : valueCount);
         }

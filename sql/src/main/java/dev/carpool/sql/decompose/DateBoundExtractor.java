@@ -9,6 +9,7 @@ import dev.carpool.core.expression.Expression.Call;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expression.Lookup;
 import dev.carpool.core.query.CompiledQuery;
+import dev.carpool.sql.function.Casts;
 import dev.carpool.sql.plan.Relation;
 import dev.carpool.sql.plan.Relation.Apply;
 import dev.carpool.sql.plan.Relation.ApplyKind;
@@ -42,10 +43,12 @@ final class DateBoundExtractor {
 
     private final Catalog catalog;
     private final SiteLocality locality;
+    private final boolean hasDateKeys;
 
     DateBoundExtractor(Catalog catalog, SiteLocality locality) {
         this.catalog = catalog;
         this.locality = locality;
+        hasDateKeys = catalog.tables().stream().anyMatch(table -> table.dateKey() != null);
     }
 
     static boolean containsBound(Relation relation) {
@@ -64,7 +67,7 @@ final class DateBoundExtractor {
         if (Relations.streamNodes(relation)
                 .noneMatch(node -> node instanceof Filter filter
                         && Predicates.splitConjuncts(filter.predicate()).stream()
-                                .anyMatch(DateBoundExtractor::isCandidate))) {
+                                .anyMatch(this::isCandidate))) {
             return relation;
         }
         Relation result = rewrite(relation);
@@ -103,7 +106,7 @@ final class DateBoundExtractor {
                 .isPresent();
     }
 
-    private static boolean isCandidate(Expression conjunct) {
+    private boolean isCandidate(Expression conjunct) {
         return conjunct instanceof Call call
                 && MIRRORED_OPERATORS.containsKey(call.name())
                 && call.arguments().stream()
@@ -111,8 +114,15 @@ final class DateBoundExtractor {
                 && call.arguments().stream().noneMatch(Expression.Literal.class::isInstance);
     }
 
-    /** Matches a date column, or its conversion to a timestamp at midnight. */
-    private static Optional<Column> findDateColumn(Expression value) {
+    /** Matches a column that may be a date column, or its conversion to a wider integer or a timestamp at midnight. */
+    private Optional<Column> findDateColumn(Expression value) {
+        if (value.type().isInteger()) {
+            return hasDateKeys
+                            && Casts.removeWidening(value) instanceof Column column
+                            && column.type().isInteger()
+                    ? Optional.of(column)
+                    : Optional.empty();
+        }
         Expression operand = value instanceof Call call
                         && call.name().equals("cast")
                         && DatePredicateSolver.isNativeCast(call)
@@ -170,7 +180,7 @@ final class DateBoundExtractor {
                                 .anyMatch(lookup ->
                                         !catalog.getTable(lookup.table()).isReference())
                 ? Optional.empty()
-                : Optional.of(new DateBound(operator, sql, inputs));
+                : Optional.of(new DateBound(operator, sql, inputs, value.type().isInteger()));
     }
 
     /** Follows a column down to its scan, through the operators that commute with a filter on it. */

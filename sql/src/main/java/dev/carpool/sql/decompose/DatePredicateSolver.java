@@ -2,6 +2,8 @@ package dev.carpool.sql.decompose;
 
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.DateBound;
+import dev.carpool.core.aggregate.DateRanges;
+import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Call;
@@ -26,36 +28,58 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Converts comparisons between a literal and a non-decreasing function of a NOT NULL date column into ranges of days.
+ * Converts comparisons between a literal and a non-decreasing function of a date column into ranges of dates.
  * A binary search finds the bounds, so each function is only ever evaluated forwards.
  */
-record DatePredicateSolver(Column dateColumn) {
+record DatePredicateSolver(ColumnSchema dateColumn) {
     private static final int MIN_DAY = (int) LocalDate.of(2, 1, 1).toEpochDay();
     private static final int MAX_DAY = (int) LocalDate.of(99_999, 12, 31).toEpochDay();
     private static final long SECONDS_PER_DAY = 86_400;
 
-    /** Returns exactly the days for which predicate is true, if it has a supported form. It is false for the rest. */
+    /** Returns exactly the dates for which predicate is true, if it has a supported form. */
     Optional<IntRanges> findDates(Expression predicate) {
+        return findDates(predicate, true);
+    }
+
+    /** Returns the dates for which predicate has a result. A comparison with NULL has neither result. */
+    private Optional<IntRanges> findDates(Expression predicate, boolean result) {
         if (predicate.equals(ExpressionFactory.TRUE) || predicate.equals(ExpressionFactory.FALSE)) {
-            return Optional.of(predicate.equals(ExpressionFactory.TRUE) ? IntRanges.ALL : IntRanges.EMPTY);
+            return Optional.of(predicate.equals(ExpressionFactory.TRUE) == result ? IntRanges.ALL : IntRanges.EMPTY);
         }
         if (!(predicate instanceof Call call)) {
             return Optional.empty();
         }
         List<Expression> arguments = call.arguments();
+        IntRanges nullDates = DateRanges.getNullDates(dateColumn);
         return switch (call.name()) {
-            case "and" -> combine(arguments.stream().map(this::findDates), IntRanges::intersect);
-            case "or" -> combine(arguments.stream().map(this::findDates), IntRanges::union);
-            case "not" -> findDates(arguments.getFirst()).map(IntRanges.ALL::subtract);
-            case "in" ->
+            case "and", "or" ->
                 combine(
-                        arguments.stream().skip(1).map(bound -> compare("=", arguments.getFirst(), bound)),
-                        IntRanges::union);
+                        arguments.stream().map(argument -> findDates(argument, result)),
+                        call.name().equals("and") == result ? IntRanges::intersect : IntRanges::union);
+            case "not" -> findDates(arguments.getFirst(), !result);
+            case "is_null", "is_not_null" ->
+                Optional.of(call.name().equals("is_null") == result ? nullDates : IntRanges.ALL.subtract(nullDates))
+                        .filter(_ -> isDateColumn(arguments.getFirst()));
             default ->
-                Comparisons.isComparison(call.name())
-                        ? compare(call.name(), arguments.getFirst(), arguments.getLast())
-                        : Optional.empty();
+                solveComparison(call)
+                        .map(dates -> (result ? dates : IntRanges.ALL.subtract(dates)).subtract(nullDates));
         };
+    }
+
+    private Optional<IntRanges> solveComparison(Call call) {
+        List<Expression> arguments = call.arguments();
+        if (call.name().equals("in")) {
+            return combine(
+                    arguments.stream().skip(1).map(bound -> compare("=", arguments.getFirst(), bound)),
+                    IntRanges::union);
+        }
+        return Comparisons.isComparison(call.name())
+                ? compare(call.name(), arguments.getFirst(), arguments.getLast())
+                : Optional.empty();
+    }
+
+    private boolean isDateColumn(Expression value) {
+        return value.equals(new Column(dateColumn.name(), dateColumn.type()));
     }
 
     /** Returns whether a cast is independent of the time zone. */
@@ -76,21 +100,24 @@ record DatePredicateSolver(Column dateColumn) {
         }
         IntPredicate isAtLeast = day -> toNumber(function.apply(day)).compareTo(toNumber(boundValue)) >= 0;
         IntPredicate isAbove = day -> toNumber(function.apply(day)).compareTo(toNumber(boundValue)) > 0;
+        // The values beyond the searched dates compare like the first or the last of them.
+        int firstDate = dateColumn.type().isInteger() ? DateRanges.FIRST_DATE : MIN_DAY;
+        int lastDate = dateColumn.type().isInteger() ? DateRanges.LAST_DATE : MAX_DAY;
         if ((boundValue instanceof Double number && !Double.isFinite(number))
-                || isAtLeast.test(MIN_DAY)
-                || !isAbove.test(MAX_DAY)) {
+                || isAtLeast.test(firstDate)
+                || !isAbove.test(lastDate)) {
             return Optional.empty();
         }
-        int start = findFirstDay(isAtLeast);
-        int end = findFirstDay(isAbove);
+        int start = findFirstDate(isAtLeast, firstDate, lastDate);
+        int end = findFirstDate(isAbove, firstDate, lastDate);
         return Optional.of(DateBound.selectDates(operator, start, end));
     }
 
-    private static int findFirstDay(IntPredicate condition) {
-        int low = MIN_DAY;
-        int high = MAX_DAY;
+    private static int findFirstDate(IntPredicate condition, int firstDate, int lastDate) {
+        int low = firstDate;
+        int high = lastDate;
         while (low < high) {
-            int middle = low + (high - low) / 2;
+            int middle = (int) (((long) low + high) >> 1);
             if (condition.test(middle)) {
                 high = middle;
             } else {
@@ -102,8 +129,17 @@ record DatePredicateSolver(Column dateColumn) {
 
     /** Returns value as a function from a day to a date or a number. A timestamp at midnight is held as its date. */
     private @Nullable IntFunction<Object> findFunction(Expression value) {
-        if (value.equals(dateColumn)) {
-            return LocalDate::ofEpochDay;
+        if (isDateColumn(value)) {
+            return dateColumn.type().isInteger() ? date -> (long) date : LocalDate::ofEpochDay;
+        }
+        // The year or the month of a yyyymmdd key.
+        if (value instanceof Call call
+                && call.name().equals("/")
+                && call.type().isInteger()
+                && isDateColumn(call.arguments().getFirst())
+                && Literals.findValue(call.arguments().getLast()) instanceof Long divisor
+                && divisor > 0) {
+            return date -> date / divisor;
         }
         if (!(value instanceof Call call) || call.arguments().size() != 1) {
             return null;

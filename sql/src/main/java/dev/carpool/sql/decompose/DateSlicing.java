@@ -2,7 +2,6 @@ package dev.carpool.sql.decompose;
 
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
-import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
@@ -129,7 +128,11 @@ record DateSlicing(
                     .toList());
             List<Expression> removed = Predicates.subtract(
                     candidates,
-                    FragmentFilter.of(candidates, List.of(), dateColumn, catalog)
+                    FragmentFilter.of(
+                                    candidates,
+                                    List.of(),
+                                    table.findDateColumn().orElseThrow(),
+                                    catalog)
                             .predicate());
             conjunctsOfScans.add(Expressions.toCanonicalList(removed));
             conjuncts.removeIf(conjunct -> removed.contains(toStored.apply(conjunct)));
@@ -139,7 +142,7 @@ record DateSlicing(
         /** Follows the required inputs. All rows behind one output row belong to one transaction. */
         private Dated exposeDate(Relation relation) {
             if (relation instanceof Scan scan) {
-                Column date = allocator.createColumn(SqlType.DATE);
+                Column date = allocator.createColumn(dateColumn.type());
                 return new Dated(
                         new Scan(
                                 scan.name(),
@@ -157,7 +160,7 @@ record DateSlicing(
                                             project.assignments(), Relations.toIdentity(List.of(input.date())))),
                             input.date());
                 case Aggregate aggregate -> {
-                    Column date = allocator.createColumn(SqlType.DATE);
+                    Column date = allocator.createColumn(dateColumn.type());
                     AggregateCall call = new AggregateCall(date, "min", List.of(input.date()), false, null, List.of());
                     yield new Dated(
                             new Aggregate(

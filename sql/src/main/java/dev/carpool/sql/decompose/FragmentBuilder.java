@@ -124,7 +124,14 @@ final class FragmentBuilder {
                 cells.rowCount,
                 measure -> cells.combineTerms(normalizer.normalize(measure), measure.getType()));
 
-        FragmentFilter filter = FragmentFilter.of(conjuncts, implied, binding.dateColumn(), catalog);
+        FragmentFilter filter = FragmentFilter.of(
+                conjuncts,
+                implied,
+                binding.source()
+                        .findDatedTable()
+                        .flatMap(table -> catalog.getTable(table).findDateColumn())
+                        .orElse(null),
+                catalog);
         AggregateDefinition definition = new AggregateDefinition(
                 binding.source(),
                 filter.predicate(),

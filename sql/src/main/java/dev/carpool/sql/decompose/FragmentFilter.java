@@ -3,7 +3,9 @@ package dev.carpool.sql.decompose;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.Cells;
 import dev.carpool.core.aggregate.DateBound;
+import dev.carpool.core.aggregate.DateRanges;
 import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expression.Lookup;
@@ -25,7 +27,7 @@ record FragmentFilter(
     static FragmentFilter of(
             List<Expression> conjuncts,
             List<Expression> optionalConjuncts,
-            @Nullable Column dateColumn,
+            @Nullable ColumnSchema date,
             Catalog catalog) {
         List<Expression> predicate = new ArrayList<>(conjuncts);
         List<Expression> bounds = Predicates.extract(
@@ -34,13 +36,15 @@ record FragmentFilter(
         Predicate<Expression> isSiteTerm = term -> Predicates.dependsOnlyOn(term, Cells.SITE, catalog);
         List<Expression> siteFilter = Predicates.findImplied(all, isSiteTerm);
         predicate.removeIf(isSiteTerm);
-        if (dateColumn == null) {
+        if (date == null) {
             return new FragmentFilter(predicate, siteFilter, IntRanges.ALL, List.of());
         }
-        DatePredicateSolver ranges = new DatePredicateSolver(dateColumn);
+        Column dateColumn = new Column(date.name(), date.type());
+        DatePredicateSolver ranges = new DatePredicateSolver(date);
         Predicate<Expression> isRange = term -> ranges.findDates(term).isPresent();
         IntRanges dates = ranges.findDates(ExpressionFactory.and(Predicates.findImplied(all, isRange)))
-                .orElseThrow();
+                .orElseThrow()
+                .subtract(bounds.isEmpty() ? IntRanges.EMPTY : DateRanges.getNullDates(date));
         predicate.removeIf(isRange);
         if (predicate.stream().noneMatch(conjunct -> isCalendarJoin(conjunct, dateColumn, catalog))) {
             return new FragmentFilter(predicate, siteFilter, dates, bounds);

@@ -1,5 +1,6 @@
 package dev.carpool.sql.decompose;
 
+import dev.carpool.core.aggregate.DateRanges;
 import dev.carpool.core.aggregate.Fragment;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
@@ -35,7 +36,9 @@ final class KeyQueries {
 
     /** Returns the key in the form that its key query reports. */
     static Expression toReportedValue(Expression key, boolean isDateColumn) {
-        return isDateColumn ? Partials.createCall("({0} - DATE '1970-01-01')", SqlType.BIGINT, key) : key;
+        return isDateColumn && !key.type().isInteger()
+                ? Partials.createCall(DateRanges.toNumberSql("{0}", key.type()), SqlType.BIGINT, key)
+                : key;
     }
 
     /**

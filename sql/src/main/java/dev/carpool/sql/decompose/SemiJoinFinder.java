@@ -3,7 +3,6 @@ package dev.carpool.sql.decompose;
 import dev.carpool.core.aggregate.DateBound;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
-import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Call;
 import dev.carpool.core.expression.Expression.Column;
@@ -168,14 +167,17 @@ final class SemiJoinFinder {
                 .anyMatch(column -> column.output().equals(key.value())
                         && decomposer.getLocality().isTransactionKey(key.scan(), column));
         if (dateColumn != null && isTransactionKey && !keepsNull) {
-            Column date = decomposer.getAllocator().createColumn(SqlType.DATE);
+            Column date = decomposer.getAllocator().createColumn(dateColumn.type());
             Relation matches = new Join(
                     JoinKind.INNER,
                     source,
                     scanDates(target, key.scan(), new ScanColumn(date, dateColumn.name())),
                     ExpressionFactory.compare("=", sourceValue, key.value()),
                     false);
-            createKeyQuery(matches, new Comparison(date, "=", date), true, false)
+            boolean isNullable = catalog.getTable(key.scan().name())
+                    .getColumn(dateColumn.name())
+                    .isNullable();
+            createKeyQuery(matches, new Comparison(date, "=", date), true, isNullable)
                     .ifPresent(query -> reductions.add(new Reduction(
                             new Reduction.SemiJoin(basis.hasResidualFilter(), true),
                             fragmentIndexes,

@@ -126,6 +126,7 @@ final class SiteLocality {
                 && table.primaryKey().contains(name)
                 && !name.equals(table.siteColumn())
                 && !table.getColumn(name).type().equals(SqlType.DATE)
+                && !name.equals(table.dateKey())
                 && catalog.tables().stream()
                         .noneMatch(other ->
                                 other.isReference() && other.primaryKey().contains(name));

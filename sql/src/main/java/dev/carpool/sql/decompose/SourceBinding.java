@@ -26,19 +26,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link Source} of some {@link SiteRows}.
  *
  * @param columns for each column of the query, the source's column
- * @param outerConjuncts conjuncts on {@link Cells#SITE} or on dateColumn that were moved out of a derived source
+ * @param outerConjuncts conjuncts on {@link Cells#SITE} or on the date column that were moved out of a derived source
  */
-record SourceBinding(
-        Source source,
-        Map<Column, Expression> columns,
-        List<Expression> outerConjuncts,
-        @Nullable Column dateColumn) {
+record SourceBinding(Source source, Map<Column, Expression> columns, List<Expression> outerConjuncts) {
     /** A derived source exposes usedColumns only. */
     static SourceBinding of(SiteRows rows, Set<Column> usedColumns, Catalog catalog, ColumnAllocator allocator) {
         Map<Column, Expression> columns = new HashMap<>();
@@ -49,8 +44,7 @@ record SourceBinding(
                             column.output(),
                             new Column(column.storedName(), column.output().type())));
             Source source = new Source.Table(scan.name());
-            return new SourceBinding(
-                    source, columns, List.of(), source.findDateColumn(catalog).orElse(null));
+            return new SourceBinding(source, columns, List.of());
         }
         List<Expression> siteConjuncts = findRequiredSiteConjuncts(rows.base(), catalog);
         List<Column> output = rows.base().getOutput().stream()
@@ -86,8 +80,7 @@ record SourceBinding(
                             maxRowCount,
                             new Source.Structure(grouping, List.of())),
                     columns,
-                    siteConjuncts,
-                    null);
+                    siteConjuncts);
         }
         String table = slicing.input().table();
         Source.DatedInput datedInput = new Source.DatedInput(
@@ -101,8 +94,7 @@ record SourceBinding(
         return new SourceBinding(
                 new Source.Derived(sql, sourceColumns, writer.getStoredColumns(), datedInput, maxRowCount, structure),
                 columns,
-                Predicates.concat(siteConjuncts, slicing.conjuncts()),
-                slicing.dateColumn());
+                Predicates.concat(siteConjuncts, slicing.conjuncts()));
     }
 
     /** Rewrites an expression over the output of a scan as one over the columns of {@link Source.Table}. */

@@ -2,6 +2,7 @@ package dev.carpool.storage.columnar;
 
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.DateRanges;
 import dev.carpool.storage.columnar.AggregationPlan.KeyPart;
 import dev.carpool.transport.codec.ColumnBatch;
 import java.util.ArrayList;
@@ -89,6 +90,10 @@ public final class Aggregation {
             int firstRun = run++;
             if (runs.isSelected(firstRun, dates)) {
                 if (dateInput >= 0) {
+                    if (DateRanges.isAmbiguous(runs.getDate(firstRun))) {
+                        throw new UnsupportedAggregationException(
+                                "Several date keys have date=" + runs.getDate(firstRun));
+                    }
                     cursor.constants[dateInput] = dateCodes[firstRun];
                 }
                 while (dateInput < 0 && run < runs.getRunCount() && runs.isSelected(run, dates)) {

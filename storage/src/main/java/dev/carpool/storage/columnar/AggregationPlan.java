@@ -4,7 +4,6 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.Cells;
 import dev.carpool.core.aggregate.Measure;
 import dev.carpool.core.aggregate.Rollup;
-import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression.Column;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -127,7 +126,13 @@ public final class AggregationPlan {
 
     /** Returns the index of the key that is the layout's date column, or -1. */
     int findDateKey() {
-        return layout.dateName == null ? -1 : rollup.keys().indexOf(new Column(layout.dateName, SqlType.DATE));
+        for (int index = 0; index < rollup.keys().size(); index++) {
+            if (rollup.keys().get(index) instanceof Column column
+                    && column.name().equals(layout.dateName)) {
+                return index;
+            }
+        }
+        return -1;
     }
 
     /** Returns null for an output column of numbers. */

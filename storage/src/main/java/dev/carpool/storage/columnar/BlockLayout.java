@@ -27,7 +27,7 @@ public final class BlockLayout {
     /**
      * @param keyNames the columns to read as dictionary codes: those that rows are grouped or filtered by, unless they are
      *     nearly unique. The others are read as numbers, and as codes only where DuckDB must evaluate an expression.
-     * @param dateName a date column without NULLs, by which scans skip rows; null if there is none
+     * @param dateName the date column, by which scans skip rows; null if there is none
      * @param dictionaryFactory returns the dictionary of a column, or of {@link Cells#SITE}. Layouts that share a
      *     dictionary share the evaluation of expressions over it.
      */

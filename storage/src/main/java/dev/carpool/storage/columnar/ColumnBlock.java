@@ -1,7 +1,9 @@
 package dev.carpool.storage.columnar;
 
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.DateRanges;
 import dev.carpool.transport.codec.ColumnBatch;
+import dev.carpool.transport.codec.ColumnVector;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -49,12 +51,7 @@ public final class ColumnBlock implements Block, Sized {
         DateRuns dateRuns = DateRuns.createUndated(rowCount);
         int[] sortedRows = null;
         if (dateIndex >= 0) {
-            ValueDictionary dictionary = dictionaries.apply(dateIndex);
-            long[] dates = values.get(dateIndex).clone();
-            if (dictionary != null) {
-                long[] numbers = dictionary.getNumbers();
-                Arrays.setAll(dates, row -> numbers[(int) dates[row]]);
-            }
+            long[] dates = toDates(values.get(dateIndex), dictionaries.apply(dateIndex));
             sortedRows = RowOrder.isSorted(dates, 0, rowCount)
                     ? null
                     : RowOrder.sortRows(IntStream.range(0, rowCount).toArray(), dates);
@@ -167,5 +164,16 @@ public final class ColumnBlock implements Block, Sized {
         return new ColumnBatch(
                 getRowCount(),
                 columns.stream().map(column -> column.toVector(getRowCount())).toList());
+    }
+
+    private static long[] toDates(long[] values, @Nullable ValueDictionary dictionary) {
+        ColumnVector decoded = dictionary == null ? null : dictionary.decode(values);
+        long[] dates = new long[values.length];
+        for (int row = 0; row < dates.length; row++) {
+            dates[row] = decoded != null
+                    ? DateRuns.readDate(decoded, row)
+                    : values[row] == PackedColumn.NULL ? DateRanges.NULL_DATE : DateRanges.toDate(values[row]);
+        }
+        return dates;
     }
 }

@@ -1,13 +1,15 @@
 package dev.carpool.storage.columnar;
 
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.DateRanges;
+import dev.carpool.transport.codec.ColumnVector;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The runs of equal dates in rows that are sorted by date. Rows without a date column are one run, which any date selects. */
 public final class DateRuns {
-    /** Ascending days since 1970-01-01; empty without a date column. */
+    /** Ascending {@link DateRanges dates}; empty without a date column. */
     private final int[] dates;
 
     /** The first row of each run, then the row count. */
@@ -21,13 +23,16 @@ public final class DateRuns {
         this.starts = starts;
         span = !isDated()
                 ? IntRanges.ALL
-                : dates.length == 0
-                        ? IntRanges.EMPTY
-                        : IntRanges.range(getFiniteDate(0), getFiniteDate(dates.length - 1) + 1);
+                : dates.length == 0 ? IntRanges.EMPTY : IntRanges.range(dates[0], dates[dates.length - 1] + 1);
     }
 
     public static DateRuns createUndated(int rowCount) {
         return new DateRuns(new int[0], new int[] {0, rowCount});
+    }
+
+    /** Returns the date of one row of a date column. */
+    public static int readDate(ColumnVector column, int row) {
+        return column.isNull(row) ? DateRanges.NULL_DATE : DateRanges.toDate(((ColumnVector.Longs) column).get(row));
     }
 
     /** Returns the runs of ascending dates. */
@@ -73,7 +78,7 @@ public final class DateRuns {
 
     /** Returns the dates that select one run. */
     public IntRanges getSpan(int run) {
-        return isDated() ? IntRanges.range(getFiniteDate(run), getFiniteDate(run) + 1) : IntRanges.ALL;
+        return isDated() ? IntRanges.range(dates[run], dates[run] + 1) : IntRanges.ALL;
     }
 
     /** Returns the run with a result of {@link #getDate}, or a negative number. */
@@ -82,7 +87,7 @@ public final class DateRuns {
     }
 
     public boolean isSelected(int run, IntRanges selection) {
-        return isDated() ? selection.contains(getFiniteDate(run)) : !selection.isEmpty();
+        return isDated() ? selection.contains(dates[run]) : !selection.isEmpty();
     }
 
     public int countRows(IntRanges selection) {
@@ -93,20 +98,17 @@ public final class DateRuns {
         return count;
     }
 
-    /** Returns the code of each run's date. */
+    /** Returns the code of each run's value. It means nothing for an ambiguous date. */
     PackedColumn getCodes(ValueDictionary dictionary) {
         PackedColumn cached = codes;
         if (cached == null || !dictionary.equals(cached.dictionary)) {
-            long[] values = Arrays.stream(dates).asLongStream().toArray();
+            long[] values = Arrays.stream(dates)
+                    .mapToLong(date -> date == DateRanges.NULL_DATE ? PackedColumn.NULL : date)
+                    .toArray();
             dictionary.encodeNumbers(values);
             cached = PackedColumn.pack(values, dictionary, null);
             codes = cached;
         }
         return cached;
-    }
-
-    /** The greatest bound of a range is an open end, so the day before it stands for the date infinity too. */
-    private int getFiniteDate(int run) {
-        return Math.min(dates[run], Integer.MAX_VALUE - 1);
     }
 }

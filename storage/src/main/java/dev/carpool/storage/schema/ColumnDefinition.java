@@ -16,6 +16,10 @@ final class ColumnDefinition {
 
     boolean isNotNull;
     boolean isPrimaryKey;
+
+    @Nullable
+    String referencedTable;
+
     ColumnSchema.@Nullable DefaultValue defaultValue;
     /** Such as {@code type point}; null if the column is supported. */
     @Nullable
@@ -38,6 +42,8 @@ final class ColumnDefinition {
                 isNotNull = true;
             } else if (tokens.accept("primary", "key")) {
                 isPrimaryKey = true;
+            } else if (tokens.accept("references")) {
+                referencedTable = tokens.readQualifiedName().name();
             } else if (tokens.accept("collate")) {
                 String collation = tokens.readQualifiedName().name();
                 if (type != null) {

@@ -4,6 +4,7 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.ColumnSchema;
+import dev.carpool.core.catalog.DateKeys;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.config.Settings;
@@ -18,7 +19,8 @@ import java.util.stream.Collectors;
 
 /**
  * Reads a {@link Catalog} from PostgreSQL DDL, written by hand or by {@code pg_dump --schema-only}. It keeps columns,
- * types, NOT NULL, constant defaults and primary keys. It skips other constraints, partitions and other objects.
+ * types, NOT NULL, constant defaults and primary keys, and finds date keys from foreign keys. It skips other constraints,
+ * partitions and other objects.
  */
 public final class SchemaParser {
     private static final String SITE_COLUMN_PREFIX = "site_column.";
@@ -58,7 +60,9 @@ public final class SchemaParser {
 
     /** Parses a script. Every table outside {@code referenceTables} is a site table. */
     public static Catalog parse(String ddl, Set<String> referenceTables, Settings settings) {
-        List<TableSchema> tables = parseTables(ddl, settings);
+        List<TableDefinition> definitions = parseDefinitions(ddl, settings);
+        List<TableSchema> tables =
+                definitions.stream().map(TableDefinition::build).toList();
         List<String> names = tables.stream().map(TableSchema::name).toList();
         for (String name : referenceTables) {
             if (!names.contains(name)) {
@@ -74,13 +78,21 @@ public final class SchemaParser {
                 }
             }
         }
-        return Catalog.of(tables.stream()
-                .map(table -> referenceTables.contains(table.name()) ? table : toSiteTable(table, settings))
-                .toList());
+        return Catalog.of(DateKeys.assignKeys(
+                tables.stream()
+                        .map(table -> referenceTables.contains(table.name()) ? table : toSiteTable(table, settings))
+                        .toList(),
+                definitions.stream().flatMap(TableDefinition::streamForeignKeys).collect(Collectors.toSet())));
     }
 
     /** Returns the tables without deciding which are site tables, so each as a reference table. */
     public static List<TableSchema> parseTables(String ddl, Settings settings) {
+        return parseDefinitions(ddl, settings).stream()
+                .map(TableDefinition::build)
+                .toList();
+    }
+
+    private static List<TableDefinition> parseDefinitions(String ddl, Settings settings) {
         SchemaParser parser = new SchemaParser(ddl, settings);
         while (!parser.tokens.isAtEnd()) {
             parser.readStatement();
@@ -88,7 +100,7 @@ public final class SchemaParser {
         parser.tables.removeIf(
                 table -> parser.isExcluded(table.name.toString()) || parser.isExcluded(table.name.name()));
         parser.checkTables();
-        return parser.tables.stream().map(TableDefinition::build).toList();
+        return parser.tables;
     }
 
     public static String getSiteColumnName(String tableName, Settings settings) {

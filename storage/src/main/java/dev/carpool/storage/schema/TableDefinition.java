@@ -3,6 +3,7 @@ package dev.carpool.storage.schema;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.ColumnSchema;
+import dev.carpool.core.catalog.DateKeys;
 import dev.carpool.core.catalog.TableSchema;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** A table, as far as the script has declared it. */
 final class TableDefinition {
@@ -83,6 +85,12 @@ final class TableDefinition {
         return new TableSchema(name.name(), schemas, primaryKey, null).withNamespace(name.namespace());
     }
 
+    Stream<DateKeys.ForeignKey> streamForeignKeys() {
+        return columns.entrySet().stream()
+                .flatMap(column -> Stream.ofNullable(column.getValue().referencedTable)
+                        .map(table -> new DateKeys.ForeignKey(name.name(), column.getKey(), table)));
+    }
+
     private void readAlterColumn() {
         tokens.accept("column");
         ColumnDefinition column = columns.get(tokens.expectLabel());
@@ -113,10 +121,23 @@ final class TableDefinition {
         }
         if (tokens.accept("primary", "key")) {
             setPrimaryKey(tokens.parseParenthesizedList(tokens::expectLabel));
+        } else if (tokens.accept("foreign", "key", "(")) {
+            readForeignKey();
         } else if (tokens.isAtAny("like")) {
             addProblem("LIKE is not supported: table \"%s\"".formatted(name.name()));
         }
         tokens.skipUntil(",", ")", ";");
+    }
+
+    /** Reads from the first column to the referenced table. Only a key of one column is kept. */
+    private void readForeignKey() {
+        ColumnDefinition column = columns.get(tokens.expectLabel());
+        boolean hasOneColumn = tokens.isAtAny(")");
+        tokens.skipUntil(")", ";");
+        tokens.expect(")");
+        if (column != null && hasOneColumn && tokens.accept("references")) {
+            column.referencedTable = tokens.readQualifiedName().name();
+        }
     }
 
     private void readColumn() {

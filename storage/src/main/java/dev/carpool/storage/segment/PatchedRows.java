@@ -77,8 +77,9 @@ public final class PatchedRows {
                 ? IntRanges.EMPTY
                 : dateIndex < 0
                         ? IntRanges.ALL
-                        : IntRanges.from(Arrays.stream(removals).map(row -> (int)
-                                ((ColumnVector.Longs) changedRows.columns().get(dateIndex)).get(row)));
+                        : IntRanges.from(Arrays.stream(removals)
+                                .map(row ->
+                                        DateRuns.readDate(changedRows.columns().get(dateIndex), row)));
         List<LazyBatch> batches = new ArrayList<>();
         for (Segment segment : segments) {
             findBlocks(segment, dates).forEach(block -> {

@@ -101,10 +101,14 @@ public final class SegmentWriter {
     }
 
     private void writeBlock() {
-        List<PageCodec.Integers> unsorted = ColumnBatches.concatenate(pendingRows).columns().stream()
-                .map(PageCodec.Integers::of)
-                .toList();
-        int[] rows = sortByColumn(IntStream.range(0, pendingRowCount).toArray(), unsorted, dateIndex);
+        List<ColumnVector> vectors = ColumnBatches.concatenate(pendingRows).columns();
+        long[] dates = new long[pendingRowCount];
+        for (int row = 0; dateIndex >= 0 && row < dates.length; row++) {
+            dates[row] = DateRuns.readDate(vectors.get(dateIndex), row);
+        }
+        List<PageCodec.Integers> unsorted =
+                vectors.stream().map(PageCodec.Integers::of).toList();
+        int[] rows = sortByDate(IntStream.range(0, pendingRowCount).toArray(), dates);
         pendingRows.clear();
         pendingRowCount = 0;
         pendingBytes = 0;
@@ -116,7 +120,7 @@ public final class SegmentWriter {
             clusterIndex = findBestColumn(search::estimateSavedBits);
         }
         int[] sortedRows =
-                clusterIndex < 0 ? rows : sortByColumn(sortByColumn(rows, unsorted, clusterIndex), unsorted, dateIndex);
+                clusterIndex < 0 ? rows : sortByDate(RowOrder.sortRows(rows, unsorted.get(clusterIndex).values), dates);
         List<PageCodec.Integers> sorted =
                 unsorted.stream().map(column -> column.selectRows(sortedRows)).toList();
         int parentIndex = search == null
@@ -130,8 +134,9 @@ public final class SegmentWriter {
             pages.add(page);
             bodyLength += page.length;
         }
-        DateRuns dateRuns =
-                dateIndex < 0 ? DateRuns.createUndated(rows.length) : DateRuns.of(sorted.get(dateIndex).values);
+        DateRuns dateRuns = dateIndex < 0
+                ? DateRuns.createUndated(rows.length)
+                : DateRuns.of(RowOrder.selectValues(dates, sortedRows));
         blocks.add(new SegmentHeader.Block(dateRuns, parentIndex, entries));
     }
 
@@ -155,8 +160,8 @@ public final class SegmentWriter {
         return bestIndex;
     }
 
-    private static int[] sortByColumn(int[] rows, List<PageCodec.Integers> columns, int index) {
-        return index < 0 ? rows : RowOrder.sortRows(rows, columns.get(index).values);
+    private int[] sortByDate(int[] rows, long[] dates) {
+        return dateIndex < 0 ? rows : RowOrder.sortRows(rows, dates);
     }
 
     private static long estimateBytes(ColumnVector vector) {

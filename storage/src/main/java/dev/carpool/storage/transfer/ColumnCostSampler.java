@@ -1,6 +1,7 @@
 package dev.carpool.storage.transfer;
 
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.DateRanges;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.statistics.TableStatistics;
@@ -124,7 +125,6 @@ public final class ColumnCostSampler {
         if (statistics.rowCount() <= rowCount || dates.isEmpty()) {
             return IntRanges.ALL;
         }
-        int end = dates.getEnd(dates.getRangeCount() - 1);
-        return IntRanges.range((int) (end - Math.ceilDiv(rowCount * dates.getSize(), statistics.rowCount()) - 1), end);
+        return DateRanges.selectLatest(dates, Math.ceilDiv(rowCount * dates.getSize(), statistics.rowCount()) + 1);
     }
 }

@@ -63,7 +63,7 @@ record TransferColumns(List<Column> columns, int givenCount, int dateIndex) {
                                 .collect(Collectors.joining(", ")),
                         snapshotSql,
                         table.findDateColumn()
-                                .map(date -> DateRanges.toPredicateSql(quoteIdentifier(date.name()), dates))
+                                .map(date -> DateRanges.toPredicateSql(date, dates))
                                 .orElse("true"));
     }
 

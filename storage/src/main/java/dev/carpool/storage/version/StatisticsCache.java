@@ -4,6 +4,7 @@ import static dev.carpool.core.SqlText.quoteIdentifier;
 
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.SqlText;
+import dev.carpool.core.aggregate.DateRanges;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.ColumnStates;
 import dev.carpool.core.catalog.TableSchema;
@@ -36,6 +37,11 @@ final class StatisticsCache {
     private static final int MAX_PAIR_COLUMN_COUNT = 24;
     private static final long MIN_REFRESH_NANOS = TimeUnit.MINUTES.toNanos(1);
     private static final long MAX_REFRESH_NANOS = TimeUnit.HOURS.toNanos(6);
+
+    /** Longer gaps, such as those between the months of yyyymmdd keys, do not count as dates in estimates. */
+    private static final int MAX_DATE_GAP = 31;
+
+    private static final int MAX_DATE_RANGE_COUNT = 512;
 
     private final Database database;
     private final StoreTables tables;
@@ -94,27 +100,15 @@ final class StatisticsCache {
                 .filter(column ->
                         states.getState(table.name(), column.name()).firstVersion() != ColumnStates.NO_VERSION)
                 .toList();
-        return new VersionedTable(new TableSchema(table.name(), columns, table.primaryKey(), table.siteColumn()));
+        return new VersionedTable(new TableSchema(table.name(), columns, table.primaryKey(), table.siteColumn())
+                .withDateKey(table.dateKey()));
     }
 
     private static TableStatistics sampleTable(Connection connection, VersionedTable table) throws SQLException {
         TableSchema schema = table.getSchema();
         Optional<String> daySql = schema.findDateColumn().map(column -> quoteIdentifier(column.name()));
-        long[] summary = Database.query(
-                        connection,
-                        "SELECT count(*), %s, %s FROM %s"
-                                .formatted(
-                                        daySql.map(day -> VersionedTable.getEpochDaySql("min(" + day + ")"))
-                                                .orElse("0"),
-                                        daySql.map(day -> VersionedTable.getEpochDaySql("max(" + day + ")"))
-                                                .orElse("0"),
-                                        table.getLiveSql()),
-                        row -> new long[] {row.getLong(1), row.getLong(2), row.getLong(3)})
+        long rowCount = Database.query(connection, "SELECT count(*) FROM " + table.getLiveSql(), row -> row.getLong(1))
                 .getFirst();
-        long rowCount = summary[0];
-        IntRanges dates = daySql.isEmpty()
-                ? IntRanges.ALL
-                : rowCount == 0 ? IntRanges.EMPTY : IntRanges.range((int) summary[1], (int) summary[2] + 1);
         List<String> key = schema.primaryKey().stream()
                 .filter(name -> !name.equals(schema.siteColumn()))
                 .toList();
@@ -122,12 +116,14 @@ final class StatisticsCache {
         Map<String, ColumnStatistics> columns = new TreeMap<>();
         if (rowCount == 0) {
             schema.columns().forEach(column -> columns.put(column.name(), new ColumnStatistics(0, 0, 0)));
-            return new TableStatistics(0, dates, columns, determinant, List.of());
+            return new TableStatistics(
+                    0, daySql.isEmpty() ? IntRanges.ALL : IntRanges.EMPTY, columns, determinant, List.of());
         }
         Database.execute(connection, "CREATE TEMP TABLE sampled_rows AS " + getSampleSql(table, rowCount));
         for (ColumnSchema column : schema.columns()) {
             columns.put(column.name(), estimateColumn(connection, column, rowCount));
         }
+        IntRanges dates = daySql.isEmpty() ? IntRanges.ALL : findDates(connection, table);
         PairCounts pairCounts = countPairs(connection, table, daySql);
         Database.execute(connection, "DROP TABLE temp.sampled_rows");
         return new TableStatistics(
@@ -137,6 +133,29 @@ final class StatisticsCache {
                 determinant,
                 findDeterminedColumns(connection, table, determinant),
                 pairCounts);
+    }
+
+    /** Returns the sample's dates and the table's first and last, with the short gaps between them. */
+    private static IntRanges findDates(Connection connection, VersionedTable table) throws SQLException {
+        ColumnSchema column = table.getSchema().findDateColumn().orElseThrow();
+        String sql = """
+                SELECT DISTINCT %s FROM (
+                SELECT %s FROM temp.sampled_rows UNION SELECT unnest([min(%2$s), max(%2$s)]) FROM %s) ORDER BY 1""".formatted(DateRanges.toDateSql(column), quoteIdentifier(column.name()), table.getLiveSql());
+        List<Integer> dates = Database.query(connection, sql, row -> row.getInt(1));
+        for (long maxGap = MAX_DATE_GAP; ; maxGap *= 2) {
+            List<Integer> bounds = new ArrayList<>();
+            for (int date : dates) {
+                if (!bounds.isEmpty() && (long) date - bounds.getLast() <= maxGap) {
+                    bounds.removeLast();
+                } else {
+                    bounds.add(date);
+                }
+                bounds.add(date + 1);
+            }
+            if (bounds.size() <= 2 * MAX_DATE_RANGE_COUNT) {
+                return new IntRanges(bounds);
+            }
+        }
     }
 
     /** Counts on the median date of the sample. Hashes stand for the values, whatever their types. */

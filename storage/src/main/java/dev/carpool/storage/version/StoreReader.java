@@ -1,10 +1,9 @@
 package dev.carpool.storage.version;
 
-import static dev.carpool.core.SqlText.quoteIdentifier;
-
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.DateRanges;
 import dev.carpool.storage.Database;
 import java.util.List;
 import java.util.Map;
@@ -100,9 +99,7 @@ public final class StoreReader implements AutoCloseable {
             if (low == high || getLastChangeVersion(name) <= low) {
                 continue;
             }
-            Optional<String> daySql = table.getSchema()
-                    .findDateColumn()
-                    .map(column -> VersionedTable.getEpochDaySql(quoteIdentifier(column.name())));
+            Optional<String> daySql = table.getSchema().findDateColumn().map(DateRanges::toDateSql);
             List<Integer> days = database.query(
                     "SELECT DISTINCT %s FROM %s".formatted(daySql.orElse("0"), table.getChangesSql(low, high)),
                     row -> row.getInt(1));

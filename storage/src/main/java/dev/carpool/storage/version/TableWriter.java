@@ -5,6 +5,7 @@ import static dev.carpool.storage.version.VersionedTable.ADDED;
 import static dev.carpool.storage.version.VersionedTable.REMOVED;
 
 import dev.carpool.core.SqlText;
+import dev.carpool.core.aggregate.DateRanges;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.storage.Database;
@@ -138,9 +139,7 @@ final class TableWriter {
             maxLeadingKey = Database.query(
                             connection,
                             "SELECT %s FROM %s t"
-                                    .formatted(
-                                            isDate ? VersionedTable.getEpochDaySql(maxSql) : maxSql,
-                                            table.getLiveSql()),
+                                    .formatted(DateRanges.toNumberSql(maxSql, leadingKey.type()), table.getLiveSql()),
                             row -> row.getLong(1))
                     .getFirst();
         }

@@ -190,11 +190,6 @@ public final class VersionedTable {
         return historySql;
     }
 
-    /** Returns the number of days since 1970-01-01 of a date expression. */
-    static String getEpochDaySql(String dateSql) {
-        return "(" + dateSql + " - DATE '1970-01-01')";
-    }
-
     static String joinSql(List<ColumnSchema> columns, Function<ColumnSchema, String> toSql) {
         return columns.stream().map(toSql).collect(Collectors.joining(", "));
     }

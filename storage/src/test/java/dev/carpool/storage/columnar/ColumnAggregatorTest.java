@@ -302,7 +302,8 @@ class ColumnAggregatorTest {
     }
 
     private static String selectSales(IntRanges dates) {
-        return "(SELECT *, 1 AS one FROM sales WHERE %s)".formatted(DateRanges.toPredicateSql("day", dates));
+        return "(SELECT *, 1 AS one FROM sales WHERE %s)"
+                .formatted(DateRanges.toPredicateSql(new ColumnSchema("day", SqlType.DATE, false), dates));
     }
 
     private List<String> readCells(Rollup rollup, List<ColumnBatch> batches) {

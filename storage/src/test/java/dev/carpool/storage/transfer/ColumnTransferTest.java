@@ -86,7 +86,11 @@ class ColumnTransferTest {
             }
             for (int index = 0; index < segments.length; index++) {
                 assertThat(readRows(segments[index], names))
-                        .isEqualTo(readRows("t WHERE " + DateRanges.toPredicateSql("day", RANGES.get(index)), names));
+                        .isEqualTo(readRows(
+                                "t WHERE "
+                                        + DateRanges.toPredicateSql(
+                                                new ColumnSchema("day", SqlType.DATE, false), RANGES.get(index)),
+                                names));
             }
         }
     }

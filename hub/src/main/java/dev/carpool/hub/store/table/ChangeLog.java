@@ -3,6 +3,7 @@ package dev.carpool.hub.store.table;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.storage.columnar.DateRuns;
 import dev.carpool.storage.replica.HistoryTable;
 import dev.carpool.storage.segment.ColumnBatches;
 import dev.carpool.storage.segment.Segment;
@@ -129,7 +130,7 @@ public record ChangeLog(Map<String, Long> startVersions, List<Segment> chunks) {
                                     versions.get(row),
                                     dateName.isEmpty()
                                             ? 0
-                                            : TableRows.getDate(header.columns().get(2), row)));
+                                            : DateRuns.readDate(header.columns().get(2), row)));
             int[] rows = IntStream.range(0, signedWeights.length)
                     .filter(row -> signedWeights[row] != 0)
                     .toArray();

@@ -4,6 +4,7 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.hub.store.policy.DateHistogram;
+import dev.carpool.storage.columnar.DateRuns;
 import dev.carpool.storage.segment.Segment;
 import dev.carpool.storage.segment.SegmentWriter;
 import dev.carpool.transport.codec.ColumnBatch;
@@ -61,7 +62,7 @@ public final class Compaction {
             ColumnBatch batch = rows.readBlock(block, names);
             ColumnVector dateVector = batch.columns().get(names.indexOf(rows.getDateName()));
             writer.add(batch.selectRows(IntStream.range(0, batch.rowCount())
-                    .filter(row -> dates.contains(TableRows.getDate(dateVector, row)))
+                    .filter(row -> dates.contains(DateRuns.readDate(dateVector, row)))
                     .toArray()));
         }
         return writer.finish();
@@ -77,7 +78,7 @@ public final class Compaction {
             ColumnVector dates =
                     rows.readBlock(block, List.of(dateName)).columns().getFirst();
             for (int row = 0; row < dates.size(); row++) {
-                rowCounts.merge(TableRows.getDate(dates, row), 1L, Long::sum);
+                rowCounts.merge(DateRuns.readDate(dates, row), 1L, Long::sum);
             }
         }
         return new DateHistogram(rowCounts);

@@ -1,6 +1,5 @@
 package dev.carpool.hub.store.table;
 
-import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.expression.Expression.Column;
@@ -31,11 +30,6 @@ public final class TableRows {
                                 .map(name ->
                                         new Column(name, table.getColumn(name).type())))
                 .toList();
-    }
-
-    /** Returns a value of a date column as a member of {@link IntRanges#ALL}, whose extremes stand for all beyond. */
-    public static int getDate(ColumnVector dates, int row) {
-        return Math.clamp(((ColumnVector.Longs) dates).get(row), Integer.MIN_VALUE, Integer.MAX_VALUE - 1);
     }
 
     static ColumnVector createNulls(SqlType type, int rowCount) {
