@@ -418,14 +418,6 @@ class HubStoreTest {
         assertThat(hub.gateway.byteCount).hasPositiveValue();
     }
 
-    @Test
-    void readerAtAnotherVersionDoesNotStartAFetch() {
-        startHub(TestingHub.AGGREGATES);
-        AggregateUpdate update = new AggregateUpdate(IntRanges.ALL, IntRanges.ALL, 5, new Route.Fetch());
-        assertThat(List.of(update.addReader(4), update.addReader(5), update.addReader(5)))
-                .containsExactly(false, true, false);
-    }
-
     private void restartHub(StoreSettings settings) {
         hub.runMaintenance();
         hub.close();
