@@ -81,6 +81,16 @@ class MaterializationBoundTest {
     }
 
     @Test
+    void dashboardsThatEachMissOnceKeepMostOfTheirSavings() {
+        List<Slice> workload = IntStream.range(0, 240)
+                .mapToObj(index -> new Slice(TestingDefinitions.TOTAL, SITE, IntRanges.range(index % 6, 12)))
+                .toList();
+        List<Long> unsharedBytes = replay(TestingHub.NOT_RETAINING, workload.subList(0, 6), Collections.nCopies(6, 0L));
+        assertThat(sum(replay(TestingHub.ADAPTIVE, workload, Collections.nCopies(240, unsharedBytes.getFirst()))))
+                .isLessThan(40 * sum(unsharedBytes) / 7);
+    }
+
+    @Test
     void overestimatedQueriesThatShareNothingFundNoPrediction() {
         List<Slice> workload = IntStream.range(1, 12)
                 .mapToObj(end -> new Slice(TestingDefinitions.TOTAL, SITE, IntRanges.range(0, end)))

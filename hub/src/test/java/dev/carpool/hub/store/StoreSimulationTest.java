@@ -10,6 +10,7 @@ import dev.carpool.hub.link.SitesUnavailableException;
 import dev.carpool.hub.store.AggregateStore.CoverLease;
 import dev.carpool.hub.store.AggregateStore.FragmentCells;
 import dev.carpool.hub.store.StoreSettings.Materialization;
+import dev.carpool.storage.segment.Segment;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,8 +19,10 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
@@ -35,7 +38,12 @@ class StoreSimulationTest {
     private static final int ROUND_COUNT = Integer.getInteger("carpool.test.rounds", 60);
 
     private record Read(
-            Slice cover, Slice fragment, long version, CoverLease lease, CompletableFuture<FragmentCells> cells) {}
+            Slice cover,
+            Slice fragment,
+            long version,
+            CoverLease lease,
+            Set<Long> initialSegmentIds,
+            CompletableFuture<FragmentCells> cells) {}
 
     @TempDir
     private Path directory;
@@ -168,7 +176,13 @@ class StoreSimulationTest {
         long version = Math.max(minVersion, sources.getVersion() - Math.max(0, random.nextInt(-20, 12)));
         CoverLease lease =
                 hub.acquire(cover, random.nextBoolean() ? List.of(fragment) : List.of(fragment, cover), version);
-        return new Read(cover, fragment, version, lease, lease.read(new WindowPlan.FragmentPlan(fragment, 0)));
+        return new Read(
+                cover,
+                fragment,
+                version,
+                lease,
+                getOfflineSegmentIds(hub),
+                lease.read(new WindowPlan.FragmentPlan(fragment, 0)));
     }
 
     /** Returns whether the read was answered, at its version or at the older one that the store named. */
@@ -184,10 +198,31 @@ class StoreSimulationTest {
                 if (e.getReadableVersion() < minVersion) {
                     return false;
                 }
-                hub.verifyRead(read.cover(), read.fragment(), e.getReadableVersion());
-                return true;
+                return verifyOlderRead(hub, read, e.getReadableVersion());
             }
         }
+    }
+
+    /** The version that the store named must be readable, unless a segment has turned out damaged or was evicted since. */
+    private static boolean verifyOlderRead(TestingHub hub, Read read, long version) {
+        try {
+            hub.verifyRead(read.cover(), read.fragment(), version);
+            return true;
+        } catch (SitesUnavailableException e) {
+            if (getOfflineSegmentIds(hub).containsAll(read.initialSegmentIds())) {
+                throw e;
+            }
+            return false;
+        }
+    }
+
+    private static Set<Long> getOfflineSegmentIds(TestingHub hub) {
+        return TestingHub.SITES.subtract(hub.gateway.connectedSites).stream()
+                .boxed()
+                .flatMap(siteId ->
+                        hub.store.getSites().getSite(siteId).store().getState().streamSegments())
+                .map(Segment::getId)
+                .collect(Collectors.toSet());
     }
 
     private static IntRanges chooseSubset(Random random, int size, int first) {

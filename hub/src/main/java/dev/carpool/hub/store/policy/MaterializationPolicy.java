@@ -36,15 +36,15 @@ public final class MaterializationPolicy {
     private static final Duration HORIZON = Duration.ofHours(8);
 
     /** The first misses come in a burst, so their rate is taken over at least this time. */
-    private static final Duration MIN_OBSERVATION = Duration.ofMinutes(5);
+    private static final Duration MIN_OBSERVATION = Duration.ofMinutes(20);
 
     private static final Duration HALF_LIFE = Duration.ofHours(1);
 
-    /** A prediction needs misses at this many snapshot versions, so a single burst predicts nothing. */
-    private static final int MIN_VERSION_COUNT = 4;
+    /** A miss also costs a wait, a scan and a dependence on the site, which are valued at these bytes. */
+    private static final double MISS_PENALTY_BYTES = 32 << 10;
 
-    /** A miss also costs a wait, a scan and a dependence on the site. It counts as these bytes, in predictions only. */
-    private static final double MISS_PENALTY_BYTES = 16 << 10;
+    /** Parts that only the penalties justify may cost this share of the saved bytes. */
+    private static final double PENALTY_BUDGET_SHARE = 0.1;
 
     /** Long transfers compress better, so parts with this share of a sufficient prediction join one that starts. */
     private static final double JOINING_SHARE = 0.25;
@@ -78,7 +78,7 @@ public final class MaterializationPolicy {
             List<PartHistory> parts) {}
 
     /** The misses of one part. */
-    public record PartHistory(ColumnPart part, long fundedBytes, long recentBytes) {}
+    public record PartHistory(ColumnPart part, long fundedBytes, long missedBytes, long penaltyBytes) {}
 
     /** The last range of a table grows and is divided, so only the first date identifies a part. */
     private record Key(String table, String column, int firstDate) {}
@@ -86,9 +86,8 @@ public final class MaterializationPolicy {
     private static final class Entry {
         private ColumnPart part;
         private double fundedBytes;
-        private double recentBytes;
-        private long lastVersion;
-        private double lastVersionBytes;
+        private final RecentCost missedBytes = new RecentCost();
+        private final RecentCost penaltyBytes = new RecentCost();
 
         Entry(ColumnPart part) {
             this.part = part;
@@ -114,19 +113,14 @@ public final class MaterializationPolicy {
         List<Entry> missed = getEntries(missingParts);
         overlapBytes -= MIN_OVERLAP_SHARE * (double) byteCount;
         double fundedShare = Math.min(1, byteCount / Math.max(1, sumUnfundedBytes(missed)));
-        double costShare = (byteCount + MISS_PENALTY_BYTES) / (double) ColumnPart.sumBytes(missingParts);
+        double totalBytes = (double) ColumnPart.sumBytes(missingParts);
         for (Entry entry : missed) {
             entry.fundedBytes += fundedShare * entry.getUnfundedBytes();
-            if (version > entry.lastVersion) {
-                entry.lastVersion = version;
-                entry.lastVersionBytes = 0;
-            }
             double partBytes = (double) entry.part.byteCount();
-            // The half allows for the decay between the versions.
-            double maxBytes = partBytes / getPredictionFactor() / (MIN_VERSION_COUNT - 0.5);
-            double addedBytes = Math.max(0, Math.min(costShare * partBytes, maxBytes - entry.lastVersionBytes));
-            entry.lastVersionBytes += addedBytes;
-            entry.recentBytes += addedBytes;
+            entry.missedBytes.addCost(
+                    version, (double) byteCount * partBytes / totalBytes, partBytes / getPredictionFactor());
+            entry.penaltyBytes.addCost(
+                    version, MISS_PENALTY_BYTES * partBytes / totalBytes, partBytes / getPredictionFactor());
         }
     }
 
@@ -156,7 +150,8 @@ public final class MaterializationPolicy {
     /** Takes over new estimates of parts, and returns those to transfer in the background now. */
     public synchronized List<ColumnPart> selectDueParts(List<ColumnPart> estimatedParts) {
         var _ = getEntries(estimatedParts);
-        fundPredictedParts(getPredictionFactor());
+        fundPredictedParts(entry -> entry.missedBytes.getCost(), 1);
+        fundPredictedParts(entry -> entry.penaltyBytes.getCost(), BUDGET_PER_SAVED_BYTE / PENALTY_BUDGET_SHARE);
         return entries.values().stream()
                 .filter(Entry::isFunded)
                 .map(entry -> entry.part)
@@ -177,7 +172,10 @@ public final class MaterializationPolicy {
     /** Lets the misses age. */
     public synchronized void advanceTime(Duration elapsed) {
         double factor = Math.pow(0.5, (double) elapsed.toNanos() / (double) HALF_LIFE.toNanos());
-        entries.values().forEach(entry -> entry.recentBytes *= factor);
+        for (Entry entry : entries.values()) {
+            entry.missedBytes.setCost(factor * entry.missedBytes.getCost());
+            entry.penaltyBytes.setCost(factor * entry.penaltyBytes.getCost());
+        }
         observedSeconds = entries.isEmpty() ? 0 : factor * observedSeconds + (double) elapsed.toMillis() / 1000;
     }
 
@@ -189,7 +187,10 @@ public final class MaterializationPolicy {
                 observedSeconds,
                 entries.values().stream()
                         .map(entry -> new PartHistory(
-                                entry.part, Math.round(entry.fundedBytes), Math.round(entry.recentBytes)))
+                                entry.part,
+                                Math.round(entry.fundedBytes),
+                                Math.round(entry.missedBytes.getCost()),
+                                Math.round(entry.penaltyBytes.getCost())))
                         .toList());
     }
 
@@ -202,7 +203,8 @@ public final class MaterializationPolicy {
         for (PartHistory stored : history.parts()) {
             Entry entry = new Entry(stored.part());
             entry.fundedBytes = (double) stored.fundedBytes();
-            entry.recentBytes = (double) stored.recentBytes();
+            entry.missedBytes.setCost((double) stored.missedBytes());
+            entry.penaltyBytes.setCost((double) stored.penaltyBytes());
             entries.put(toKey(stored.part()), entry);
         }
     }
@@ -224,11 +226,14 @@ public final class MaterializationPolicy {
     /**
      * Funds the ranges with the most predicted misses, each with all of its predicted columns. While the budget is
      * short, the transfers grow geometrically, so that there are few of them.
+     *
+     * @param weight the bytes of the budget that each byte of a part takes
      */
     @GuardedBy("this")
-    private void fundPredictedParts(double predictionFactor) {
+    private void fundPredictedParts(ToDoubleFunction<Entry> getRecentCost, double weight) {
+        double predictionFactor = getPredictionFactor();
         ToDoubleFunction<List<Entry>> getPredictedRatio = group -> predictionFactor
-                * group.stream().mapToDouble(entry -> entry.recentBytes).sum()
+                * group.stream().mapToDouble(getRecentCost).sum()
                 / group.stream()
                         .mapToDouble(entry -> (double) entry.part.byteCount())
                         .sum();
@@ -242,11 +247,11 @@ public final class MaterializationPolicy {
         }
         List<Entry> selected = new ArrayList<>();
         double requiredBytes = 0;
-        double availableBytes = budgetBytes + sumMovableBytes(entries.values());
+        double movableBytes = sumMovableBytes(entries.values());
         for (List<Entry> range : ranges) {
-            availableBytes -= sumMovableBytes(range);
-            if (requiredBytes + sumUnfundedBytes(range) > availableBytes) {
-                if (requiredBytes < (double) materializedBytes / 8) {
+            movableBytes -= sumMovableBytes(range);
+            if (requiredBytes + sumUnfundedBytes(range) > (budgetBytes + movableBytes) / weight) {
+                if (requiredBytes < (double) materializedBytes / 8 / weight) {
                     return;
                 }
                 break;
@@ -254,7 +259,7 @@ public final class MaterializationPolicy {
             requiredBytes += sumUnfundedBytes(range);
             selected.addAll(range);
         }
-        fundEntries(selected, requiredBytes);
+        fundEntries(selected, weight * requiredBytes);
     }
 
     /** Returns the predicted bytes of future misses for each byte of recent ones. */
