@@ -11,7 +11,7 @@ BI tools browse the schema with queries on `pg_catalog` that Carpool's compiler 
 | A real, empty PostgreSQL beside each coordinator | Not built: exact, but a second server to install and supervise. The tests use one as the oracle instead. |
 | DuckDB's own `pg_catalog` | Not built: it describes DuckDB's tables and types, and the user's tables would have to exist, empty, where a misrouted query could read them. |
 | Recognizing each client's queries by their text | Not built: it breaks with every client version. |
-| Tables with PostgreSQL's columns in a private DuckDB, macros for its functions, and a token-level translation | Chosen. Thirteen psql commands print exactly what PostgreSQL 15 prints. |
+| Tables with PostgreSQL's columns in a private DuckDB, macros for its functions, and a token-level translation | Chosen first: thirteen psql commands printed exactly what PostgreSQL 15 prints. Replaced because expressions had DuckDB's semantics; see [catalog-queries.md](catalog-queries.md). |
 
 What the clients taught us:
 

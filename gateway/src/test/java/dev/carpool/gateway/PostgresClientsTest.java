@@ -252,7 +252,7 @@ class PostgresClientsTest {
                 "SELECT user, 1.23456::numeric, 2 ^ 10, 7 / 2.0, round(2.5::float8), upper('é'), interval '25 hours', date '2026-01-31' + 1",
                 "SELECT relname, relnatts / 7.0, avg(relnatts) OVER (), to_char(relnatts, '009') FROM pg_class WHERE oid = 'items'::regclass",
                 "SELECT indkey, indkey[0], array_lower(indkey, 1), indrelid::regclass || '', indrelid::regclass::oid = indrelid FROM pg_index WHERE indrelid = to_regclass('items')",
-                "SELECT pg_size_pretty(n), format_type(1231, 655366) FROM unnest(ARRAY[10239, 10240, 10485247, 10485248, -5e12]::int8[]) n",
+                "SELECT pg_size_pretty(n), format_type(1231, 655366) FROM unnest(ARRAY[10239, 10240, 10485247, 10485248, -5e12]::int8[]) n ORDER BY n",
                 "SELECT table_schema, table_name, table_type FROM information_schema.tables WHERE table_schema = 'public'",
                 "SELECT column_name, ordinal_position, is_nullable, data_type, numeric_precision, numeric_scale, udt_name"
                         + " FROM information_schema.columns WHERE table_name = 'items' ORDER BY ordinal_position",

@@ -19,9 +19,6 @@ CREATE FUNCTION pg_backend_pid() RETURN (SELECT process_id FROM pg_session);
 CREATE FUNCTION current_setting(setting_name, is_optional DEFAULT false) RETURN coalesce(
     (SELECT setting FROM pg_session_settings WHERE lower(name) = lower(setting_name)),
     CASE WHEN NOT is_optional THEN pg_raise_error('UNDEFINED_OBJECT', 'unrecognized configuration parameter "' || setting_name || '"') END);
--- The session runs a SELECT of only set_config calls. Elsewhere, as in asyncpg's type loading, a call must change nothing.
-CREATE FUNCTION set_config(setting_name, new_value, is_local) RETURN CASE WHEN current_setting(setting_name) = new_value THEN new_value
-    ELSE pg_raise_error('FEATURE_NOT_SUPPORTED', 'set_config can change a setting only in a SELECT of set_config calls') END;
 CREATE VIEW pg_settings AS
 SELECT name, setting, NULL AS unit, '' AS category, '' AS short_desc, 'user' AS context, 'string' AS vartype,
     'default' AS source, setting AS boot_val, setting AS reset_val

@@ -39,6 +39,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -189,12 +190,7 @@ record ExpressionBinder(
                                 .toList())
                         : ExpressionFactory.in(value.getFirst(), bindAll(candidates));
             }
-            case CASE ->
-                caseWhen(IntStream.range(0, operands.size())
-                        .mapToObj(index -> index % 2 == 0 && index + 1 < operands.size()
-                                ? bindPredicate(operands.get(index), "CASE/WHEN")
-                                : bind(operands.get(index)))
-                        .toList());
+            case CASE -> bindCase(operands);
             case ROW -> throw unsupported("a row value outside a comparison or count");
             case ARRAY -> {
                 if (operands.isEmpty()) {
@@ -233,6 +229,23 @@ record ExpressionBinder(
                 yield value;
             }
         };
+    }
+
+    private Expression bindCase(List<Node> operands) {
+        List<Expression> arguments = new ArrayList<>();
+        for (Node operand : operands) {
+            int index = arguments.size();
+            Supplier<Expression> isReached =
+                    () -> and(IntStream.iterate(0, earlier -> earlier < index, earlier -> earlier + 2)
+                            .mapToObj(earlier -> earlier == index - 1
+                                    ? arguments.get(earlier)
+                                    : not(Predicates.isTrue(arguments.get(earlier))))
+                            .toList());
+            boolean isCondition = index % 2 == 0 && index + 1 < operands.size();
+            arguments.add(stage.bindGuarded(
+                    isReached, () -> isCondition ? bindPredicate(operand, "CASE/WHEN") : bind(operand)));
+        }
+        return caseWhen(arguments);
     }
 
     static Expression createArray(List<Expression> elements) {

@@ -14,6 +14,7 @@ import dev.carpool.sql.parser.QueryBody;
 import dev.carpool.sql.parser.WindowSpecification;
 import dev.carpool.sql.plan.Relation;
 import dev.carpool.sql.plan.Relation.SortKey;
+import dev.carpool.sql.rewrite.Predicates;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -97,9 +98,17 @@ final class SelectBinder {
     private void expandItems(Scope scope) {
         for (QueryBody.SelectItem item : select.items()) {
             if (item.value() instanceof Node.Star(List<String> qualifier)) {
-                for (int index : scope.expandStar(qualifier)) {
-                    items.add(new Node.FieldReference(index));
-                    names.add(scope.getFields().get(index).name());
+                Scope level = qualifier.isEmpty()
+                        ? scope
+                        : scope.findLevel(List.of(Predicates.concat(qualifier, List.of("*"))))
+                                .orElse(scope);
+                for (int index : level.expandStar(qualifier)) {
+                    String name = level.getFields().get(index).name();
+                    items.add(
+                            level.equals(scope)
+                                    ? new Node.FieldReference(index)
+                                    : new Node.Name(Predicates.concat(qualifier, List.of(name))));
+                    names.add(name);
                 }
             } else {
                 items.add(item.value());

@@ -22,6 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -35,6 +36,7 @@ final class Stage {
     private final Set<Column> comparedColumns = new HashSet<>();
     private @Nullable TableFunction function;
     private int functionStepIndex;
+    private final List<Supplier<Expression>> guards = new ArrayList<>();
 
     Stage(boolean allowsTableFunction) {
         this.allowsTableFunction = allowsTableFunction;
@@ -44,7 +46,19 @@ final class Stage {
         return steps.isEmpty();
     }
 
-    Column addSubquery(ApplyKind kind, Relation subquery, @Nullable Expression comparison, Column output) {
+    /** Binds an expression that is evaluated only where guard is true. */
+    Expression bindGuarded(Supplier<Expression> guard, Supplier<Expression> binding) {
+        guards.add(guard);
+        Expression result = binding.get();
+        guards.removeLast();
+        return result;
+    }
+
+    Column addSubquery(ApplyKind kind, Relation unguarded, @Nullable Expression comparison, Column output) {
+        // A subquery runs for all rows, so its select list must not fail on those that a CASE keeps away from it.
+        Relation subquery = Relations.streamExpressions(unguarded).anyMatch(Expressions::canFail)
+                ? addFilter(unguarded, and(guards.stream().map(Supplier::get).toList()))
+                : unguarded;
         comparedColumns.addAll(
                 Relations.getColumns(Stream.ofNullable(comparison).toList()));
         steps.add(input -> VolatileSubqueries.attachSubquery(

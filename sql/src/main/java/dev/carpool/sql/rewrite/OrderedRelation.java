@@ -10,6 +10,7 @@ import dev.carpool.sql.plan.Relation.Filter;
 import dev.carpool.sql.plan.Relation.Project;
 import dev.carpool.sql.plan.Relation.Sort;
 import dev.carpool.sql.plan.Relation.SortKey;
+import dev.carpool.sql.plan.Relation.TableFunction;
 import dev.carpool.sql.plan.Relation.Window;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,7 +51,7 @@ public record OrderedRelation(Relation relation, List<SortKey> keys) {
             }
             case Aggregate aggregate
             when aggregate.calls().stream().anyMatch(OrderedRelation::usesInputOrder) -> {
-                OrderedRelation input = of(aggregate.input(), allocator);
+                OrderedRelation input = of(sortFunctionRows(aggregate.input()), allocator);
                 List<AggregateCall> calls = aggregate.calls().stream()
                         .map(call -> usesInputOrder(call)
                                 ? new AggregateCall(
@@ -93,6 +94,23 @@ public record OrderedRelation(Relation relation, List<SortKey> keys) {
         return Relations.isLimited(sort)
                 ? new OrderedRelation(new Sort(input.relation, input.keys, sort.limit(), sort.offset()), input.keys)
                 : input;
+    }
+
+    /** Queries such as {@code ARRAY(SELECT upper(x) FROM unnest(a) x)} rely on the order of a function's rows. */
+    private static Relation sortFunctionRows(Relation relation) {
+        return switch (relation) {
+            case TableFunction function ->
+                new Sort(function, List.of(new SortKey(function.output().getLast(), false, false)), -1, 0);
+            case Project _, Filter _ -> Relations.mapInputs(relation, OrderedRelation::sortFunctionRows);
+            case Apply apply ->
+                new Apply(
+                        sortFunctionRows(apply.input()),
+                        apply.kind(),
+                        apply.subquery(),
+                        apply.comparison(),
+                        apply.output());
+            default -> relation;
+        };
     }
 
     private static boolean usesInputOrder(AggregateCall call) {
