@@ -59,6 +59,12 @@ final class ColumnFetcher {
      * has, it waits for that one instead, so the caller must check again what it lacks.
      */
     void fetchParts(List<ColumnPart> parts, ReadContext context) {
+        // The site refuses a dropped column, also as a given one, and the state keeps it until its head advances.
+        if (site.getState().tables().entrySet().stream()
+                .anyMatch(entry -> !entry.getValue().getLog().startVersions().keySet().stream()
+                        .allMatch(column -> services.catalog().isCurrent(entry.getKey(), column)))) {
+            site.update(site.getSubscriptions()::dropUnusableTables);
+        }
         List<CompletableFuture<Long>> awaited = new ArrayList<>();
         parts.stream()
                 .collect(Collectors.groupingBy(ColumnPart::table))
