@@ -44,6 +44,11 @@ final class NodeCommand implements Callable<Integer> {
     /** Never returns normally. */
     static int runNode(Path configFile) throws IOException, InterruptedException {
         NodeConfig config = NodeFile.read(configFile);
+        config.settings().checkValues();
+        config.settings()
+                .getUnknownKeys()
+                .forEach(key -> LoggerFactory.getLogger(NodeCommand.class)
+                        .warn("Setting {} does not exist, and is ignored", key));
         TlsContexts.checkNodeName(config.tls(), config.name());
         // The launcher's umask covers new files. This also covers a directory that was created or restored otherwise.
         Files.setPosixFilePermissions(

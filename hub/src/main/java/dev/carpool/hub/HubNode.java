@@ -4,6 +4,7 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Node;
 import dev.carpool.core.catalog.LiveCatalog;
+import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
@@ -39,11 +40,6 @@ import org.slf4j.LoggerFactory;
 /** A running hub: it receives transfers from sites, retains them, runs residual queries and stores their results. */
 public final class HubNode implements Node {
     private static final Logger LOG = LoggerFactory.getLogger(HubNode.class);
-
-    /** DuckDB's cost for each statement grows with its threads. */
-    private static final int MAX_DEFAULT_THREADS = 8;
-
-    private static final int MIN_DEFAULT_MEMORY_MIB = 768;
 
     /** In the order in which they close. */
     private final Deque<AutoCloseable> components = new ArrayDeque<>();
@@ -89,12 +85,8 @@ public final class HubNode implements Node {
         // The registry that serves the metrics must exist before any component registers one.
         Routes routes = new Routes().addMetrics();
         Settings settings = config.settings();
-        long threadCount = settings.getLong(
-                "hub.threads",
-                Math.min(MAX_DEFAULT_THREADS, Runtime.getRuntime().availableProcessors()));
-        long memoryMib = settings.getLong(
-                "hub.memory_mib",
-                Math.max(MIN_DEFAULT_MEMORY_MIB, (Runtime.getRuntime().maxMemory() >> 20) / 2));
+        long threadCount = settings.get(ClusterSettings.HUB_THREADS);
+        long memoryMib = settings.get(ClusterSettings.HUB_MEMORY_MIB);
         Database database = openDatabase(1, memoryMib, config.dataDirectory().resolve("spill"));
         Database parallelDatabase =
                 openDatabase(threadCount, memoryMib / 2, config.dataDirectory().resolve("parallel-spill"));
@@ -106,8 +98,7 @@ public final class HubNode implements Node {
         ObservedSiteGateway gateway = new ObservedSiteGateway(links.getGateway());
         ReferenceStore references = gateway.observeReferences(links.getReferenceStore());
 
-        WorkerPool workers = addComponent(new WorkerPool(Math.toIntExact(settings.getLong(
-                "retention.worker_count", Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 16)))));
+        WorkerPool workers = addComponent(new WorkerPool(settings.get(ClusterSettings.RETENTION_WORKER_COUNT)));
         FragmentEvaluator evaluator =
                 addComponent(new FragmentEvaluator(config.catalog(), database, workers, memory, settings));
         HubStore store = addComponent(HubStore.start(

@@ -5,7 +5,6 @@ import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Fragment;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.aggregate.Source;
-import dev.carpool.core.config.Settings;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.query.CompiledQuery;
@@ -76,10 +75,6 @@ public final class ReductionAdvisor {
         this.planner = planner;
 
         this.minSavedBytes = minSavedBytes;
-    }
-
-    public static long getMinSavedBytes(Settings settings) {
-        return settings.getLong("planner.min_reduction_bytes", 4096);
     }
 
     /** Returns the reduction that saves most, if one is worth its round. One that selects dates comes first, since it

@@ -5,6 +5,7 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Node;
 import dev.carpool.core.SourceHealth;
 import dev.carpool.core.catalog.LiveCatalog;
+import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.Settings;
 import dev.carpool.site.postgres.PostgresSource;
@@ -93,7 +94,7 @@ public final class SiteNode implements Node {
                 .formatted(Math.max(64, config.dataDirectory().toFile().getUsableSpace() >> 21)));
         database.run(PostgresFunctions::install);
         SiteSource source = register(config.settings()
-                .find("source." + config.siteId())
+                .findQualified(ClusterSettings.SOURCE, config.siteId())
                 .<SiteSource>map(url -> PostgresSource.start(config, database, url))
                 .orElseGet(() -> EmbeddedSource.open(config, database)));
         VersionedStore store = source.getStore();
@@ -156,13 +157,11 @@ public final class SiteNode implements Node {
 
     private static Database.Options getDatabaseOptions(NodeConfig config) {
         Settings settings = config.settings();
-        int defaultThreadCount = Math.min(2, Runtime.getRuntime().availableProcessors());
+
         return new Database.Options(
                 config.dataDirectory().resolve("site.duckdb"),
-                Math.toIntExact(settings.getLong("site.thread_count", defaultThreadCount)),
-                settings.getLong(
-                        "site.memory_limit_mib",
-                        Math.clamp((Runtime.getRuntime().maxMemory() >> 20) * 2, 256, 2048)),
+                settings.get(ClusterSettings.SITE_THREAD_COUNT),
+                settings.get(ClusterSettings.SITE_MEMORY_LIMIT_MIB),
                 config.dataDirectory().resolve("spill"));
     }
 

@@ -88,10 +88,18 @@ public final class ClusterDirectory {
         return channel;
     }
 
+    /** Reads the specification that was last written, without the settings that a later release has removed. */
+    ClusterSpec readSpec() throws IOException {
+        ClusterSpec spec = ClusterSpec.read(getSpecFile());
+        Map<String, String> settings = new TreeMap<>(spec.settings());
+        new Settings(settings).getUnknownKeys().forEach(settings::remove);
+        return spec.with(spec.schema(), settings);
+    }
+
     /** Checks the schema and the settings. */
     static Catalog parseCatalog(ClusterSpec spec) throws IOException {
         Settings settings = new Settings(spec.settings());
-        SettingKeys.validate(settings, spec);
+        spec.checkSettings();
         Catalog catalog =
                 SchemaParser.parse(Files.readString(spec.schema()), Set.copyOf(spec.referenceTables()), settings);
         spec.users().forEach(account -> account.checkTables(catalog));
@@ -145,7 +153,7 @@ public final class ClusterDirectory {
     void write(ClusterSpec spec, Catalog catalog, Topology topology, BiFunction<Integer, String, String> getDialedHost)
             throws IOException {
         Settings settings = new Settings(spec.settings());
-        SettingKeys.validate(settings, spec);
+        spec.checkSettings();
         Files.setPosixFilePermissions(
                 Files.createDirectories(resolve("nodes")), PosixFilePermissions.fromString("rwx------"));
         NodeWriter writer = new NodeWriter(catalog, settings, UserFile.update(resolve("users.json"), spec.users()));

@@ -53,7 +53,7 @@ public final class ClusterSchema {
                         "Setting " + key + " is not site_column.<table>, reference_tables or schema.exclude"));
         try (var _ = directory.lockMembership();
                 ClusterClient client = new ClusterClient(directory.readClusterFile())) {
-            ClusterSpec current = ClusterSpec.read(directory.getSpecFile());
+            ClusterSpec current = directory.readSpec();
             Map<String, String> settings = new TreeMap<>(current.settings());
             settings.remove("reference_tables");
             settings.putAll(changedSettings);

@@ -5,8 +5,10 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.Privileges;
 import dev.carpool.core.config.Role;
+import dev.carpool.core.config.Settings;
 import dev.carpool.core.config.User.UserRole;
 import dev.carpool.gateway.session.Session;
 import java.io.IOException;
@@ -151,6 +153,21 @@ public record ClusterSpec(
     public static ClusterSpec read(Path file) throws IOException {
         ClusterSpec spec = JsonFiles.read(file, ClusterSpec.class);
         return spec.with(file.toAbsolutePath().resolveSibling(spec.schema), spec.settings);
+    }
+
+    void checkSettings() {
+        Settings parsed = new Settings(settings);
+        List<String> unknownKeys = parsed.getUnknownKeys();
+        require(
+                unknownKeys.isEmpty(),
+                "Setting " + String.join(", ", unknownKeys)
+                        + " does not exist; docs/configuration.md lists the settings");
+        parsed.checkValues();
+        for (String siteId : parsed.getQualifiers(ClusterSettings.SOURCE)) {
+            require(
+                    sites.stream().anyMatch(site -> siteId.equals(Integer.toString(site.siteId()))),
+                    "Setting source.%s does not name a site of the cluster".formatted(siteId));
+        }
     }
 
     ClusterSpec with(Path newSchema, Map<String, String> newSettings) {

@@ -4,7 +4,6 @@ import dev.carpool.coordinator.membership.MembershipStatus;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.config.Membership;
 import dev.carpool.core.config.NodeAddress;
-import dev.carpool.core.config.Settings;
 import dev.carpool.core.config.SiteLink;
 import dev.carpool.core.config.Topology;
 import java.io.IOException;
@@ -52,7 +51,7 @@ public final class ClusterUpdate {
     Difference applyTopology(ClusterSpec spec) throws IOException, InterruptedException {
         ClusterSpec.require(
                 !new WanNamespace(directory).isConfigured(), "The nodes of a cluster with --wan cannot be changed");
-        SettingKeys.validate(new Settings(spec.settings()), spec);
+        spec.checkSettings();
         try (ClusterClient client = new ClusterClient(directory.readClusterFile())) {
             CatalogSnapshot catalog = client.getCatalog();
             Membership current = client.getMembership().membership();

@@ -70,7 +70,7 @@ public final class ClusterUsers {
             throws IOException, InterruptedException {
         directory.checkLocal();
         try (var _ = directory.lockMembership()) {
-            ClusterSpec spec = ClusterSpec.read(directory.getSpecFile());
+            ClusterSpec spec = directory.readSpec();
             List<Account> accounts = Stream.concat(
                             spec.users().stream()
                                     .filter(account -> !account.name().equals(name)),

@@ -70,7 +70,7 @@ public final class LocalCluster {
         ClusterSpec spec;
         boolean hasStarted = Files.exists(specFile) && hasStarted();
         if (hasStarted || (Files.exists(specFile) && schemaFile == null)) {
-            ClusterSpec existing = ClusterSpec.read(specFile);
+            ClusterSpec existing = directory.readSpec();
             checkUnchanged(existing, options);
             Map<String, String> settings = new TreeMap<>(existing.settings());
             settings.putAll(options.settings());

@@ -40,7 +40,7 @@ public final class LocalMembership {
                 importDirectory == null || Files.isDirectory(importDirectory),
                 "--data=" + importDirectory + " is not a directory");
         try (var _ = lockMembership()) {
-            ClusterSpec spec = readSpec();
+            ClusterSpec spec = directory.readSpec();
             ClusterSpec.require(
                     spec.sites().stream().noneMatch(site -> site.siteId() == siteId),
                     name + " is already in the cluster");
@@ -72,7 +72,7 @@ public final class LocalMembership {
     /** Adds a hub or a coordinator under a name that the cluster has never used, and returns it. */
     public String addMachine(Role role) throws IOException, InterruptedException {
         try (var _ = lockMembership()) {
-            ClusterSpec spec = readSpec();
+            ClusterSpec spec = directory.readSpec();
             String name = IntStream.iterate(1, number -> number + 1)
                     .mapToObj(number -> ClusterSpec.getDefaultName(role, number))
                     .filter(candidate -> !Files.exists(directory.getNodeDirectory(candidate)))
@@ -91,7 +91,7 @@ public final class LocalMembership {
     /** Removes a node, running or not, and stops it. Its directory stays. */
     public void removeNode(String name) throws IOException, InterruptedException {
         try (var _ = lockMembership()) {
-            ClusterSpec spec = readSpec();
+            ClusterSpec spec = directory.readSpec();
             ClusterFile.Node node = directory.readClusterFile().getNode(name);
             Map<String, String> settings = new TreeMap<>(spec.settings());
             settings.remove("source." + node.siteId());
@@ -163,11 +163,6 @@ public final class LocalMembership {
                     progress,
                     "The cluster completes the change by itself once it can.");
         }
-    }
-
-    private ClusterSpec readSpec() throws IOException {
-
-        return ClusterSpec.read(directory.getSpecFile());
     }
 
     private FileChannel lockMembership() throws IOException {

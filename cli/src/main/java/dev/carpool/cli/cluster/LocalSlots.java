@@ -1,5 +1,6 @@
 package dev.carpool.cli.cluster;
 
+import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.site.postgres.SourceSlot;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -20,7 +21,7 @@ final class LocalSlots {
             if (siteId != null) {
                 NodeFile.read(directory.getNodeFile(node.name()))
                         .settings()
-                        .find("source." + siteId)
+                        .findQualified(ClusterSettings.SOURCE, siteId)
                         .ifPresent(url -> slots.add(new SourceSlot(url, siteId)));
             }
         }

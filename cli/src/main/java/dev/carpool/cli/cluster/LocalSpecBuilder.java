@@ -5,6 +5,7 @@ import dev.carpool.cli.cluster.ClusterSpec.Site;
 import dev.carpool.cli.wan.LinkProfile;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.Settings;
 import dev.carpool.core.config.SiteLink;
 import dev.carpool.storage.schema.SchemaParser;
@@ -18,7 +19,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -116,9 +116,7 @@ final class LocalSpecBuilder {
         boolean declaresSiteColumns = declared.tables().stream()
                 .filter(table -> !isReferenceByName.getOrDefault(table.name(), true))
                 .allMatch(hasSiteColumn);
-        SortedSet<String> referenceTables = new TreeSet<>();
-        settings.find("reference_tables")
-                .ifPresent(names -> referenceTables.addAll(List.of(names.strip().split("\\s*,\\s*"))));
+        SortedSet<String> referenceTables = new TreeSet<>(settings.get(ClusterSettings.REFERENCE_TABLES));
         declared.tables().stream()
                 .filter(table ->
                         isReferenceByName.getOrDefault(table.name(), declaresSiteColumns && !hasSiteColumn.test(table)))
@@ -154,8 +152,7 @@ final class LocalSpecBuilder {
         if (directory != null) {
             matchEntries(directory, TABLE_FILE).forEach(match -> tables.add(match.group(1)));
         }
-        Optional.ofNullable(options.settings().get("reference_tables"))
-                .ifPresent(names -> tables.addAll(List.of(names.strip().split("\\s*,\\s*"))));
+        tables.addAll(new Settings(options.settings()).get(ClusterSettings.REFERENCE_TABLES));
         if (tables.isEmpty()) {
             tables.addAll(inferReferenceTables(options, importDirectories.values()));
             if (!tables.isEmpty()) {
@@ -174,8 +171,8 @@ final class LocalSpecBuilder {
     private static List<String> inferReferenceTables(LocalClusterOptions options, Collection<Path> importDirectories)
             throws IOException {
         Settings settings = new Settings(options.settings());
-        boolean hasReferenceSource =
-                settings.find("source." + SiteLink.REFERENCE_SITE_ID).isPresent();
+        boolean hasReferenceSource = settings.findQualified(ClusterSettings.SOURCE, SiteLink.REFERENCE_SITE_ID)
+                .isPresent();
         if (!hasReferenceSource && options.settings().keySet().stream().anyMatch(SOURCE_SETTING.asMatchPredicate())) {
             // The table's rows may be in the sites' databases, which need no site column.
             return List.of();

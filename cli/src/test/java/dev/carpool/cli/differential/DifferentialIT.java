@@ -248,8 +248,8 @@ class DifferentialIT {
 
     private TestingMirroredCluster startCluster(
             TestingDatabases databases, SharingMode mode, Map<String, String> extraSettings) throws Exception {
-        Map<String, String> settings = new TreeMap<>(
-                Map.of("sharing", mode.name().toLowerCase(Locale.ROOT), "retention.min_rollup_cells", "1"));
+        Map<String, String> settings =
+                new TreeMap<>(Map.of("sharing", mode.name().toLowerCase(Locale.ROOT)));
         settings.putAll(extraSettings);
         System.getProperties().stringPropertyNames().stream()
                 .filter(name -> name.startsWith(SETTING_PREFIX))

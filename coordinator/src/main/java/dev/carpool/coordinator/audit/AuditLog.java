@@ -1,6 +1,7 @@
 package dev.carpool.coordinator.audit;
 
 import dev.carpool.coordinator.CoordinatorPeers;
+import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.transport.rpc.MethodId;
 import java.io.IOException;
@@ -36,7 +37,13 @@ public final class AuditLog implements AutoCloseable {
 
     public AuditLog(NodeConfig config, CoordinatorPeers peers) {
         nodeName = config.name();
-        records = new RecordLog("audit", MethodId.SEARCH_AUDIT, true, config, peers);
+        records = new RecordLog(
+                "audit",
+                config.settings().get(ClusterSettings.AUDIT_MAX_MIB),
+                MethodId.SEARCH_AUDIT,
+                true,
+                config,
+                peers);
     }
 
     public void recordEvent(Actor actor, String action, String detail) {

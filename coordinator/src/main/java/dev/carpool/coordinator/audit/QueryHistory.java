@@ -8,6 +8,7 @@ import dev.carpool.coordinator.log.Submission;
 import dev.carpool.coordinator.schedule.QueryScheduler;
 import dev.carpool.core.Json;
 import dev.carpool.core.SqlText;
+import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.transport.rpc.MethodId;
 import java.io.IOException;
@@ -52,7 +53,13 @@ public final class QueryHistory implements AutoCloseable {
             @Nullable String errorMessage) {}
 
     public QueryHistory(NodeConfig config, CoordinatorPeers peers) {
-        records = new RecordLog("history", MethodId.SEARCH_HISTORY, false, config, peers);
+        records = new RecordLog(
+                "history",
+                config.settings().get(ClusterSettings.HISTORY_MAX_MIB),
+                MethodId.SEARCH_HISTORY,
+                false,
+                config,
+                peers);
         recordedUntilMs = Math.min(records.getLastWriteMs(), System.currentTimeMillis()) - REPLAY_OVERLAP.toMillis();
     }
 

@@ -52,13 +52,13 @@ public final class RecordLog implements AutoCloseable {
     /** Records, newest first, and the coordinators whose records may be missing. */
     public record Page(List<JsonNode> records, List<String> unreachableCoordinators) {}
 
-    /** Writes to the directory {@code name}, within the setting {@code <name>.max_mib}. */
-    RecordLog(String name, MethodId methodId, boolean isDurable, NodeConfig config, CoordinatorPeers peers) {
+    /** Writes at most maxMib to the directory {@code name}. */
+    RecordLog(
+            String name, long maxMib, MethodId methodId, boolean isDurable, NodeConfig config, CoordinatorPeers peers) {
         this.name = name;
         this.isDurable = isDurable;
         this.peers = peers;
-        files = new RecordFiles(
-                config.dataDirectory().resolve(name), config.settings().getLong(name + ".max_mib", 1024) << 20);
+        files = new RecordFiles(config.dataDirectory().resolve(name), maxMib << 20);
         searchMethod = new RpcMethod<>(methodId, RecordFilter.class, Page.class, Priority.BULK);
         writer = Executors.newSingleThreadScheduledExecutor(
                 Thread.ofPlatform().daemon().name(name + "-writer").factory());

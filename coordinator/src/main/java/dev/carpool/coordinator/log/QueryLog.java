@@ -2,6 +2,7 @@ package dev.carpool.coordinator.log;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
@@ -74,7 +75,7 @@ public final class QueryLog implements AutoCloseable {
 
     private QueryLog(NodeConfig config, LiveTopology topology, BiConsumer<QueryRecord.Active, Outcome> outcomeListener)
             throws IOException {
-        long snapshotEntryCount = config.settings().getLong("raft.snapshot_entries", 20_000);
+        long snapshotEntryCount = config.settings().get(ClusterSettings.RAFT_SNAPSHOT_ENTRIES);
         nodeName = config.name();
         this.outcomeListener = outcomeListener;
         marker = new ProgressMarker(config.bootstrapMarker());

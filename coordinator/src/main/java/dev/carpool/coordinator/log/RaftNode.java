@@ -5,6 +5,7 @@ import dev.carpool.coordinator.log.RaftTransport.Payload;
 import dev.carpool.coordinator.log.RecoveryGate.PeerPosition;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
@@ -285,7 +286,8 @@ final class RaftNode implements AutoCloseable {
         RaftProperties properties = new RaftProperties();
         RaftServerConfigKeys.setStorageDir(
                 properties, List.of(config.dataDirectory().resolve("query-log").toFile()));
-        long timeoutMs = config.settings().getLong("raft.election_timeout_ms", 600);
+        long timeoutMs =
+                config.settings().get(ClusterSettings.RAFT_ELECTION_TIMEOUT).toMillis();
         RaftServerConfigKeys.Rpc.setTimeoutMin(properties, toDuration(timeoutMs));
         RaftServerConfigKeys.Rpc.setTimeoutMax(properties, toDuration(timeoutMs * 3 / 2));
         // By default a deposed leader starts no election for 10 s, and a pause of 60 s closes the server for good.

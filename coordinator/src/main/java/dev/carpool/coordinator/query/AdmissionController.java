@@ -1,5 +1,6 @@
 package dev.carpool.coordinator.query;
 
+import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.Settings;
 import java.time.Duration;
 import java.util.Collection;
@@ -41,9 +42,9 @@ final class AdmissionController {
     record Load(long timeNanos, long finishedCount, int blockedCount, List<Long> activeQueryIds) {}
 
     AdmissionController(Settings settings, Supplier<Map<String, Integer>> activeSlotsByUser, Load initialLoad) {
-        this.maxSlotCount = Math.toIntExact(settings.getLong("admission.max_active_queries", 25_000));
-        this.maxBacklog = Duration.ofMillis(settings.getLong("admission.max_backlog_ms", 20_000));
-        this.targetBacklog = Duration.ofMillis(settings.getLong("admission.target_backlog_ms", 8000));
+        this.maxSlotCount = settings.get(ClusterSettings.ADMISSION_MAX_ACTIVE_QUERIES);
+        this.maxBacklog = settings.get(ClusterSettings.ADMISSION_MAX_BACKLOG);
+        this.targetBacklog = settings.get(ClusterSettings.ADMISSION_TARGET_BACKLOG);
         this.detector = new OverloadDetector(settings);
         this.activeSlotsByUser = activeSlotsByUser;
         this.load = initialLoad;
@@ -60,7 +61,7 @@ final class AdmissionController {
         backlog = estimator.estimateBacklog(queryCount);
         if (backlog.compareTo(maxBacklog) <= 0) {
             detector.reset();
-            isOverloaded &= nowNanos - refusedAtNanos < detector.getBurstNanos();
+            isOverloaded &= nowNanos - refusedAtNanos < OverloadDetector.BURST_NANOS;
         } else if (detector.observeExcess(observed) || isOverloaded) {
             isOverloaded = true;
             refusedAtNanos = nowNanos;

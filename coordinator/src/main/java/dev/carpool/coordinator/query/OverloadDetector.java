@@ -1,5 +1,6 @@
 package dev.carpool.coordinator.query;
 
+import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.Settings;
 import java.time.Duration;
 import java.util.Collections;
@@ -20,9 +21,13 @@ final class OverloadDetector {
     /** Growth by this factor within a burst period is an overload once a cohort outlasts the cold start. */
     private static final double RAPID_GROWTH_FACTOR = 1.1;
 
+    /** The period over which a backlog must grow to be an overload. */
+    static final long BURST_NANOS = Duration.ofSeconds(15).toNanos();
+
+    /** How long a growing backlog may wait for its first transfers. */
+    private static final long COLD_START_NANOS = Duration.ofSeconds(90).toNanos();
+
     private final long burstQueryCount;
-    private final long burstNanos;
-    private final long coldStartNanos;
 
     /** The query counts of the last burst period, by their time since the backlog became excessive. */
     private final NavigableMap<Long, Integer> queryCounts = new TreeMap<>();
@@ -35,15 +40,7 @@ final class OverloadDetector {
     private record Cohort(long startNanos, long lastQueryId, int queryCount) {}
 
     OverloadDetector(Settings settings) {
-        burstQueryCount = settings.getLong("admission.burst_queries", 15_000);
-        burstNanos = Duration.ofMillis(settings.getLong("admission.burst_ms", 15_000))
-                .toNanos();
-        coldStartNanos = Duration.ofMillis(settings.getLong("admission.cold_start_ms", 90_000))
-                .toNanos();
-    }
-
-    long getBurstNanos() {
-        return burstNanos;
+        burstQueryCount = settings.get(ClusterSettings.ADMISSION_BURST_QUERIES);
     }
 
     /** Records that the backlog is within its limit. */
@@ -66,7 +63,7 @@ final class OverloadDetector {
         }
         long elapsedNanos = load.timeNanos() - excessStartNanos;
         queryCounts.put(elapsedNanos, queryCount);
-        queryCounts.headMap(elapsedNanos - burstNanos).clear();
+        queryCounts.headMap(elapsedNanos - BURST_NANOS).clear();
 
         long ageNanos = load.timeNanos() - cohort.startNanos;
         int remainingCount = countIdsThrough(queryIds, cohort.lastQueryId) - load.blockedCount();
@@ -75,11 +72,11 @@ final class OverloadDetector {
         }
         boolean isOverload;
         // The delay lets the queue shrink if a transfer has just released the cohort and the queries after it.
-        if (ageNanos >= burstNanos && load.timeNanos() - cohortActiveAtNanos >= burstNanos / 3) {
+        if (ageNanos >= BURST_NANOS && load.timeNanos() - cohortActiveAtNanos >= BURST_NANOS / 3) {
             isOverload = queryCount > cohort.queryCount && isGrowing(1);
             cohort = latest;
         } else {
-            isOverload = ageNanos >= coldStartNanos && isGrowing(RAPID_GROWTH_FACTOR);
+            isOverload = ageNanos >= COLD_START_NANOS && isGrowing(RAPID_GROWTH_FACTOR);
         }
         return isOverload || queryCount > burstQueryCount;
     }
@@ -88,12 +85,12 @@ final class OverloadDetector {
     private boolean isGrowing(double factor) {
         long nowNanos = queryCounts.lastKey();
         for (int index = 0; index < 3; index++) {
-            if (getQueryCountAt(nowNanos - index * burstNanos / 3)
-                    <= getQueryCountAt(nowNanos - (index + 1) * burstNanos / 3)) {
+            if (getQueryCountAt(nowNanos - index * BURST_NANOS / 3)
+                    <= getQueryCountAt(nowNanos - (index + 1) * BURST_NANOS / 3)) {
                 return false;
             }
         }
-        return getQueryCountAt(nowNanos) > factor * getQueryCountAt(nowNanos - burstNanos);
+        return getQueryCountAt(nowNanos) > factor * getQueryCountAt(nowNanos - BURST_NANOS);
     }
 
     private int getQueryCountAt(long elapsedNanos) {

@@ -14,6 +14,7 @@ import dev.carpool.coordinator.schedule.ResultHandle;
 import dev.carpool.coordinator.schedule.ResultReader;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.Settings;
 import dev.carpool.core.config.User;
@@ -45,7 +46,6 @@ import org.slf4j.LoggerFactory;
 public final class QueryService implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(QueryService.class);
     private static final Duration BACKLOG_POLL_INTERVAL = Duration.ofMillis(250);
-    private static final int HEAP_BYTES_PER_RETAINED_QUERY = 2048;
     private static final Set<ErrorCode> OUTDATED_VIEW_ERRORS =
             Set.of(ErrorCode.UNDEFINED_TABLE, ErrorCode.UNDEFINED_COLUMN, ErrorCode.SERIALIZATION_FAILURE);
     private static final Duration PAGE_RETRY_PERIOD = Duration.ofSeconds(5);
@@ -79,12 +79,11 @@ public final class QueryService implements AutoCloseable {
         namespaces = new Namespaces(config.catalog(), log);
         this.resultReader = resultReader;
         this.clock = clock;
-        maxClockSkew = Duration.ofSeconds(settings.getLong("query.max_clock_skew_s", 600));
-        maxRetainedCount = settings.getLong(
-                "query.max_retained", Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_RETAINED_QUERY);
+        maxClockSkew = settings.get(ClusterSettings.QUERY_MAX_CLOCK_SKEW);
+        maxRetainedCount = settings.get(ClusterSettings.QUERY_MAX_RETAINED);
         admission = new AdmissionController(settings, log.getTable()::getActiveSlotsByUser, createLoad(log, 0));
         compiler = new CompilerPool(config.catalog());
-        Duration retention = Duration.ofMillis(settings.getLong("query.retention_ms", 3_600_000));
+        Duration retention = settings.get(ClusterSettings.QUERY_RETENTION);
         runner = new QueryRunner(log, compiler, schedulerFactory, clock, retention);
         rawRowAdmission = new RawRowAdmission(config.name(), log, runner, peers);
         reports = new SchedulerReports(config.name(), log, runner, peers, admission::getBacklog);

@@ -42,6 +42,9 @@ import org.jspecify.annotations.Nullable;
  * and the residuals that it was to merge start again elsewhere, on the same plan and version.
  */
 final class DispatchedWindow implements Attempt.Execution {
+    /** A query whose inputs arrive with an older snapshot runs again at a newer version. */
+    private static final Duration RERUN_AGE = Duration.ofSeconds(45);
+
     /** Releases within this interval travel in one message. */
     private static final Duration RELEASE_DELAY = Duration.ofMillis(250);
 
@@ -313,7 +316,7 @@ final class DispatchedWindow implements Attempt.Execution {
         // Without retention a second attempt would repeat the transfers, and be just as old when they end.
         RunQuery.AgeLimit ageLimit = new RunQuery.AgeLimit(
                 sentAtNanos - attempt.completeAtNanos,
-                context.options.rerunAge().toNanos(),
+                RERUN_AGE.toNanos(),
                 context.options.sharing() == SharingMode.FULL);
         RunQuery request = new RunQuery(
                 context.term,

@@ -50,7 +50,7 @@ final class HubMonitor {
     private Topology topology;
     private final SiteOutages outages = new SiteOutages();
     private final Duration hubTimeout;
-    private final Duration slowRoundTrip;
+
     private final SlowHubDetector slowHubs;
     private final Listener listener;
     private final Map<String, HubState> hubs = new LinkedHashMap<>();
@@ -81,8 +81,8 @@ final class HubMonitor {
         this.calls = calls;
         this.topology = topology;
         hubTimeout = options.hubTimeout();
-        slowRoundTrip = options.slowHubRoundTrip();
-        slowHubs = new SlowHubDetector(slowRoundTrip);
+
+        slowHubs = new SlowHubDetector();
         this.listener = listener;
         topology.hubs().forEach(address -> hubs.put(address.name(), new HubState(address.name())));
         status = createStatus();
@@ -207,7 +207,7 @@ final class HubMonitor {
             return;
         }
         long sentAtNanos = loop.getNanos();
-        EventLoop.Timer overdue = loop.schedule(slowRoundTrip, () -> {
+        EventLoop.Timer overdue = loop.schedule(SlowHubDetector.SLOW_ROUND_TRIP, () -> {
             slowHubs.observePending(hub.name, loop.getNanos() - sentAtNanos, loop.getNanos());
             updateLiveHubs();
         });

@@ -12,6 +12,8 @@ import java.util.Map;
  * that a heartbeat queues inside a busy hub: moving that hub's work would only make its standbys busier.
  */
 final class SlowHubDetector {
+    static final Duration SLOW_ROUND_TRIP = Duration.ofMillis(300);
+
     private static final int SAMPLE_COUNT = 3;
     private static final int MIN_RATIO_TO_PEERS = 8;
     /** A congested link looks healthy once it is idle, so each further detection doubles the exclusion. */
@@ -19,7 +21,6 @@ final class SlowHubDetector {
 
     private static final Duration MAX_EXCLUSION = Duration.ofSeconds(320);
 
-    private final long slowRoundTripNanos;
     private final Map<String, History> historiesByHub = new HashMap<>();
 
     /** {@code transitNanos} is the part of the round trip that the hub did not spend on handling the request. */
@@ -39,10 +40,6 @@ final class SlowHubDetector {
         }
     }
 
-    SlowHubDetector(Duration slowRoundTrip) {
-        slowRoundTripNanos = slowRoundTrip.toNanos();
-    }
-
     void addRoundTrip(String hub, long roundTripNanos, long handlingNanos, long nowNanos) {
         observePending(hub, roundTripNanos - handlingNanos, nowNanos);
         Deque<Sample> samples = getHistory(hub).samples;
@@ -55,7 +52,7 @@ final class SlowHubDetector {
     /** Judges a hub by a heartbeat that has taken elapsedNanos so far, without waiting for its end. */
     void observePending(String hub, long elapsedNanos, long nowNanos) {
         History history = getHistory(hub);
-        if (elapsedNanos >= slowRoundTripNanos && isOutlier(hub, history, elapsedNanos)) {
+        if (elapsedNanos >= SLOW_ROUND_TRIP.toNanos() && isOutlier(hub, history, elapsedNanos)) {
             if (!history.isExcluded(nowNanos)) {
                 boolean isRepeated = nowNanos - history.detectedAtNanos < 2 * MAX_EXCLUSION.toNanos();
                 history.exclusionNanos = Math.clamp(
@@ -85,7 +82,7 @@ final class SlowHubDetector {
                 .mapToLong(entry -> entry.getValue().getTotalNanos())
                 .sorted()
                 .toArray();
-        return history.samples.stream().anyMatch(sample -> sample.transitNanos >= slowRoundTripNanos)
+        return history.samples.stream().anyMatch(sample -> sample.transitNanos >= SLOW_ROUND_TRIP.toNanos())
                 && peerTotalsNanos.length > 0
                 && history.getTotalNanos() + latestNanos
                         > MIN_RATIO_TO_PEERS * peerTotalsNanos[peerTotalsNanos.length / 2];

@@ -7,6 +7,7 @@ import dev.carpool.core.aggregate.Cells;
 import dev.carpool.core.aggregate.Fragment;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.aggregate.Source;
+import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.Settings;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.planner.ClusterView;
@@ -33,9 +34,9 @@ record TransferLimit(long maxSiteMib, long maxFragmentMib, long maxResultMib) {
 
     static TransferLimit from(Settings settings) {
         return new TransferLimit(
-                settings.getLong("query.max_site_transfer_mib", 128),
-                settings.getLong("hub.max_fragment_mib", 512),
-                settings.getLong("result.max_mib", 256));
+                settings.get(ClusterSettings.QUERY_MAX_SITE_TRANSFER_MIB),
+                settings.get(ClusterSettings.HUB_MAX_FRAGMENT_MIB),
+                settings.get(ClusterSettings.RESULT_MAX_MIB));
     }
 
     /** Runs on the planner's thread. A derived source, such as the first rows of each site, has no usable estimate. */

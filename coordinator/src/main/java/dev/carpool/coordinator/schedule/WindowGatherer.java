@@ -20,6 +20,9 @@ import java.util.SequencedSet;
  * waits shrink while the plans need few transfers.
  */
 final class WindowGatherer {
+    /** The pause in arrivals that closes a window of any size, unless the minimum is longer. */
+    private static final Duration MAX_GAP = Duration.ofMillis(150);
+
     private static final Duration GAP_PER_QUERY = Duration.ofMillis(1);
 
     /** The share of queries with a transfer is averaged over about this many queries. */
@@ -162,7 +165,8 @@ final class WindowGatherer {
             double factor = options.sharing() == SharingMode.FULL
                     ? Math.clamp(transferShare / FULL_WAIT_TRANSFER_SHARE, MIN_WAIT_FACTOR, 1)
                     : 1;
-            long maxGapNanos = options.maxWindowGap().toNanos();
+            long maxGapNanos =
+                    Math.max(MAX_GAP.toNanos(), options.minWindowGap().toNanos());
             long maxNanos = Math.min(
                     (long) (factor * (double) options.maxWindowDuration().toNanos()),
                     isShortened ? maxGapNanos : Long.MAX_VALUE);

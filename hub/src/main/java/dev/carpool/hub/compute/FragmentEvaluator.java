@@ -8,6 +8,7 @@ import dev.carpool.core.aggregate.Cells;
 import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.Settings;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.hub.link.ReferenceStore.ReferenceSnapshot;
@@ -79,9 +80,9 @@ public final class FragmentEvaluator implements AutoCloseable {
         this.database = database;
         this.workers = workers;
         this.memory = memory;
-        caches = new ComputeCaches(memory, settings.getSharingMode() == SharingMode.FULL);
+        caches = new ComputeCaches(memory, settings.get(ClusterSettings.SHARING) == SharingMode.FULL);
         maxAggregationBytes = memory.getCapacityBytes() / 4 / workers.getWorkerCount();
-        maxResultMib = settings.getLong("hub.max_fragment_mib", 512);
+        maxResultMib = settings.get(ClusterSettings.HUB_MAX_FRAGMENT_MIB);
         aggregator = new ColumnAggregator(database, catalog, caches, maxAggregationBytes);
     }
 

@@ -1,6 +1,7 @@
 package dev.carpool.hub.execute;
 
 import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
@@ -93,9 +94,8 @@ public final class HubExecutor implements AutoCloseable {
         resultLog = ResultLog.open(
                 new ResultLog.Options(
                         config.dataDirectory().resolve("results"),
-                        Duration.ofMillis(settings.getLong("query.retention_ms", 3_600_000))
-                                .plus(RETENTION_MARGIN),
-                        settings.getLong("result.disk_mib", 16_384) << 20),
+                        settings.get(ClusterSettings.QUERY_RETENTION).plus(RETENTION_MARGIN),
+                        settings.get(ClusterSettings.RESULT_DISK_MIB) << 20),
                 nanoClock);
         repairer = new ResultRepairer(
                 config.name(),
@@ -107,7 +107,10 @@ public final class HubExecutor implements AutoCloseable {
         windowServices = new HubWindow.Services(
                 config.name(), sources.store, peers, resources, PartCache.createSharedCache(resources.memory));
         ResidualRunner runner = new ResidualRunner(
-                config.catalog(), resources.serial, resources.parallel, settings.getLong("result.max_mib", 256) << 20);
+                config.catalog(),
+                resources.serial,
+                resources.parallel,
+                settings.get(ClusterSettings.RESULT_MAX_MIB) << 20);
         InputLoader loader = new InputLoader(resources.memory, resources.workers);
         services = new QueryExecution.Services(
                 sources.references,

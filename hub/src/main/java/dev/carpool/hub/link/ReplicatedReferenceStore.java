@@ -8,6 +8,7 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.catalog.ColumnStates;
+import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
@@ -106,7 +107,7 @@ final class ReplicatedReferenceStore implements ReferenceStore {
         this.databaseExecutor = databaseExecutor;
         this.sites = sites;
         this.hubByName = hubByName;
-        this.historyMicros = TimeUnit.SECONDS.toMicros(config.settings().getLong("reference.retention_s", 24 * 3600));
+        this.historyMicros = TimeUnit.MICROSECONDS.convert(config.settings().get(ClusterSettings.REFERENCE_RETENTION));
         this.topology = topology;
         this.files = new ReferenceFiles(config.dataDirectory().resolve("reference"));
         catalog.subscribe(this::applyCatalog);

@@ -4,6 +4,7 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.SiteLink;
@@ -79,7 +80,8 @@ final class SiteConnections implements ConnectionListener {
         this.catalog = config.catalog();
         this.highWaterMarks = highWaterMarks;
         this.markExchange = markExchange;
-        markIntervalNanos = TimeUnit.SECONDS.toNanos(config.settings().getLong("hub.high_water_interval_s", 20));
+        markIntervalNanos =
+                config.settings().get(ClusterSettings.HUB_HIGH_WATER_INTERVAL).toNanos();
         this.topology = topology;
         topology.subscribe(this::applyTopology);
         // A site receives the catalog before its handshake, so after reconnecting it knows every name in a request.

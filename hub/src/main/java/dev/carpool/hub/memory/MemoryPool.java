@@ -3,6 +3,7 @@ package dev.carpool.hub.memory;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.Settings;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -22,7 +23,6 @@ import java.util.function.ToLongBiFunction;
  * The last purpose therefore always makes progress, and by induction so do the others.
  */
 public final class MemoryPool {
-    private static final double DEFAULT_HEAP_FRACTION = 0.6;
 
     private final long capacityBytes;
     private final CacheBudget caches;
@@ -98,9 +98,8 @@ public final class MemoryPool {
 
     /** Returns a pool of {@code hub.pool_mib}. */
     public static MemoryPool create(Settings settings) {
-        long defaultMib =
-                (long) (DEFAULT_HEAP_FRACTION * (double) (Runtime.getRuntime().maxMemory() >> 20));
-        return new MemoryPool(settings.getLong("hub.pool_mib", defaultMib) << 20);
+
+        return new MemoryPool(settings.get(ClusterSettings.HUB_POOL_MIB) << 20);
     }
 
     public long getCapacityBytes() {

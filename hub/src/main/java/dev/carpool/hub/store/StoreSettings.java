@@ -1,13 +1,10 @@
 package dev.carpool.hub.store;
 
-import dev.carpool.core.CarpoolException;
-import dev.carpool.core.ErrorCode;
 import dev.carpool.core.SharingMode;
+import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.Settings;
 import dev.carpool.hub.store.policy.MaterializationPolicy;
 import java.time.Duration;
-import java.util.Arrays;
-import java.util.Locale;
 
 /**
  * The limits of a hub's store. docs/configuration.md describes the settings.
@@ -42,20 +39,15 @@ record StoreSettings(
     }
 
     static StoreSettings from(Settings settings) {
-        String name = settings.find("retention.materialization").orElse("adaptive");
-        Materialization materialization = Arrays.stream(Materialization.values())
-                .filter(value -> value.name().toLowerCase(Locale.ROOT).equals(name))
-                .findFirst()
-                .orElseThrow(() -> new CarpoolException(
-                        ErrorCode.CONFIG_FILE_ERROR,
-                        "Setting retention.materialization=%s is not adaptive, always or never".formatted(name)));
-        boolean isRetaining = settings.getSharingMode() == SharingMode.FULL;
+        Materialization materialization =
+                Materialization.valueOf(settings.get(ClusterSettings.RETENTION_MATERIALIZATION));
+        boolean isRetaining = settings.get(ClusterSettings.SHARING) == SharingMode.FULL;
         return new StoreSettings(
                 isRetaining,
                 isRetaining ? materialization : Materialization.NEVER,
-                settings.getLong("retention.budget_mib", 32_768) << 20,
-                Duration.ofSeconds(settings.getLong("retention.history_s", 3600)),
-                Duration.ofSeconds(settings.getLong("retention.subscription_timeout_s", 600)),
+                settings.get(ClusterSettings.RETENTION_BUDGET_MIB) << 20,
+                settings.get(ClusterSettings.RETENTION_HISTORY),
+                settings.get(ClusterSettings.RETENTION_SUBSCRIPTION_TIMEOUT),
                 SEGMENT_ROW_COUNT);
     }
 }

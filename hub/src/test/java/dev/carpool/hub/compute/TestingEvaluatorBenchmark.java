@@ -67,7 +67,7 @@ public final class TestingEvaluatorBenchmark {
     private TestingEvaluatorBenchmark(Path dataDirectory, Path workDirectory, Settings settings) throws IOException {
         Metrics.addRegistry(meters);
         this.settings = settings;
-        data = new TestingHubData(dataDirectory, workDirectory, (int) settings.getLong("copy_count", 4));
+        data = new TestingHubData(dataDirectory, workDirectory, getOption("copy_count", 4));
         evaluator = createEvaluator();
     }
 
@@ -100,7 +100,7 @@ public final class TestingEvaluatorBenchmark {
         for (String line : Files.readAllLines(trace).stream().skip(1).toList()) {
             JsonNode query = Json.MAPPER.readTree(line);
             long second = query.get("time_ms").asLong() / 1000;
-            if (second < settings.getLong("duration_s", 3600)) {
+            if (second < getOption("duration_s", 3600)) {
                 String sql = query.get("sql").asText();
                 List<Read> reads = phases.computeIfAbsent(
                         query.get("phase").asText() + " " + second / 900, _ -> new ArrayList<>());
@@ -113,9 +113,9 @@ public final class TestingEvaluatorBenchmark {
                 }
             }
         }
-        phases.forEach((name, reads) -> runPhase(
-                name, reads, name.startsWith("between") ? (int) settings.getLong("client_count", 2) : reads.size()));
-        if (settings.getLong("takeover", 1) == 0) {
+        phases.forEach((name, reads) ->
+                runPhase(name, reads, name.startsWith("between") ? getOption("client_count", 2) : reads.size()));
+        if (getOption("takeover", 1) == 0) {
             return;
         }
         evaluator.close();
@@ -176,7 +176,7 @@ public final class TestingEvaluatorBenchmark {
         System.out.println();
         LOG.debug("PHASE {} {} {}", startMs, System.currentTimeMillis(), name);
         if (clientCount < reads.size()) {
-            printSlowest(answers, settings.getLong("slowest_count", 0));
+            printSlowest(answers, getOption("slowest_count", 0));
         }
     }
 
@@ -236,5 +236,9 @@ public final class TestingEvaluatorBenchmark {
                 List.of(filter, version),
                 _ -> FilterQuery.evaluate(
                         data.database, data.catalog, filter, data.siteIds, references::getRelationSql));
+    }
+
+    private int getOption(String name, int defaultValue) {
+        return Integer.parseInt(settings.values().getOrDefault(name, Integer.toString(defaultValue)));
     }
 }

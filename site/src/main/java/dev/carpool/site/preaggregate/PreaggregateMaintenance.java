@@ -6,6 +6,7 @@ import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.expression.Expressions;
 import dev.carpool.core.statistics.TableStatistics;
@@ -87,7 +88,7 @@ public final class PreaggregateMaintenance implements AutoCloseable {
 
     public static PreaggregateMaintenance create(NodeConfig config, Database database, VersionedStore store) {
         return new PreaggregateMaintenance(
-                database, config.catalog(), store, config.settings().getLong("site.preaggregate_min_rows", 1_000_000));
+                database, config.catalog(), store, config.settings().get(ClusterSettings.SITE_PREAGGREGATE_MIN_ROWS));
     }
 
     /** Runs a round at once, and then at intervals that are well within the retention of the store's history. */

@@ -5,6 +5,7 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.SourceHealth;
 import dev.carpool.core.catalog.LiveCatalog;
+import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
@@ -76,16 +77,16 @@ public final class HubLinks implements AutoCloseable {
         ledger = new ByteLedger(
                 config.dataDirectory().resolve("ledger"),
                 config.name(),
-                Duration.ofSeconds(settings.getLong("ledger.retention_s", 3 * 3600)),
+                settings.get(ClusterSettings.LEDGER_RETENTION),
                 InstantSource.system());
         spool = new Spool(
                 config.dataDirectory().resolve("spool"),
                 new Spool.Limits(
-                        settings.getLong("transfer.spool_mib", 4096) << 20,
-                        Math.min(settings.getLong("transfer.max_mib", 512), LinkProtocol.MAX_PAYLOAD_BYTES >> 20) << 20,
-                        Duration.ofSeconds(settings.getLong("transfer.spool_expiry_s", 600))),
+                        settings.get(ClusterSettings.TRANSFER_SPOOL_MIB) << 20,
+                        settings.get(ClusterSettings.TRANSFER_MAX_MIB) << 20,
+                        settings.get(ClusterSettings.TRANSFER_SPOOL_EXPIRY)),
                 InstantSource.system());
-        pools = new ScanPools(Math.toIntExact(settings.getLong("site.scan_threads", 2)));
+        pools = new ScanPools(settings.get(ClusterSettings.SITE_SCAN_THREADS));
         maintenance = PreaggregateMaintenance.create(config, database, store);
         producer = new PayloadProducer(config, database, store, maintenance, pools, spool);
         topology = new LiveTopology(config);

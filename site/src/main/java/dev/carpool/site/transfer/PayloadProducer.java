@@ -4,6 +4,7 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.ColumnStates;
 import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.SiteLink;
 import dev.carpool.site.preaggregate.PreaggregateMaintenance;
@@ -99,7 +100,7 @@ final class PayloadProducer {
                         Compression.forTransfers(config.settings()),
                         Runtime.getRuntime().maxMemory() / 4 / pools.getScanThreadCount(),
                         config.dataDirectory(),
-                        config.settings().getLong("site.block_cache_mib", 2048) << 20));
+                        config.settings().get(ClusterSettings.SITE_BLOCK_CACHE_MIB) << 20));
         this.replica = new ReferenceReplica(catalog, database, pools.getChangeExecutor(), store::getOldestVersion);
         ScanQueue.Context context = new ScanQueue.Context(
                 database,

@@ -1,13 +1,8 @@
 package dev.carpool.storage.load;
 
-import dev.carpool.core.CarpoolException;
-import dev.carpool.core.ErrorCode;
+import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.Settings;
 import java.nio.charset.Charset;
-import java.nio.charset.StandardCharsets;
-import java.util.Locale;
-import java.util.Optional;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** What an operator has declared about a site's CSV files. A null convention is taken from each file's values. */
@@ -32,25 +27,12 @@ public record CsvOptions(
 
     public static CsvOptions of(Settings settings, int siteId) {
         return new CsvOptions(
-                findValue(settings, "import.encoding", siteId, Charset::forName, "an encoding such as windows-1252")
-                        .orElse(StandardCharsets.UTF_8),
-                findValue(settings, "import.decimal_separator", siteId, DecimalSeparator::valueOf, "point or comma")
+                settings.findQualified(ClusterSettings.IMPORT_ENCODING, siteId).orElseThrow(),
+                settings.findQualified(ClusterSettings.IMPORT_DECIMAL_SEPARATOR, siteId)
+                        .map(DecimalSeparator::valueOf)
                         .orElse(null),
-                findValue(settings, "import.date_order", siteId, DateOrder::valueOf, "dmy, mdy or ymd")
+                settings.findQualified(ClusterSettings.IMPORT_DATE_ORDER, siteId)
+                        .map(DateOrder::valueOf)
                         .orElse(null));
-    }
-
-    /** The key with the site id as a suffix overrides the plain key. */
-    private static <T> Optional<T> findValue(
-            Settings settings, String baseKey, int siteId, Function<String, T> parser, String expected) {
-        String key = settings.find(baseKey + "." + siteId).isPresent() ? baseKey + "." + siteId : baseKey;
-        try {
-            return settings.find(key).map(value -> parser.apply(value.toUpperCase(Locale.ROOT)));
-        } catch (IllegalArgumentException e) {
-            throw new CarpoolException(
-                    ErrorCode.CONFIG_FILE_ERROR,
-                    "Setting %s=%s is not %s".formatted(key, settings.values().get(key), expected),
-                    e);
-        }
     }
 }

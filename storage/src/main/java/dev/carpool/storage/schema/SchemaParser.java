@@ -7,6 +7,7 @@ import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.DateKeys;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.Settings;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -23,9 +24,7 @@ import java.util.stream.Collectors;
  * partitions and other objects.
  */
 public final class SchemaParser {
-    private static final String SITE_COLUMN_PREFIX = "site_column.";
-    private static final String DEFAULT_SITE_COLUMN = "site_id";
-    private static final String EXCLUDE_SETTING = "schema.exclude";
+    private static final String DEFAULT_SITE_COLUMN = Settings.EMPTY.get(ClusterSettings.SITE_COLUMN);
     private static final Set<String> SKIPPED_STATEMENTS = Set.of(
             "create",
             "alter",
@@ -53,9 +52,7 @@ public final class SchemaParser {
 
     private SchemaParser(String ddl, Settings settings) {
         this.tokens = new DdlCursor(ddl);
-        this.excludedNames = settings.find(EXCLUDE_SETTING)
-                .map(names -> List.of(names.strip().split("\\s*,\\s*")))
-                .orElse(List.of());
+        this.excludedNames = settings.get(ClusterSettings.SCHEMA_EXCLUDE);
     }
 
     /** Parses a script. Every table outside {@code referenceTables} is a site table. */
@@ -69,13 +66,10 @@ public final class SchemaParser {
                 throw createConfigurationError("Reference table \"%s\" is not in the schema".formatted(name));
             }
         }
-        for (String key : settings.values().keySet()) {
-            if (key.startsWith(SITE_COLUMN_PREFIX)) {
-                String name = key.substring(SITE_COLUMN_PREFIX.length());
-                if (!names.contains(name) || referenceTables.contains(name)) {
-                    throw createConfigurationError(
-                            "Setting %s does not name a site table of the schema".formatted(key));
-                }
+        for (String name : settings.getQualifiers(ClusterSettings.SITE_COLUMN)) {
+            if (!names.contains(name) || referenceTables.contains(name)) {
+                throw createConfigurationError(
+                        "Setting site_column.%s does not name a site table of the schema".formatted(name));
             }
         }
         return Catalog.of(DateKeys.assignKeys(
@@ -104,7 +98,7 @@ public final class SchemaParser {
     }
 
     public static String getSiteColumnName(String tableName, Settings settings) {
-        return settings.find(SITE_COLUMN_PREFIX + tableName).orElse(DEFAULT_SITE_COLUMN);
+        return settings.findQualified(ClusterSettings.SITE_COLUMN, tableName).orElseThrow();
     }
 
     private void readStatement() {
@@ -172,8 +166,8 @@ public final class SchemaParser {
                 .filter(name -> !declaredNames.contains(name))
                 .toList();
         if (!unknownNames.isEmpty()) {
-            throw createConfigurationError(
-                    "Setting %s names no table or column of the schema: %s".formatted(EXCLUDE_SETTING, unknownNames));
+            throw createConfigurationError("Setting %s names no table or column of the schema: %s"
+                    .formatted(ClusterSettings.SCHEMA_EXCLUDE.getKey(), unknownNames));
         }
         if (tables.isEmpty()) {
             throw createConfigurationError("The schema has no CREATE TABLE statement");
@@ -196,7 +190,7 @@ public final class SchemaParser {
                     problems.getFirst().getCode(),
                     problems.stream().map(CarpoolException::getMessage).collect(Collectors.joining("\n"))
                             + "\ndocs/sources.md lists what is supported. To load the schema without some items, set %s=TABLE,TABLE.COLUMN"
-                                    .formatted(EXCLUDE_SETTING));
+                                    .formatted(ClusterSettings.SCHEMA_EXCLUDE.getKey()));
         }
     }
 
@@ -217,9 +211,9 @@ public final class SchemaParser {
             columns.set(columns.indexOf(declared), new ColumnSchema(siteColumn, declared.type(), false));
         } else {
             throw createConfigurationError(
-                    ("Table \"%1$s\" has no integer column \"%2$s\". Name its site column with --set %3$s%1$s=COLUMN, or put"
+                    ("Table \"%1$s\" has no integer column \"%2$s\". Name its site column with --set site_column.%1$s=COLUMN, or put"
                                     + " its data under site_0 or its name in the setting reference_tables to make it a reference table.")
-                            .formatted(table.name(), siteColumn, SITE_COLUMN_PREFIX));
+                            .formatted(table.name(), siteColumn));
         }
         return new TableSchema(table.name(), columns, primaryKey, siteColumn).withNamespace(table.namespace());
     }

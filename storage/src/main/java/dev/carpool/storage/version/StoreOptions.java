@@ -2,6 +2,7 @@ package dev.carpool.storage.version;
 
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.Settings;
 import dev.carpool.core.config.SiteLink;
@@ -44,9 +45,9 @@ public record StoreOptions(
                 markerFile,
                 siteId,
                 catalog,
-                Duration.ofSeconds(settings.getLong("site.history_retention_s", 43_200)),
-                Duration.ofSeconds(settings.getLong("site.max_clock_skew_s", 3_600)),
-                Math.toIntExact(settings.getLong("site.idempotency_key_count", 100_000)),
+                settings.get(ClusterSettings.SITE_HISTORY_RETENTION),
+                settings.get(ClusterSettings.SITE_MAX_CLOCK_SKEW),
+                settings.get(ClusterSettings.SITE_IDEMPOTENCY_KEY_COUNT),
                 InstantSource.system());
     }
 

@@ -1,7 +1,6 @@
 package dev.carpool.transport.codec;
 
-import dev.carpool.core.CarpoolException;
-import dev.carpool.core.ErrorCode;
+import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.Settings;
 
 /** The trade between bytes and CPU for one chunk. The decoder reads either. */
@@ -17,14 +16,6 @@ public enum Compression {
      * little CPU. See journal/chunk-codec.md.
      */
     public static Compression forTransfers(Settings settings) {
-        String value = settings.find("transfer.compression").orElse("compact");
-        return switch (value) {
-            case "compact" -> COMPACT;
-            case "fast" -> FAST;
-            default ->
-                throw new CarpoolException(
-                        ErrorCode.CONFIG_FILE_ERROR,
-                        "Setting transfer.compression=%s is not compact or fast".formatted(value));
-        };
+        return valueOf(settings.get(ClusterSettings.TRANSFER_COMPRESSION));
     }
 }

@@ -1,5 +1,6 @@
 package dev.carpool.transport.http;
 
+import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.transport.EventLoops;
 import dev.carpool.transport.security.LiveUsers;
@@ -20,7 +21,6 @@ import java.util.function.Supplier;
 
 /** A node's HTTP/1.1 server. It uses TLS unless it listens on a loopback address. */
 public final class HttpServer implements AutoCloseable {
-    private static final long DEFAULT_MAX_BODY_BYTES = 16 << 20;
     private static final int MAX_BUFFERED_BODY_COUNT = 8;
     private static final int IDLE_TIMEOUT_SECONDS = 1800;
 
@@ -36,8 +36,7 @@ public final class HttpServer implements AutoCloseable {
     public static HttpServer start(NodeConfig config, LiveUsers users, Routes routes) {
         Supplier<SslContext> tls =
                 isEncrypted(config.listenHost()) ? TlsContexts.createServerContext(config.tls()) : null;
-        int maxBodyBytes =
-                Math.clamp(config.settings().getLong("http.max_body_bytes", DEFAULT_MAX_BODY_BYTES), 0, 1 << 30);
+        int maxBodyBytes = config.settings().get(ClusterSettings.HTTP_MAX_BODY_BYTES);
         HttpConnection.Shared shared = new HttpConnection.Shared(
                 routes,
                 users,

@@ -9,9 +9,7 @@ public record RpcOptions(
         String nodeName, TlsFiles tls, Liveness siteLink, Liveness backbone, ByteListener byteListener) {
     public static RpcOptions of(NodeConfig config) {
         return of(config.name(), config.tls())
-                .withLiveness(
-                        Liveness.SITE_LINK.withSettings(config.settings(), "rpc.site_link."),
-                        Liveness.BACKBONE.withSettings(config.settings(), "rpc.backbone."));
+                .withLiveness(Liveness.forSiteLink(config.settings()), Liveness.forBackbone(config.settings()));
     }
 
     public static RpcOptions of(String nodeName, TlsFiles tls) {
