@@ -24,7 +24,8 @@ static final int RANGE_ROWS = 150_000;
  * imports the file into FILE.duckdb.
  */
 void main(String[] arguments) {
-    try (Database database = Database.open(new Database.Options(Path.of(arguments[0] + ".duckdb"), 1, 2048, null))) {
+    try (Database database = Database.open(
+            new Database.Options(Path.of(arguments[0] + ".duckdb"), 1, 1024, Path.of(arguments[0] + ".spill")))) {
         database.execute("CREATE TABLE IF NOT EXISTS t AS FROM " + SqlText.quoteLiteral(arguments[0]));
         TableSchema table = new TableSchema(
                 "t",

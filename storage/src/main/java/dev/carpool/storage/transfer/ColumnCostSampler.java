@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -79,23 +80,49 @@ public final class ColumnCostSampler {
     private static ColumnCosts extrapolateCosts(
             List<String> names, List<MultisetCodec.ChunkSize> sizes, int middle, int rowCount) {
         Map<String, ColumnCosts.ColumnCost> costs = new LinkedHashMap<>();
-        for (int index = 0; index < names.size(); index++) {
+        for (int index = 0; index < sizes.getLast().columns().size(); index++) {
             MultisetCodec.ColumnSize second = sizes.getLast().columns().get(index);
-            double earlyBits = 1 + sizes.getFirst().columns().get(index).firstOccurrenceBits();
+            MultisetCodec.ColumnSize first = sizes.getFirst().columns().get(index);
+            double bitsPerRow = Math.max(1, second.bits() - second.firstOccurrenceBits()) / (rowCount - middle);
+            double earlyBits = 1 + Math.max(first.firstOccurrenceBits(), first.bits() - bitsPerRow * middle);
             double totalBits = earlyBits + second.firstOccurrenceBits();
             double exponent = Math.pow(
                     Math.min(1, Math.log(totalBits / earlyBits) / Math.log((double) rowCount / middle)),
                     SATURATION_POWER);
-            costs.put(
+            costs.merge(
                     names.get(second.column()),
                     new ColumnCosts.ColumnCost(
-                            Math.max(1, second.bits() - second.firstOccurrenceBits()) / (rowCount - middle),
+                            bitsPerRow,
                             second.inputs().stream().map(names::get).toList(),
                             second.orderBits() / (rowCount - middle),
                             totalBits / Math.pow(rowCount, exponent),
-                            exponent));
+                            exponent,
+                            null),
+                    (keyed, standalone) -> addStandaloneCost(keyed, standalone, costs));
         }
         return new ColumnCosts(costs, sizes.getLast().rowOrderBits() / (rowCount - middle));
+    }
+
+    /** Lets a column travel without its key if it distinguishes far fewer rows. */
+    private static ColumnCosts.ColumnCost addStandaloneCost(
+            ColumnCosts.ColumnCost keyed,
+            ColumnCosts.ColumnCost standalone,
+            Map<String, ColumnCosts.ColumnCost> costs) {
+        double keyOrderBits = keyed.parents().stream()
+                .filter(parent -> !standalone.parents().contains(parent))
+                .mapToDouble(parent -> Objects.requireNonNull(costs.get(parent)).orderBits())
+                .sum();
+        if (2 * standalone.orderBits() >= keyOrderBits) {
+            return keyed;
+        }
+
+        return new ColumnCosts.ColumnCost(
+                keyed.bitsPerRow(),
+                keyed.parents(),
+                keyed.orderBits(),
+                keyed.firstOccurrenceBits(),
+                keyed.growthExponent(),
+                standalone);
     }
 
     /** Returns the start of a date near the middle, if there is one. */

@@ -12,19 +12,24 @@ import dev.carpool.core.aggregate.DateRanges;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.core.statistics.TableStatistics;
 import dev.carpool.storage.ChunkScan;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.segment.Segment;
+import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.multiset.TablePlan;
+import dev.carpool.transport.protocol.ColumnCosts;
 import dev.carpool.transport.protocol.ColumnRequest;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -117,6 +122,35 @@ class ColumnTransferTest {
                     table, new ColumnRequest("t", 1, List.of("day", "a"), List.of("b"), ranges), chunkRowCount);
             assertThatThrownBy(() -> decoder.decodeRange(given))
                     .matches(error -> CarpoolException.from(error).getCode() == ErrorCode.DATA_CORRUPTED);
+        }
+    }
+
+    @Test
+    void costsPredictTheEncodedSizeOfClosedSets() {
+        addColumn("receipt", SqlType.BIGINT, "i % 8 * 100000 + i // 80");
+        addColumn("channel", SqlType.TEXT, "hash(i % 8 * 100000 + i // 80) % 3");
+        addColumn("product", SqlType.INTEGER, "h % 2000");
+        addColumn("quantity", SqlType.numeric(9, 3), "1 + h // 2000 % 4");
+        addColumn("amount", SqlType.numeric(10, 2), "(1 + h // 2000 % 4) * (hash(h % 2000) % 999) / 100");
+        TableSchema table = createTable(80_000);
+        database.execute("CREATE OR REPLACE TABLE t AS FROM t ORDER BY day, receipt");
+        ColumnCosts costs = ColumnCosts.decode(ColumnCostSampler.measureCosts(
+                        database,
+                        table,
+                        "t",
+                        new TableStatistics(80_000, IntRanges.range(0, 8), Map.of(), List.of(), List.of()))
+                .encode());
+
+        assertThat(costs.addParents(List.of("channel", "amount")))
+                .containsExactlyInAnyOrder("day", "channel", "product", "quantity", "amount");
+        for (List<String> names :
+                List.of(List.of("amount"), List.of("amount", "channel"), List.of("amount", "channel", "receipt"))) {
+            List<byte[]> chunks = new ArrayList<>();
+            ColumnRequest request =
+                    new ColumnRequest("t", 1, List.of(), List.copyOf(costs.addParents(names)), List.of(IntRanges.ALL));
+            new ColumnTransferEncoder(database, table, request, chunks::add).encodeRange("t", IntRanges.ALL);
+            assertThat(costs.estimateBits(names, 80_000) / 8 / (double) ChunkCodec.getByteCount(chunks))
+                    .isBetween(0.75, 1.25);
         }
     }
 

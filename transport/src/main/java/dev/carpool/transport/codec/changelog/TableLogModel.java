@@ -21,6 +21,8 @@ import java.util.stream.Stream;
 
 /** Codes the signed rows of one table, row by row. The two images of an update are adjacent. */
 final class TableLogModel {
+    private static final int MAX_TEXT_COUNT = 4096;
+
     private final RangeCoder coder;
     private final List<String> columnNames;
 
@@ -81,7 +83,7 @@ final class TableLogModel {
         for (int column = 0; !hasRows && column < models.size(); column++) {
             if (coder.codeFlag(
                     !coder.isDecoder() && batch.columns().get(batchIndexes[column]) instanceof ColumnVector.Texts)) {
-                textMappings.put(column, new ColumnMapping(SqlType.TEXT));
+                textMappings.put(column, new ColumnMapping(SqlType.TEXT, MAX_TEXT_COUNT));
             }
         }
         hasRows = true;

@@ -21,12 +21,12 @@ import org.jspecify.annotations.Nullable;
  * chunks, unless a chunk forces a change. Both ends derive the mapping of a given column from its rows, in any order.
  */
 public final class ColumnMapping {
-    private static final int MAX_TEXT_COUNT = 1 << 17;
-    private static final int MAX_TEXT_LENGTH = 2 << 20;
+    private static final int MEAN_TEXT_LENGTH = 16;
     private static final int RAW_BITS = 7;
     private static final double[] POWERS_OF_TEN = {1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6};
 
     private final SqlType.Kind kind;
+    private final int maxTextCount;
     private final List<String> texts = new ArrayList<>();
     private final Map<String, Integer> textIndexes = new HashMap<>();
     private List<String> newTexts = List.of();
@@ -41,7 +41,9 @@ public final class ColumnMapping {
     /** For floating-point numbers, the decimal digits that have made every value so far an integer, or RAW_BITS. */
     private int scale;
 
-    public ColumnMapping(SqlType type) {
+    /** The mapping forgets its texts between two chunks once it has more than {@code maxTextCount}, or fewer long ones. */
+    public ColumnMapping(SqlType type, int maxTextCount) {
+        this.maxTextCount = maxTextCount;
         kind = type.kind();
         scale = kind == SqlType.Kind.DOUBLE || kind == SqlType.Kind.REAL ? 0 : RAW_BITS;
     }
@@ -221,7 +223,7 @@ public final class ColumnMapping {
     }
 
     private void clearTextsIfFull() {
-        if (texts.size() > MAX_TEXT_COUNT || textLength > MAX_TEXT_LENGTH) {
+        if (texts.size() > maxTextCount || textLength > (long) MEAN_TEXT_LENGTH * maxTextCount) {
             texts.clear();
             textIndexes.clear();
             textLength = 0;

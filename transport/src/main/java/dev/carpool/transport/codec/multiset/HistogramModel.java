@@ -9,7 +9,6 @@ import java.util.Arrays;
  * recent rates, and then the new values.
  */
 final class HistogramModel extends PartitionModel {
-    private static final int MAX_ENTRY_COUNT = 1 << 20;
 
     /** Each known value costs time in every partition. */
     private static final int MAX_ENTRIES_PER_ROW = 24;
@@ -71,7 +70,7 @@ final class HistogramModel extends PartitionModel {
             firstOccurrenceBits +=
                     Math.max(0, coder.getBitCount() - startBits - RARE_VALUE_BITS * (size - earlierSize));
         }
-        int capacity = (int) Math.min(MAX_ENTRY_COUNT, MAX_ENTRIES_PER_ROW * slowRowCount / partitionCount);
+        int capacity = (int) Math.min(4f * plan.capacity(), MAX_ENTRIES_PER_ROW * slowRowCount / partitionCount);
         for (float minPresence = 0.25f; size > capacity; minPresence *= 1.25f) {
             removeRareValues(minPresence);
         }

@@ -65,7 +65,10 @@ public final class MultisetCodec {
         this.schema = schema;
         this.stages = new StageCoder(coder, 0);
         this.tablePlan = tablePlan;
-        this.mappings = schema.getTypes().stream().map(ColumnMapping::new).toList();
+        this.mappings = schema.getTypes().stream()
+                .map(type -> new ColumnMapping(
+                        type, StagePlan.getCapacity(schema.columns().size()) / 2))
+                .toList();
     }
 
     public static MultisetCodec createEncoder(Schema schema, TablePlan tablePlan) {
@@ -112,13 +115,30 @@ public final class MultisetCodec {
         return new ColumnBatch(given.rowCount(), vectors);
     }
 
-    /** Plans on all of some successive chunks, and returns the size of each. No chunk may be empty. */
+    /** Plans on all of some successive chunks, and returns the size of each. No chunk may be empty. A column whose key
+     * does not recur, such as the channel of a receipt, has a second size at the end of the list, without that key.
+     */
     public static Measurement measureSample(Schema schema, List<ColumnBatch> chunks) {
         ColumnBatch rows = ColumnBatch.concatenate(chunks);
         MultisetCodec planner = createEncoder(schema, TablePlan.EMPTY);
         List<StagePlan> plans = planner.choosePlans(planner.toIntegers(rows));
         MultisetCodec codec = createEncoder(schema, TablePlan.EMPTY);
         codec.codePlans(plans);
+        List<PartitionModel> models = new ArrayList<>(codec.models);
+        for (StagePlan plan : plans) {
+            Stage stage = plan.stage();
+            if (stage.hasOption(Stage.SHARED_STATE)) {
+                models.add(new StagePlan(
+                                Stage.of(stage.column(), Stage.Kind.HISTOGRAM, stage.date(), Stage.NONE),
+                                List.of(),
+                                1,
+                                0,
+                                0,
+                                plan.capacity())
+                        .createModel(codec.coder));
+            }
+        }
+        codec.models = models;
         return new Measurement(
                 planner.getPlan(), chunks.stream().map(codec::measureSize).toList());
     }
@@ -141,7 +161,8 @@ public final class MultisetCodec {
         }
         return new ChunkSize(
                 sizes,
-                stages.getRowOrderBits(sizes.stream().map(ColumnSize::column).toList()));
+                stages.getRowOrderBits(
+                        sizes.stream().map(ColumnSize::column).distinct().toList()));
     }
 
     private void startChunk(long[][] columns) {

@@ -9,9 +9,6 @@ abstract class PartitionModel {
     static final int CONTEXT_COUNT = StagePlan.FULL_CONTEXT_MASK + 2;
     static final int BUCKET_COUNT = 16;
 
-    /** Bounds the memory of a model. Further keys share one state. */
-    private static final int MAX_KEY_COUNT = 1 << 18;
-
     private static final int BATCH_SIZE = 128;
 
     /** A key that is still new in a sample is rare, so its later values cost about this multiple of the mean. */
@@ -130,11 +127,11 @@ abstract class PartitionModel {
         }
     }
 
-    /** Keys are numbered from 1. */
+    /** Keys are numbered from 1. Those beyond the capacity share the number 0. */
     private void indexKeys(int count) {
         for (int index = 0; index < count; index++) {
             key = keyValues[index];
-            stateIndexes[index] = 2 + 2 * (keys.getSize() < MAX_KEY_COUNT ? keys.add(key) : keys.findIndex(key));
+            stateIndexes[index] = 2 + 2 * (keys.getSize() < plan.capacity() ? keys.add(key) : keys.findIndex(key));
         }
     }
 

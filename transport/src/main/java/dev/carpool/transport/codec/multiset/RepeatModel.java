@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Codes identifiers: a common value, one of the key's last values, or else any value by its frequency. */
 final class RepeatModel extends PartitionModel {
-    private static final int MAX_VALUE_COUNT = 1 << 19;
+
     private static final int CANDIDATE_COUNT = 4;
     private static final ValueDictionary.@Nullable Entry[] NO_CANDIDATES = new ValueDictionary.Entry[CANDIDATE_COUNT];
     private static final int MAX_HOP_COUNT = 3;
@@ -39,7 +39,7 @@ final class RepeatModel extends PartitionModel {
         firstShares = new ShareModel(coder);
         laterShares = new ShareModel(coder);
         successorShares = new ShareModel(coder);
-        dictionary = new ValueDictionary(coder, MAX_VALUE_COUNT);
+        dictionary = new ValueDictionary(coder, 2 * plan.capacity());
     }
 
     @Override

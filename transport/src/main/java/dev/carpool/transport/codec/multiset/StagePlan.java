@@ -11,14 +11,20 @@ import java.util.List;
  * @param unit a divisor of most values of the base if there is one, and otherwise of the column
  * @param usualContext the most frequent value of the context column
  * @param contextMask the bits that tell its other values apart; 0 if there are too many
+ * @param capacity the number of keys, and about that of values, which the model may remember
  */
-record StagePlan(Stage stage, List<Long> commonValues, long unit, long usualContext, int contextMask) {
+record StagePlan(Stage stage, List<Long> commonValues, long unit, long usualContext, int contextMask, int capacity) {
     static final StagePlan PLACEHOLDER =
-            new StagePlan(Stage.of(0, Stage.Kind.DELTA, Stage.NONE, Stage.NONE), List.of(), 1, 0, 0);
+            new StagePlan(Stage.of(0, Stage.Kind.DELTA, Stage.NONE, Stage.NONE), List.of(), 1, 0, 0, 0);
     static final int FULL_CONTEXT_MASK = 7;
 
     /** A column with at most this many values is categorical. */
     static final int MAX_CATEGORY_COUNT = 16;
+
+    /** The columns of a transfer share one bound on their memory. */
+    static int getCapacity(int columnCount) {
+        return (1 << 21) / Math.max(8, columnCount);
+    }
 
     static StagePlan create(Stage stage, List<ColumnProfile> profiles) {
         ColumnProfile column = profiles.get(stage.column());
@@ -31,7 +37,8 @@ record StagePlan(Stage stage, List<Long> commonValues, long unit, long usualCont
                 commonValues,
                 stage.base() == Stage.NONE ? column.unit : profiles.get(stage.base()).unit,
                 context == null ? 0 : context.mode,
-                context != null && context.distinctCount <= MAX_CATEGORY_COUNT ? StagePlan.FULL_CONTEXT_MASK : 0);
+                context != null && context.distinctCount <= MAX_CATEGORY_COUNT ? StagePlan.FULL_CONTEXT_MASK : 0,
+                getCapacity(profiles.size()));
     }
 
     /** Writes this plan, or ignores it and returns the one read. */
@@ -47,7 +54,8 @@ record StagePlan(Stage stage, List<Long> commonValues, long unit, long usualCont
                 values,
                 coder.codeNumber(unit - 1) + 1,
                 coder.codeNumber(usualContext),
-                coder.codeFlag(contextMask != 0) ? FULL_CONTEXT_MASK : 0);
+                coder.codeFlag(contextMask != 0) ? FULL_CONTEXT_MASK : 0,
+                getCapacity(columnCount));
     }
 
     PartitionModel createModel(RangeCoder coder) {
