@@ -182,12 +182,17 @@ public final class ReferenceReplica {
             List<HeldProjection> held = new ArrayList<>();
             otherCopies.forEach((other, otherCopy) ->
                     held.add(new HeldProjection(other, otherCopy.baseVersion(), otherCopy.toVersion())));
+            long requestedAtNanos = System.nanoTime();
             ProjectionChanges changes = hub.apply(new ProjectionRequest(
                     projection,
                     incarnation,
                     copy != null,
                     copy != null ? copy.toVersion() : key.getEarlierVersion() - INITIAL_HISTORY_MICROS,
                     held));
+            LOG.debug(
+                    "Received {} after elapsed_ms={}",
+                    projection,
+                    TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - requestedAtNanos));
             Copy updated;
             try {
                 updated = CompletableFuture.supplyAsync(
