@@ -115,7 +115,12 @@ final class BlockCache implements AutoCloseable {
         return new BlockFile(directory, usedBytes);
     }
 
-    long estimateFreeValueCount() {
+    /** The rows of one table get at most a quarter of the cache, since pre-aggregates serve more scans for their size. */
+    long estimateFreeValueCount(BlockFile rowFile) {
+        return Math.clamp((maxBytes / 4 - rowFile.getByteCount()) / ESTIMATED_VALUE_BYTES, 0, estimateFreeValueCount());
+    }
+
+    private long estimateFreeValueCount() {
         return Math.max(0, maxBytes - usedBytes.get()) / ESTIMATED_VALUE_BYTES;
     }
 

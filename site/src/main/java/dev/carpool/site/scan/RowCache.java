@@ -204,7 +204,7 @@ final class RowCache implements AutoCloseable {
                     .subtract(changedDates
                             .getChangedDates(reader, previousVersion, version)
                             .getOrDefault(table, IntRanges.EMPTY));
-            IntRanges loadedDates = selectFittingDates(table, rows.source(), missingDates);
+            IntRanges loadedDates = selectFittingDates(table, rows, missingDates);
             if (!loadedDates.isEmpty()) {
                 rowsByTable.replace(table, rows, loadDates(connection, reader, table, rows, loadedDates));
             }
@@ -212,14 +212,14 @@ final class RowCache implements AutoCloseable {
     }
 
     /** Returns the latest of some dates whose rows are estimated to fit in the block cache's limit. */
-    private IntRanges selectFittingDates(String table, BlockSource source, IntRanges dates) {
+    private IntRanges selectFittingDates(String table, TableRows rows, IntRanges dates) {
         TableStatistics statistics = preaggregates.findStatistics(table).orElse(null);
         if (statistics == null || statistics.dates().isEmpty()) {
             return IntRanges.EMPTY;
         }
-        long valuesPerDate = source.layout().getNames().size()
+        long valuesPerDate = rows.source().layout().getNames().size()
                 * Math.ceilDiv(statistics.rowCount(), statistics.dates().getSize());
-        long dateCount = blockCache.estimateFreeValueCount() / Math.max(1, valuesPerDate);
+        long dateCount = blockCache.estimateFreeValueCount(rows.file()) / Math.max(1, valuesPerDate);
         if (dates.intersect(statistics.dates()).getSize() < dateCount) {
             return dates;
         }

@@ -41,7 +41,6 @@ import org.slf4j.LoggerFactory;
 /** Passes the blocks of a relation once through the aggregations of many targets. It is thread-safe. */
 final class SharedPasses {
     private static final Logger LOG = LoggerFactory.getLogger(SharedPasses.class);
-    private static final double PRELOADED_SHARE = 0.1;
 
     /** A target reads this many blocks before the next target evicts its code maps and groups from the CPU cache. */
     private static final int BLOCKS_PER_STEP = 16;
@@ -146,9 +145,8 @@ final class SharedPasses {
         return blockCache.canHold(cells, dates);
     }
 
-    /** Loads a pre-aggregate into the block cache, or if it does not fit, the recent dates that most scans read. */
-    void preload(Connection connection, OpenCells cells) {
-        IntRanges dates = isCacheable(cells, IntRanges.ALL) ? IntRanges.ALL : cells.getRecentDates(PRELOADED_SHARE);
+    /** Brings a cached pre-aggregate up to date, and adds some dates if they fit. */
+    void preload(Connection connection, OpenCells cells, IntRanges dates) {
         getCacheEntry(cells).load(connection, cells, dates);
     }
 

@@ -29,6 +29,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.duckdb.DuckDBConnection;
@@ -42,6 +43,8 @@ public final class SiteScanner implements TaskScanner, AutoCloseable {
 
     /** The heap that sorting cells in Java takes. DuckDB sorts those that exceed the memory of a pass. */
     private static final int SORT_BYTES_PER_VALUE = 20;
+
+    private static final int PRELOAD_STEP_COUNT = 10;
 
     private final Database database;
     private final Catalog catalog;
@@ -109,18 +112,20 @@ public final class SiteScanner implements TaskScanner, AutoCloseable {
         return router.findRoute(incarnation, key);
     }
 
-    /** Makes the block cache follow the pre-aggregates and the latest rows, so that no query waits for their blocks. */
-    public void updateBlockCache() {
+    /**
+     * Makes the block cache follow the pre-aggregates and the latest rows. It starts with the recent dates that most scans
+     * read, and leaves the older ones to a round in which the site is not busy. A scan may have to wait for one step.
+     */
+    public void updateBlockCache(BooleanSupplier isBusy) {
         List<Long> ids = preaggregates.getIds();
         blockCache.retainEntries(ids);
+        ids.forEach(id -> preloadCells(id, 1));
+        database.run(rowCache::update);
         for (long id : ids) {
-            try (OpenCells cells = preaggregates.openCells(id).orElse(null)) {
-                if (cells != null) {
-                    database.run(connection -> passes.preload(connection, cells));
-                }
+            for (int step = 2; step <= PRELOAD_STEP_COUNT && !isBusy.getAsBoolean(); step++) {
+                preloadCells(id, step);
             }
         }
-        database.run(rowCache::update);
     }
 
     @Override
@@ -202,6 +207,17 @@ public final class SiteScanner implements TaskScanner, AutoCloseable {
                                 output);
                     }
                 });
+            }
+        }
+    }
+
+    private void preloadCells(long id, int step) {
+        try (OpenCells cells = preaggregates.openCells(id).orElse(null)) {
+            if (cells != null) {
+                IntRanges dates = step == PRELOAD_STEP_COUNT
+                        ? IntRanges.ALL
+                        : cells.getRecentDates((double) step / PRELOAD_STEP_COUNT);
+                database.run(connection -> passes.preload(connection, cells, dates));
             }
         }
     }

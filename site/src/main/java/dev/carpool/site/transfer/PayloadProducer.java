@@ -225,7 +225,7 @@ final class PayloadProducer {
 
     /** Does ahead of the first queries what they would otherwise wait for. It runs after each round of maintenance. */
     void prepareScans() {
-        scanner.updateBlockCache();
+        scanner.updateBlockCache(pools::isScanning);
         Map<String, Long> rowCounts = new HashMap<>();
         catalog.tables()
                 .forEach(table -> preaggregates
@@ -238,7 +238,7 @@ final class PayloadProducer {
                 .map(Map.Entry::getKey)
                 .ifPresent(table -> {
                     columns.getCosts(table, store.getIncarnation());
-                    warmUp.runScans(store.getIncarnation(), table, pools::isServingQueries);
+                    warmUp.runScans(store.getIncarnation(), table, pools::isScanning);
                 });
     }
 

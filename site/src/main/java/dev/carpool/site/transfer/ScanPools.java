@@ -64,6 +64,10 @@ final class ScanPools implements AutoCloseable {
                 .anyMatch(pool -> pool.getActiveCount() > 0);
     }
 
+    boolean isScanning() {
+        return scanPool.getActiveCount() > 0;
+    }
+
     boolean isApplyingChanges() {
         return changePool.getActiveCount() > 0;
     }

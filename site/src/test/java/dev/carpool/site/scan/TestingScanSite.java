@@ -223,7 +223,7 @@ final class TestingScanSite implements AutoCloseable {
 
     void runMaintenance() {
         maintenance.run();
-        scanner.updateBlockCache();
+        scanner.updateBlockCache(() -> false);
     }
 
     /** Inserts, replaces and deletes sales, and changes the stock. A receipt keeps its date. */

@@ -26,6 +26,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import org.duckdb.DuckDBConnection;
 import org.junit.jupiter.api.AfterEach;
@@ -51,11 +52,16 @@ class ScanQueueTest implements TaskScanner {
     private ScanQueue queue;
 
     @BeforeEach
-    void createQueue(@TempDir Path directory) {
+    void openQueue(@TempDir Path directory) {
+        queue = createQueue(directory, 2, () -> false);
+    }
+
+    private ScanQueue createQueue(Path directory, int coreCount, BooleanSupplier isApplyingChanges) {
         Spool spool =
                 new Spool(directory, new Spool.Limits(1 << 20, 1 << 20, Duration.ofHours(1)), InstantSource.system());
-        queue = new ScanQueue(
-                new ScanQueue.Context(database, statementLock, this, spool, () -> nowNanos, 2, () -> false),
+        return new ScanQueue(
+                new ScanQueue.Context(
+                        database, statementLock, this, spool, () -> nowNanos, coreCount, isApplyingChanges),
                 workers::add,
                 2);
     }
@@ -107,6 +113,21 @@ class ScanQueueTest implements TaskScanner {
     }
 
     @Test
+    void onOneCoreAPassYieldsToChangesUntilItsDeadline(@TempDir Path directory) {
+        BooleanSupplier isApplyingChanges = () -> {
+            nowNanos += TimeUnit.SECONDS.toNanos(1);
+            return true;
+        };
+        queue = createQueue(directory, 1, isApplyingChanges);
+        CompletableFuture<Spool.Payload> payload = submit(0, new ScanRoute(SHARED.batch(), HEAVY.estimatedNanos()));
+
+        workers.remove().run();
+
+        assertThat(payload).isCompleted();
+        assertThat(TimeUnit.NANOSECONDS.toSeconds(nowNanos)).isBetween(10L, 30L);
+    }
+
+    @Test
     void failedPassRunsItsTasksAloneAndFailsOnlyTheCause() {
         onScan = id -> {
             if (id == 1) {
@@ -147,6 +168,7 @@ class ScanQueueTest implements TaskScanner {
         runs.add(tasks.stream().map(task -> task.getKey().dates().getStart(0)).toList());
         for (ScanTask task : tasks) {
             onScan.accept(task.getKey().dates().getStart(0));
+            task.yieldCore();
             task.complete(_ -> {});
         }
     }
