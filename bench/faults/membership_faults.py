@@ -2,14 +2,16 @@
 
 from collections.abc import Iterator
 
-from cluster import Environment, start_cluster
+from cluster import Environment, create_cluster
 from replay import Case, Replay
 
 DURATION_S = 15
 
 
 def run_membership_faults(environment: Environment) -> Iterator[Case]:
-    with start_cluster(environment, "membership") as cluster:
+    """The links are not shaped, since a shaped cluster cannot change its nodes."""
+    cluster = create_cluster(environment, "membership", 4, environment.lines_per_day)
+    with cluster.run_nodes({}, "--hubs=3", *(f"--set={setting}" for setting in environment.settings)):
         for name, command in (
             ("hub-added", ["add-hub"]),
             ("hub-removed", ["remove-node", "hub-1"]),

@@ -90,9 +90,9 @@ def run_case(cluster: LocalCluster, name: str, corrupt_pattern: str | None) -> N
 
 
 def corrupt_site_database(cluster: LocalCluster) -> None:
-    """This loses data, so it runs last. The restart empties the site's buffer cache."""
-    cluster.kill("site-1")
-    cluster.start("site-1")
+    """This loses data, so it runs last. The restart empties the site's buffer cache, and keeps the hubs from answering."""
+    cluster.run_command("down")
+    cluster.start_nodes({"sharing": "none"})
     corrupt_files(Path(cluster.get_node("site-1")["data_directory"]), "site.duckdb")
     outcome = cluster.run_query("SELECT max(md5(s::text)) FROM (SELECT sold_at AS s FROM sales) t", 20_000)
     health = cluster.send_request("site-1", "/health")[1]

@@ -327,7 +327,7 @@ final class DispatchedWindow implements Attempt.Execution {
                 compiled.columns().size(),
                 compiled.referenceColumns(),
                 run.replicaHubs,
-                attempt.key.allowsRerun() && attempt.unreachableSites.isEmpty() ? ageLimit : null,
+                attempt.key.allowsRerun() ? ageLimit : null,
                 findPartitioning(compiled, run),
                 attempt.createHandover(sentAtNanos));
         run.call = context.calls.send(

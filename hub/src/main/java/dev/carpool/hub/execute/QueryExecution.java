@@ -149,14 +149,20 @@ final class QueryExecution {
         return references;
     }
 
-    /** A newer version cannot help while a site is unreachable. */
+    /**
+     * While a site is unreachable, a newer version cannot make up for a slow run. An old confirmation still counts: it may
+     * come from the disk of a hub that has just restarted, to which the site is about to reconnect.
+     */
     private boolean isOutdated(Freshness freshness, long nowNanos) {
         RunQuery.AgeLimit limit = request.ageLimit();
-        if (limit == null || !freshness.unreachableSites().isEmpty()) {
+        if (limit == null) {
             return false;
         }
+        long confirmationAgeNanos = receivedAtNanos - freshness.completeAtNanos();
         long waitNanos = limit.includesWait() ? nowNanos - receivedAtNanos : 0;
-        return Math.max(limit.ageNanos(), receivedAtNanos - freshness.completeAtNanos()) + waitNanos
+        return (freshness.unreachableSites().isEmpty()
+                        ? Math.max(limit.ageNanos(), confirmationAgeNanos) + waitNanos
+                        : confirmationAgeNanos)
                 > limit.maxAgeNanos();
     }
 

@@ -136,6 +136,14 @@ class HubExecutorTest {
     }
 
     @Test
+    void anOldConfirmationOfAnUnreachableSiteIsOutdated() {
+        hubs.values().forEach(hub -> hub.unreachableSites = IntRanges.of(3));
+        RunQuery.AgeLimit limit = new RunQuery.AgeLimit(0, TimeUnit.MINUTES.toNanos(2), true);
+
+        assertThat(startQuery(1, SUM_SQL, limit).join()).isEqualTo(new RunQuery.Outdated(77));
+    }
+
+    @Test
     void keepsTheOrderOfRowsAcrossPages() {
         List<List<String>> rows = runForRows("SELECT n::VARCHAR FROM range(25000) AS t(n) ORDER BY n DESC");
 

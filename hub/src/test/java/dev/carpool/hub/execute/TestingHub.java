@@ -57,6 +57,7 @@ final class TestingHub implements AggregateStore, ReferenceStore, SiteGateway, A
 
     final List<Map.Entry<IntRanges, Long>> advances = new CopyOnWriteArrayList<>();
     volatile long clockOffsetNanos;
+    volatile IntRanges unreachableSites = IntRanges.EMPTY;
 
     /** Reads complete once this does. */
     volatile CompletableFuture<?> readGate = CompletableFuture.completedFuture(null);
@@ -195,7 +196,7 @@ final class TestingHub implements AggregateStore, ReferenceStore, SiteGateway, A
             long completeAtNanos = System.nanoTime()
                     - TimeUnit.MINUTES.toNanos(fragment.sites().getStart(0));
             return readGate.thenApply(_ -> new FragmentCells(
-                    chunks, fragment.sites().getSize(), new Freshness(completeAtNanos, 77, IntRanges.EMPTY)));
+                    chunks, fragment.sites().getSize(), new Freshness(completeAtNanos, 77, unreachableSites)));
         }
 
         @Override
