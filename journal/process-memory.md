@@ -43,3 +43,5 @@ A hub's start and first burst took 25.7 CPU seconds instead of 32.3, and a coord
 The JVM refuses a cache if the order of the jars or a modification time differs, and `cp -r` changes both. The launcher therefore sorts the class path and gives the jars a fixed time.
 That would hide a rebuilt jar of the same size, so the cache's directory is named after a checksum of Carpool's jars and the JDK's version.
 Training takes 40 s on a busy machine, so a build in the checkout does not include it.
+
+[cold-burst.md](cold-burst.md) has the later changes: C2's inlining and loop options, and a heap that grows faster while the site is busy.
