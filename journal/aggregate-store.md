@@ -1,5 +1,7 @@
 # The hub's aggregate store
 
+Superseded by [hub-store.md](hub-store.md).
+
 ## Problem
 
 A hub must serve concurrent reads at several versions over retained cells, never mix versions, and spend neither link bytes nor CPU on what has not changed.

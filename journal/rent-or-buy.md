@@ -1,5 +1,7 @@
 # When to fetch a wide aggregate
 
+Superseded by [materialization-policy.md](materialization-policy.md).
+
 **Problem.** Sharing within a window saves 1.2x. The rest has to come from fetching wide aggregates before the queries
 that will use them, without hurting a workload that has no overlap.
 
