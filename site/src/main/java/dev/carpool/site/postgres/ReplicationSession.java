@@ -102,6 +102,12 @@ final class ReplicationSession {
         return isCopying;
     }
 
+    /** Like {@link #abort()}, with the reason that the site reports until the next session. */
+    void abort(String reason) {
+        heartbeatError = new IOException(reason);
+        abort();
+    }
+
     /** Closes the connections, which makes {@link #run} throw. */
     void abort() {
         aborted.countDown();
