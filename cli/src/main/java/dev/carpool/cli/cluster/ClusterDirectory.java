@@ -144,9 +144,18 @@ public final class ClusterDirectory {
                 spec.schema() + " differs from the cluster's schema; change that with cluster apply");
         write(
                 spec,
-                changed.isPresent() ? changed.get() : declared,
+                changed.isPresent() ? changed.get() : keepDateKeys(declared),
                 TopologyBuilder.build(spec),
                 (_, hubHost) -> hubHost);
+    }
+
+    /** Nodes must agree on the date keys, and a cluster from before their introduction has none. */
+    private Catalog keepDateKeys(Catalog declared) throws IOException {
+        CatalogSnapshot withoutKeys = Catalog.of(
+                declared.tables().stream().map(table -> table.withDateKey(null)).toList());
+        return findWrittenCatalog().map(CatalogSnapshot::computeId).equals(Optional.of(withoutKeys.computeId()))
+                ? withoutKeys
+                : declared;
     }
 
     /** {@code getDialedHost} maps a site id and a hub's host to the address at which that site reaches the hub. */

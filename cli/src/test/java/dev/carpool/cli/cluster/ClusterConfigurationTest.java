@@ -117,6 +117,29 @@ class ClusterConfigurationTest {
         assertThat(reconfigured.getVersioned().version()).isLessThan(50);
     }
 
+    @Test
+    void configuringAgainKeepsTheCatalogOfARelease() throws IOException {
+        ClusterDirectory cluster = new ClusterDirectory(directory.resolve("cluster"));
+        ClusterSpec spec = createSpec(1, 19, "a.example");
+        Files.writeString(
+                spec.schema(),
+                Files.readString(spec.schema()).replace("sale_id integer,", "sale_id integer, day date,"));
+        cluster.write(spec);
+        Path nodeFile = cluster.getNodeFile("coordinator-1");
+        assertThat(NodeFile.read(nodeFile).catalog().getTable("sales").dateKey())
+                .isEqualTo("day");
+        Files.writeString(
+                nodeFile, Files.readString(nodeFile).replace("\"date_key\" : \"day\"", "\"date_key\" : null"));
+
+        cluster.write(spec);
+
+        assertThat(NodeFile.read(cluster.getNodeFile("site-0"))
+                        .catalog()
+                        .getTable("sales")
+                        .dateKey())
+                .isNull();
+    }
+
     private List<String> findReferenceTables(Map<String, String> settings) throws IOException {
         Path schemaFile = writeSchema();
         return LocalSpecBuilder.build(

@@ -7,7 +7,6 @@ import dev.carpool.core.catalog.ColumnStates.Status;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.value.RowParser;
-import dev.carpool.storage.value.ValueParser;
 import dev.carpool.storage.version.ColumnFiller;
 import dev.carpool.storage.version.InheritedKeys;
 import dev.carpool.storage.version.VersionedStore;
@@ -104,8 +103,7 @@ final class ColumnBackfill {
             filler.setStatus(table.name(), column.name(), Status.MISSING);
         } else if (status != Status.DEFAULTED) {
             filler.setStatus(table.name(), column.name(), Status.PENDING);
-            filler.fillConstant(
-                    table, column, new RowParser(table, siteId, ValueParser.LOSSLESS).getOmittedValue(column));
+            filler.fillConstant(table, column, new RowParser(table, siteId).getOmittedValue(column));
             filler.setStatus(table.name(), column.name(), Status.DEFAULTED);
         }
     }

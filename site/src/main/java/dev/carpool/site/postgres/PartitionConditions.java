@@ -116,8 +116,7 @@ final class PartitionConditions {
             TypeName.parse(tokens);
         }
         return "CAST(%s AS %s)"
-                .formatted(
-                        SqlText.quoteLiteral(ValueParser.LOSSLESS.parse(literal.text(), type)), type.getDuckDbType());
+                .formatted(SqlText.quoteLiteral(ValueParser.parse(literal.text(), type)), type.getDuckDbType());
     }
 
     private static boolean hasSameOrder(SourceTable table, ColumnSchema column) {

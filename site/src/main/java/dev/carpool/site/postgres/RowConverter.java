@@ -32,7 +32,7 @@ final class RowConverter {
     RowConverter(SourceTable table, int siteId) {
         this.table = table;
         this.columns = table.schema().columns();
-        this.parser = new RowParser(table.schema(), siteId, ValueParser.LOSSLESS);
+        this.parser = new RowParser(table.schema(), siteId);
         this.verbatimIndexes = IntStream.range(0, columns.size())
                 .filter(index -> isVerbatim(columns.get(index)))
                 .toArray();

@@ -102,7 +102,7 @@ final class TransactionParser {
                     "%s table \"%s\" cannot be written at site %d"
                             .formatted(table.isReference() ? "reference" : "site", table.declaredName(), siteId));
         }
-        RowParser parser = new RowParser(table, siteId, ValueParser.LOSSLESS);
+        RowParser parser = new RowParser(table, siteId);
         String operation = require(change.operation(), "operation");
         List<@Nullable String> texts = getTexts(table, require(change.row(), "row"), operation.equals("upsert"));
         return switch (operation) {

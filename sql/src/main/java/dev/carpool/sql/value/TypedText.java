@@ -27,7 +27,7 @@ public record TypedText(String text, SqlType type) {
     }
 
     public String removePadding() {
-        return type.isBlankPadded() ? ValueParser.LOSSLESS.parse(text, Types.CHARACTER) : text;
+        return type.isBlankPadded() ? ValueParser.parse(text, Types.CHARACTER) : text;
     }
 
     @Override

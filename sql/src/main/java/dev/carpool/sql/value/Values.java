@@ -63,7 +63,7 @@ public final class Values {
                             : parseInput(element, elementType, zone));
         }
         if (type.encodedType() != null) {
-            return parseStored(SystemTypes.isObjectId(type) ? text : ValueParser.LOSSLESS.parse(text, type), type);
+            return parseStored(SystemTypes.isObjectId(type) ? text : ValueParser.parse(text, type), type);
         }
         return switch (type.kind()) {
             case TEXT, VARCHAR -> text;

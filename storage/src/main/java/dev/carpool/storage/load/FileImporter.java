@@ -9,7 +9,6 @@ import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.DuckDbErrors;
 import dev.carpool.storage.value.RowParser;
-import dev.carpool.storage.value.ValueParser;
 import dev.carpool.storage.version.StagingTable;
 import dev.carpool.storage.version.StoreOptions;
 import dev.carpool.storage.version.TableLoader;
@@ -83,7 +82,7 @@ public final class FileImporter implements TableLoader {
             return;
         }
         long startNanos = System.nanoTime();
-        RowParser parser = new RowParser(table.getSchema(), options.siteId(), ValueParser.LOSSLESS);
+        RowParser parser = new RowParser(table.getSchema(), options.siteId());
         boolean isCsv = file.toString().toLowerCase(Locale.ROOT).endsWith(".csv");
         try {
             StagingTable staging = new StagingTable(

@@ -37,7 +37,7 @@ final class ConstantDefaults {
             return Optional.of(new ColumnSchema.DefaultValue(null));
         }
         try {
-            ValueParser.LOSSLESS.parse(sign + literal.text(), type);
+            ValueParser.parse(sign + literal.text(), type);
             return Optional.of(new ColumnSchema.DefaultValue(sign + literal.text()));
         } catch (CarpoolException e) {
             // A literal such as 'now' or 'infinity' is not a value that a site can store.

@@ -181,7 +181,7 @@ public final class JsonText {
             return quoteString(readString(parser));
         }
         if (token.isScalarValue()) {
-            return token.isNumeric() ? ValueParser.LOSSLESS.parse(parser.getText(), NUMERIC) : parser.getText();
+            return token.isNumeric() ? ValueParser.parse(parser.getText(), NUMERIC) : parser.getText();
         }
         List<Member> members = new ArrayList<>();
         while (!parser.nextToken().isStructEnd()) {

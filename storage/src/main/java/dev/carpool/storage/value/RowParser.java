@@ -12,12 +12,10 @@ import org.jspecify.annotations.Nullable;
 public final class RowParser {
     private final TableSchema table;
     private final String siteIdText;
-    private final ValueParser valueParser;
 
-    public RowParser(TableSchema table, int siteId, ValueParser valueParser) {
+    public RowParser(TableSchema table, int siteId) {
         this.table = table;
         this.siteIdText = Integer.toString(siteId);
-        this.valueParser = valueParser;
     }
 
     public TableSchema getTable() {
@@ -80,7 +78,7 @@ public final class RowParser {
                 }
                 return null;
             }
-            String value = valueParser.parse(text, column.type());
+            String value = ValueParser.parse(text, column.type());
             if (isSiteColumn && !value.equals(siteIdText)) {
                 throw new CarpoolException(
                         ErrorCode.CHECK_VIOLATION,

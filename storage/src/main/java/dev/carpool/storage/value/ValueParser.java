@@ -12,10 +12,7 @@ import java.util.regex.Pattern;
  * Validates values in PostgreSQL's text format, and converts them to canonical text: a form that DuckDB casts to the
  * value that PostgreSQL would store.
  */
-public enum ValueParser {
-    /** Refuses a value that its column cannot hold exactly. */
-    LOSSLESS;
-
+public final class ValueParser {
     public static final int MAX_TEXT_LENGTH = 16 << 20;
 
     private static final int MAX_NUMERIC_DIGITS = 1000;
@@ -25,8 +22,10 @@ public enum ValueParser {
     private static final Pattern NON_FINITE = Pattern.compile("(?i)nan|[+-]?inf(inity)?");
     private static final Pattern UUID = Pattern.compile("(?:[0-9a-f]{4}-?){7}[0-9a-f]{4}");
 
-    /** Returns the canonical text of a value, or throws the error that PostgreSQL gives for it. */
-    public String parse(String text, SqlType type) {
+    private ValueParser() {}
+
+    /** Returns the canonical text of a value. It throws PostgreSQL's error, or refuses what PostgreSQL would round. */
+    public static String parse(String text, SqlType type) {
         if (text.length() > MAX_TEXT_LENGTH) {
             throw new CarpoolException(
                     ErrorCode.PROGRAM_LIMIT_EXCEEDED,
@@ -63,7 +62,7 @@ public enum ValueParser {
     }
 
     /** Unlike a column of type character(n), an element of that type is held with its padding. */
-    private String parseArray(String text, SqlType elementType) {
+    private static String parseArray(String text, SqlType elementType) {
         return ArrayText.format(
                 ArrayText.parse(text, element -> {
                     String value = parse(element, elementType);

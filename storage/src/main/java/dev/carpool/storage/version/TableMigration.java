@@ -93,7 +93,7 @@ final class TableMigration {
     private State addColumn(TableSchema table, ColumnSchema column) throws SQLException {
         Optional<String> value = Optional.ofNullable(isReplica ? column.defaultValue() : column.initialValue())
                 .map(ColumnSchema.DefaultValue::text)
-                .map(text -> ValueParser.LOSSLESS.parse(text, column.type()));
+                .map(text -> ValueParser.parse(text, column.type()));
         executeOnBoth(
                 "ALTER",
                 table,

@@ -64,7 +64,7 @@ class ValueParserTest {
             for (String text : texts.split(";", -1)) {
                 String actual;
                 try {
-                    String canonical = ValueParser.LOSSLESS.parse(text, type);
+                    String canonical = ValueParser.parse(text, type);
                     String stored = database.query(
                                     "SELECT CAST(CAST(? AS %s) AS VARCHAR)".formatted(type.getDuckDbType()),
                                     row -> row.getString(1),
@@ -93,17 +93,15 @@ class ValueParserTest {
             """)
     void refusesValuesThatPostgresWouldRound(String typeName, String texts) {
         for (String text : texts.split(";", -1)) {
-            assertFails(
-                    ErrorCode.DATA_EXCEPTION, "exactly", () -> ValueParser.LOSSLESS.parse(text, parseType(typeName)));
+            assertFails(ErrorCode.DATA_EXCEPTION, "exactly", () -> ValueParser.parse(text, parseType(typeName)));
         }
     }
 
     @Test
     void refusesValuesThatCannotBeStored() {
-        assertFails(
-                ErrorCode.FEATURE_NOT_SUPPORTED, "NaN", () -> ValueParser.LOSSLESS.parse("NaN", parseType("numeric")));
-        assertFails(ErrorCode.DATA_EXCEPTION, "U+0000", () -> ValueParser.LOSSLESS.parse("a\0", SqlType.TEXT));
-        assertFails(ErrorCode.DATA_EXCEPTION, "U+D83D", () -> ValueParser.LOSSLESS.parse("a\uD83D", SqlType.TEXT));
+        assertFails(ErrorCode.FEATURE_NOT_SUPPORTED, "NaN", () -> ValueParser.parse("NaN", parseType("numeric")));
+        assertFails(ErrorCode.DATA_EXCEPTION, "U+0000", () -> ValueParser.parse("a\0", SqlType.TEXT));
+        assertFails(ErrorCode.DATA_EXCEPTION, "U+D83D", () -> ValueParser.parse("a\uD83D", SqlType.TEXT));
     }
 
     private static SqlType parseType(String typeName) {

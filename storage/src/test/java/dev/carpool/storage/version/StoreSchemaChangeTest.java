@@ -60,16 +60,16 @@ class StoreSchemaChangeTest {
             date          | timestamp        | 2026-03-02 | 2026-03-02 00:00:00 | 2026-03-02 09:30:00
             """)
     void widensRowsAndHistory(String oldType, String newType, String oldValue, String expectedValue, String newValue) {
-        createStore("id int PRIMARY KEY, v " + oldType);
-        long oldVersion = upsertRow("1", oldValue);
-        changeTable("id int PRIMARY KEY, v " + newType);
-        long newVersion = upsertRow("1", newValue);
+        createStore("id int PRIMARY KEY, day date NOT NULL, v " + oldType);
+        long oldVersion = upsertRow("1", "2026-01-01", oldValue);
+        changeTable("id int PRIMARY KEY, day date NOT NULL, v " + newType);
+        long newVersion = upsertRow("1", "2026-01-01", newValue);
         restartStore(catalog);
 
-        assertThat(readRows(oldVersion)).containsExactly("7|1|" + expectedValue);
-        assertThat(readRows(newVersion)).containsExactly("7|1|" + newValue);
+        assertThat(readRows(oldVersion)).containsExactly("7|1|2026-01-01|" + expectedValue);
+        assertThat(readRows(newVersion)).containsExactly("7|1|2026-01-01|" + newValue);
         assertThat(getTable().name()).isEqualTo("t");
-        assertThat(getTable().columns()).map(ColumnSchema::name).containsExactly("site_id", "id", "v#1");
+        assertThat(getTable().columns()).map(ColumnSchema::name).containsExactly("site_id", "id", "day", "v#1");
     }
 
     @Test
