@@ -40,7 +40,7 @@ import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The store of a hub, and its background work. docs/retention.md describes how it works. */
+/** The store of a hub, and its background work. docs/internals/retention.md describes how it works. */
 public final class HubStore implements AggregateStore, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(HubStore.class);
     private static final String DIRECTORY_NAME = "retained";

@@ -42,7 +42,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Replays the fragments of a trace on one hub that holds all columns, without a cluster. A burst is submitted at once, and
- * the other fragments a few at a time, without pauses. docs/columnar-engine.md has the command.
+ * the other fragments a few at a time, without pauses. docs/internals/columnar-engine.md has the command.
  */
 public final class TestingEvaluatorBenchmark {
     private static final Logger LOG = LoggerFactory.getLogger(TestingEvaluatorBenchmark.class);

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Aggregates {@link ColumnBlock}s in Java. DuckDB evaluates each expression over one column once for each distinct
  * value and version of the looked-up columns, so a scan only maps codes, compares and adds. It is thread-safe.
- * docs/columnar-engine.md describes what it supports.
+ * docs/internals/columnar-engine.md describes what it supports.
  */
 public final class ColumnAggregator {
     private static final int MAX_KEY_VALUE_COUNT = 1 << 18;

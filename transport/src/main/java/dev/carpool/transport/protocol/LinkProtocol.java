@@ -8,7 +8,7 @@ import dev.carpool.transport.rpc.Priority;
 import dev.carpool.transport.rpc.RpcMethod;
 import java.util.List;
 
-/** The calls on the connection that a site dials to a hub. docs/transfers.md describes the protocol. */
+/** The calls on the connection that a site dials to a hub. docs/internals/transfers.md describes the protocol. */
 public final class LinkProtocol {
     public static final int VERSION = 4;
 

@@ -18,7 +18,7 @@ import java.util.stream.LongStream;
 
 /**
  * Encodes, or decodes, a sequence of multisets of rows for a reader that has their leading columns, in any row order.
- * An instance serves one transfer in one direction, and its models learn from chunk to chunk. docs/transfers.md
+ * An instance serves one transfer in one direction, and its models learn from chunk to chunk. docs/internals/transfers.md
  * describes the method.
  */
 public final class MultisetCodec {
