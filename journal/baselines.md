@@ -67,3 +67,5 @@ Sorting by product separates a receipt's lines, which share the time, customer a
 - With default estimates, postgres_fdw fetched raw rows and aggregated at the head office. A large `reltuples` makes it push down, and each plan is checked.
 - It ran the branches of the UNION ALL over the stores one after another, despite `async_capable`: 250 queries took 15 minutes. Each store now has its own connection.
 - ClickHouse 18.16 is from 2018; it is the version that Debian ships. An ALIAS column cannot name another one there, so the supplier lookup repeats the product lookup.
+
+The central copy has since moved to the column and change log codecs (journal/column-codec.md), which need no sort order. Its figures above are from the chunk codec.
