@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.function.ToLongBiFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the evaluator derives from segments. Segments are immutable and every key names its inputs, so no entry is ever
@@ -19,12 +20,16 @@ final class ComputeCaches implements ColumnAggregator.CacheFactory {
     private static final Duration IDLE_TIMEOUT = Duration.ofHours(2);
     private static final Duration TEMPORARY_IDLE_TIMEOUT = Duration.ofSeconds(45);
     private static final int ENTRY_BYTES = 256;
+    private static final int MAX_SMALL_SUMMARY_BYTES = 24 << 10;
 
     /** The decoded columns of segments. */
     final Cache<Object, Sized> columns;
 
-    /** The {@link Summary} objects, and other small results that are expensive to compute. */
+    /** Small {@link Summary} objects, and other small results that are expensive to compute. */
     final Cache<Object, Sized> summaries;
+
+    /** A cache ignores sizes when it chooses a victim, so one large summary would displace hundreds of small ones. */
+    private final Cache<Object, Sized> largeSummaries;
 
     /** What depends on one version's changes. */
     final Cache<Object, Sized> temporary;
@@ -40,6 +45,7 @@ final class ComputeCaches implements ColumnAggregator.CacheFactory {
         temporary = createExpiringCache(memory, 1, isRetaining ? TEMPORARY_IDLE_TIMEOUT : Duration.ZERO);
         columns = isRetaining ? createExpiringCache(memory, 10, IDLE_TIMEOUT) : temporary;
         summaries = isRetaining ? createExpiringCache(memory, 3, IDLE_TIMEOUT) : temporary;
+        largeSummaries = isRetaining ? createExpiringCache(memory, 2, IDLE_TIMEOUT) : temporary;
     }
 
     /** The computation runs outside the cache's locks, so it may use the caches. Two threads may both run it. */
@@ -60,12 +66,24 @@ final class ComputeCaches implements ColumnAggregator.CacheFactory {
 
     @Override
     public void onDictionaryEvicted() {
-        Thread.startVirtualThread(() -> List.of(columns, summaries, temporary)
+        Thread.startVirtualThread(() -> List.of(columns, summaries, largeSummaries, temporary)
                 .forEach(cache -> cache.asMap().values().removeIf(Sized::hasEvictedDictionary)));
     }
 
+    @Nullable
+    Summary findSummary(Summary.Key key) {
+        Sized summary = summaries.getIfPresent(key);
+        return (Summary) (summary != null ? summary : largeSummaries.getIfPresent(key));
+    }
+
+    void putSummary(Summary summary) {
+        boolean isSmall = summary.getByteCount() <= MAX_SMALL_SUMMARY_BYTES;
+        (isSmall ? summaries : largeSummaries).put(summary.key(), summary);
+        (isSmall ? largeSummaries : summaries).invalidate(summary.key());
+    }
+
     void clear() {
-        List.of(columns, summaries, temporary).forEach(Cache::invalidateAll);
+        List.of(columns, summaries, largeSummaries, temporary).forEach(Cache::invalidateAll);
     }
 
     private static Cache<Object, Sized> createExpiringCache(MemoryPool memory, double share, Duration idleTimeout) {

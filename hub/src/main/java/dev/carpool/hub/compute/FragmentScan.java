@@ -3,18 +3,14 @@ package dev.carpool.hub.compute;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Measure;
 import dev.carpool.core.aggregate.Rollup;
-import dev.carpool.core.expression.Expression.Column;
-import dev.carpool.core.expression.Expressions;
 import dev.carpool.storage.columnar.AggregationPlan;
 import dev.carpool.storage.columnar.Block;
 import dev.carpool.storage.columnar.ColumnBlock;
 import dev.carpool.storage.columnar.UnsupportedAggregationException;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +23,6 @@ final class FragmentScan {
     /** The cost of finding and starting to read a summary, in scanned rows. */
     private static final int SPLIT_COST = 2000;
 
-    private static final int MAX_SHARED_VIEW_COUNT = 8;
     private static final double MAX_PREFERRED_CELLS_PER_ROW = 0.05;
 
     final AggregateDefinition fragment;
@@ -41,20 +36,11 @@ final class FragmentScan {
     private final @Nullable AggregationPlan changesPlan;
     private final List<Measure> distinctCounts;
 
-    /** The views below assume that the distinct counts of dates and blocks add up. Null to scan without views. */
-    private final @Nullable View ownView;
-
-    /** The shared view that suits the fragment best; null if the blocks do not determine it. */
-    private final @Nullable View proposal;
+    /** Null to scan without views. */
+    private final @Nullable FragmentViews fragmentViews;
 
     /** The shared views from the time of the first scan. */
-    private final AtomicReference<List<View>> scannedViews = new AtomicReference<>(List.of());
-
-    private final SharedViews registry;
-    private final Predicate<AggregateDefinition> isCovered;
-
-    /** The roll-up from each view that has been considered, if the view can be both built and used. */
-    private final Map<View, Optional<Rollup>> rollups = new ConcurrentHashMap<>();
+    private volatile List<View> scannedViews = List.of();
 
     private final Map<View, ViewScan> viewScans = new ConcurrentHashMap<>();
 
@@ -75,11 +61,7 @@ final class FragmentScan {
         boolean usesViews = caches.isRetaining
                 && !hasUniqueKeys
                 && (distinctCounts.isEmpty() || !(source instanceof ScanSource.CoverCells));
-        ownView = usesViews ? source.getView(new ViewDefinitions(source.date()).defineOwnView(fragment, true)) : null;
-        registry = ComputeCaches.getOrCompute(
-                caches.summaries, List.of(source.getId()), SharedViews.class, SharedViews::new);
-        isCovered = source.createCoverageTest(sites);
-        proposal = (ownView == null || source instanceof GroupedRows) ? null : proposeSharedView(ownView);
+        fragmentViews = usesViews ? new FragmentViews(source, fragment, sites) : null;
     }
 
     /** Returns the plan that adds up the results of {@link #scanSite}. */
@@ -91,7 +73,9 @@ final class FragmentScan {
 
     /** Records that {@link #scanSite} will read some sites. Returns the estimated cost of each, in rows. It loads nothing. */
     long[] announceReads(List<SiteBlocks> sites) {
-        List<View> views = ownView == null ? List.of() : insertOwnView(ownView, findSharedViews());
+        List<View> views = fragmentViews == null
+                ? List.of()
+                : insertOwnView(fragmentViews.ownView, fragmentViews.findSharedViews());
         return sites.stream()
                 .mapToLong(site -> directPlan.getRelativeCost()
                         * (SPLIT_COST
@@ -107,21 +91,16 @@ final class FragmentScan {
         if (splits == null) {
             return false;
         }
-        if (ownView == null) {
+        if (fragmentViews == null) {
             splits.forEach(split -> scanDirectly(split, output));
         } else if (distinctCounts.stream()
                 .allMatch(measure -> Split.isAnyColumnLocal(splits, measure.arguments(), source.date()))) {
-            scanSplits(
-                    splits,
-                    ownView,
-                    scannedViews.updateAndGet(views -> views.isEmpty() ? findSharedViews() : views),
-                    output);
+            if (scannedViews.isEmpty()) {
+                scannedViews = fragmentViews.findSharedViews();
+            }
+            scanSplits(splits, fragmentViews.ownView, scannedViews, output);
         } else {
-            scanSplits(
-                    splits,
-                    source.getView(new ViewDefinitions(source.date()).defineOwnView(fragment, false)),
-                    List.of(),
-                    output);
+            scanSplits(splits, fragmentViews.getViewByCountedValues(), List.of(), output);
         }
         if (changesPlan != null) {
             site.changes.forEach(block -> output.add(changesPlan, block, site.dates));
@@ -148,6 +127,7 @@ final class FragmentScan {
         int sourceRowCount = split.block().get().getDateRuns().countRows(split.dates());
         int readRowCount =
                 summary == null ? sourceRowCount : summary.cells().getDateRuns().countRows(split.dates());
+        View proposal = fragmentViews == null ? null : fragmentViews.proposal;
         if (proposal != null && (summary == null || readRowCount >= SPLIT_COST)) {
             getMissCosts(split).addRead(split, proposal, sourceRowCount, readRowCount);
         }
@@ -240,57 +220,10 @@ final class FragmentScan {
         }
     }
 
-    /** A view that is too large by date may still be compact for the exact dates of a split. */
-    private @Nullable View proposeSharedView(View own) {
-        List<Column> summedColumns = registry.addSummedColumns(fragment).stream()
-                .filter(column -> isCovered.test(new AggregateDefinition(
-                        fragment.source(), List.of(), List.of(), List.of(Measure.of(Measure.Kind.SUM, column)))))
-                .toList();
-        ViewDefinitions definitions = new ViewDefinitions(source.date());
-        View dated = source.getView(definitions.defineSharedView(own.definition, summedColumns, true));
-        View view = (dated.isCompact() || own.isDated)
-                ? dated
-                : source.getView(definitions.defineSharedView(own.definition, summedColumns, false));
-        if (!isCovered.test(view.definition)) {
-            return null;
-        }
-        registry.proposeView(view);
-        return view;
-    }
-
-    /** The result can change while a request is queued, as other requests propose and build views. */
-    private List<View> findSharedViews() {
-        return proposal == null
-                ? List.of()
-                : registry.findCandidates(proposal).stream()
-                        .filter(view -> findRollup(view).isPresent())
-                        .limit(MAX_SHARED_VIEW_COUNT)
-                        .toList();
-    }
-
-    private Optional<Rollup> findRollup(View view) {
-        return rollups.computeIfAbsent(
-                view,
-                _ -> Rollup.fromCells(
-                                view.definition, fragment, source.context().catalog())
-                        .filter(_ ->
-                                source instanceof GroupedRows || (isCovered.test(view.definition) && canLookUp(view))));
-    }
-
-    /** Another fragment's view may read reference columns that this request has no snapshot of, or that have been dropped. */
-    private boolean canLookUp(View view) {
-        ComputeContext context = source.context();
-        return view.equals(ownView)
-                || view.definition
-                        .streamExpressions()
-                        .flatMap(Expressions::streamLookups)
-                        .allMatch(lookup -> context.references() != null
-                                && context.catalog().isCurrent(lookup.table(), lookup.column()));
-    }
-
     private ViewScan getViewScan(View view) {
         return viewScans.computeIfAbsent(view, _ -> {
-            Rollup rollup = findRollup(view)
+            Rollup rollup = Objects.requireNonNull(fragmentViews)
+                    .findRollup(view)
                     .orElseThrow(() -> new UnsupportedAggregationException("A view does not determine its fragment"));
             ViewReader reader = new ViewReader(source, view);
             return new ViewScan(

@@ -15,9 +15,11 @@ final class MissCosts implements Sized {
     private static final int ENTRY_BYTES = 96;
 
     /** Building a shared view costs about as much as this many scans, which are mostly filtered and have fewer sums. */
-    private static final double BUILD_COST_PER_ROW = 2;
+    private static final double BUILD_COST_PER_ROW = 4;
 
-    private static final double BUILD_COST_PER_CELL = 12;
+    /** This includes the summaries that a large one displaces from the cache. */
+    private static final double BUILD_COST_PER_CELL = 100;
+
     private static final double READ_COST_PER_CELL = 1.5;
 
     /** In the order of their last reads. */

@@ -52,11 +52,11 @@ final class View implements Sized {
     /** A summary by date of a whole block serves any of its dates. */
     @Nullable
     Summary findSummary(ComputeCaches caches, Split split) {
-        Sized summary = isMeasured() ? caches.summaries.getIfPresent(getSharedKey(split)) : null;
+        Summary summary = isMeasured() ? caches.findSummary(getSharedKey(split)) : null;
         if (summary == null && isMeasured() && isDated && !split.summaryDates().equals(split.span())) {
-            summary = caches.summaries.getIfPresent(new Summary.Key(split.blockId(), id, split.summaryDates()));
+            summary = caches.findSummary(new Summary.Key(split.blockId(), id, split.summaryDates()));
         }
-        return (Summary) summary;
+        return summary;
     }
 
     /** Returns the key of the summary that serves a split, and as many others as possible. */
