@@ -1,5 +1,7 @@
 # A hub's cells in Java
 
+The hub's use of the engine has since been replaced; see [fragment-evaluation.md](fragment-evaluation.md).
+
 ## Problem
 
 At full size a hub scans over 100 million retained cells. DuckDB took 27 to 78 ns a cell with a join and about 2 ms a

@@ -10,6 +10,7 @@ import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Cells;
 import dev.carpool.core.aggregate.Fragment;
 import dev.carpool.core.aggregate.Rollup;
+import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.config.Settings;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.query.QueryContext;
@@ -36,6 +37,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -204,6 +206,33 @@ class FragmentEvaluatorTest {
         Snapshot snapshot = sites.advance();
         Read read = new Read(COVER, wideCover, IntRanges.range(1, 5), IntRanges.ALL);
         assertMatchesSql(read, snapshot, createRequest(read, snapshot));
+    }
+
+    @Test
+    void largeResultsAreMergedInPartitions() {
+        AggregateDefinition fragment = compile("SELECT customer, channel, count(*) FROM sales GROUP BY 1, 2")
+                .findFirst()
+                .orElseThrow();
+        List<Column> columns = List.of(
+                new Column("day", SqlType.DATE),
+                new Column("customer", SqlType.BIGINT),
+                new Column("channel", SqlType.TEXT));
+        String rowsSql =
+                "SELECT DATE '2025-01-01', nullif(range // 2, 7) * 1000003, 'c' || range % 2 FROM range(140000)";
+        List<RowInput> rows = IntStream.of(1, 2, 3)
+                .mapToObj(siteId -> new RowInput(
+                        siteId,
+                        Map.of(
+                                "sales",
+                                new SiteRows(
+                                        List.of(sites.readSegment(rowsSql, columns, "day")), null, IntRanges.ALL))))
+                .toList();
+        List<ColumnBatch> cells = ChunkCodec.decodeAll(
+                evaluator.evaluate(new Request(fragment, rows, fragment, List.of(), null), () -> false));
+
+        assertThat(cells).hasSizeGreaterThan(2);
+        assertThat(readRows(fragment, cells, "SELECT row_count, count(*), count(DISTINCT (k0, k1)) FROM %s GROUP BY 1"))
+                .containsExactly("[3, 140000, 140000]");
     }
 
     @Test

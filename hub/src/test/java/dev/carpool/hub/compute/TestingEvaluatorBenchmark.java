@@ -5,7 +5,9 @@ import com.sun.management.OperatingSystemMXBean;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.Json;
 import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.Cells;
 import dev.carpool.core.aggregate.Fragment;
+import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.config.Settings;
 import dev.carpool.core.query.FragmentFilter;
 import dev.carpool.core.query.QueryContext;
@@ -14,9 +16,12 @@ import dev.carpool.hub.compute.FragmentEvaluator.RowInput;
 import dev.carpool.hub.compute.TestingHubData.SiteTable;
 import dev.carpool.hub.memory.MemoryPool;
 import dev.carpool.sql.SqlCompiler;
+import dev.carpool.storage.ChunkScan;
 import dev.carpool.storage.FilterQuery;
+import dev.carpool.storage.columnar.ColumnAggregator;
 import dev.carpool.storage.segment.Segment;
 import dev.carpool.transport.codec.ChunkCodec;
+import dev.carpool.transport.codec.ColumnBatch;
 import io.micrometer.core.instrument.Metrics;
 import io.micrometer.core.instrument.search.Search;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -37,15 +42,13 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Collectors;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Replays the fragments of a trace on one hub that holds all columns, without a cluster. A burst is submitted at once, and
  * the other fragments a few at a time, without pauses. docs/internals/columnar-engine.md has the command.
  */
 public final class TestingEvaluatorBenchmark {
-    private static final Logger LOG = LoggerFactory.getLogger(TestingEvaluatorBenchmark.class);
+
     private static final int VERSION_INTERVAL_S = 10;
     private static final OperatingSystemMXBean SYSTEM =
             (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
@@ -115,6 +118,16 @@ public final class TestingEvaluatorBenchmark {
         }
         phases.forEach((name, reads) ->
                 runPhase(name, reads, name.startsWith("between") ? getOption("client_count", 2) : reads.size()));
+        List<Read> allReads = phases.values().stream().flatMap(List::stream).toList();
+        long checkCount = getOption("check_count", 0);
+        long wrongCount = random
+                .ints(checkCount, allReads.size() * 3 / 4, allReads.size())
+                .mapToObj(allReads::get)
+                .toList()
+                .parallelStream()
+                .filter(read -> !matchesSql(read.request()))
+                .count();
+        System.out.printf("checked=%d wrong=%d%n", checkCount, wrongCount);
         if (getOption("takeover", 1) == 0) {
             return;
         }
@@ -131,8 +144,33 @@ public final class TestingEvaluatorBenchmark {
         return new FragmentEvaluator(data.catalog, data.database, workers, MemoryPool.create(settings), settings);
     }
 
+    private boolean matchesSql(Request request) {
+        ComputeCaches caches = new ComputeCaches(new MemoryPool(1), false);
+        // An aggregator without memory leaves everything to DuckDB.
+        ComputeContext context = new ComputeContext(
+                data.catalog,
+                new ColumnAggregator(data.database, data.catalog, caches, 0),
+                caches,
+                request.references());
+        List<ColumnBatch> expected = new ArrayList<>();
+        request.rows()
+                .forEach(input -> new SqlEvaluator(data.database, context, () -> {})
+                        .aggregateRows(request.fragment(), input, null, expected::add));
+        return computeDigest(request.fragment(), expected)
+                == computeDigest(request.fragment(), ChunkCodec.decodeAll(evaluator.evaluate(request, () -> false)));
+    }
+
+    private long computeDigest(AggregateDefinition fragment, List<ColumnBatch> cells) {
+        try (ChunkScan scan = ChunkScan.openDecoded(Cells.getColumns(fragment), cells)) {
+            return data.database.queryLong(
+                    "SELECT CAST(bit_xor(hash(c)) >> 1 AS BIGINT) FROM (%s) c WHERE row_count > 0"
+                            .formatted(Rollup.fromOwnCells(fragment)
+                                    .toSql(scan.getRelationSql(), data.catalog, table -> table)));
+        }
+    }
+
     private void runPhase(String name, List<Read> reads, int clientCount) {
-        long startMs = System.currentTimeMillis();
+
         long startCpuNanos = SYSTEM.getProcessCpuTime();
         long startNanos = System.nanoTime();
         Semaphore clients = new Semaphore(clientCount);
@@ -174,7 +212,7 @@ public final class TestingEvaluatorBenchmark {
                                     - Objects.requireNonNullElse(previousCounts.put(label, counter.count()), 0.0));
                 });
         System.out.println();
-        LOG.debug("PHASE {} {} {}", startMs, System.currentTimeMillis(), name);
+
         if (clientCount < reads.size()) {
             printSlowest(answers, getOption("slowest_count", 0));
         }

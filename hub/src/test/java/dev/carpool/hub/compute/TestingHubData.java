@@ -184,7 +184,6 @@ final class TestingHubData {
         }
     }
 
-    /** Each copy has customers of its own. */
     private void writeSegments(SiteTable key, Path directory) throws IOException {
         String daySql = findDateName(key)
                 .map(name -> "(" + name + " - DATE '1970-01-01')")
@@ -200,12 +199,8 @@ final class TestingHubData {
             writer.add(readRows(
                     key,
                     0,
-                    "SELECT * EXCLUDE (site_id) %s FROM %s WHERE %s"
+                    "SELECT * EXCLUDE (site_id) FROM %s WHERE %s"
                             .formatted(
-                                    key.table().equals("sales")
-                                            ? "REPLACE (customer_id + %d AS customer_id)"
-                                                    .formatted(key.siteId() / COPY_ID_STEP)
-                                            : "",
                                     getFileSql(key),
                                     findDateName(key)
                                             .map(name -> DateRanges.toPredicateSql(
@@ -266,8 +261,14 @@ final class TestingHubData {
         return dataDirectory.resolve("site_%d/%s.parquet".formatted(key.siteId() % COPY_ID_STEP, key.table()));
     }
 
+    /** Each copy has customers of its own. */
     private String getFileSql(SiteTable key) {
-        return "(SELECT COLUMNS(lambda name: name <> 'line_number') FROM read_parquet(%s))"
-                .formatted(SqlText.quoteLiteral(getFile(key).toString()));
+        return "(SELECT * %s FROM read_parquet(%s))"
+                .formatted(
+                        key.table().equals("sales")
+                                ? "EXCLUDE (line_number) REPLACE (customer_id + %d AS customer_id)"
+                                        .formatted(key.siteId() / COPY_ID_STEP)
+                                : "",
+                        SqlText.quoteLiteral(getFile(key).toString()));
     }
 }
