@@ -83,6 +83,20 @@ an overload. The scheduler has one definition of a burst, in `UserLoads`.
 **Commit times survive a restart** as marks in a ring file without fsync. A lost mark only overstates an age. Deriving the age
 from the version's number would understate it after a `min_version` in the future.
 
+## Overload and faults
+
+`excess_load.py --cases excess --burst-size 500 --warm-up-seconds 45 --seconds 75` ran once, with the coordinators on 4 cores
+and all other nodes on 2. One user offered ten times the goodput. The other user's median went from 0.04 to 0.21 s, and its p99
+from 0.09 to 7.6 s, far above the target of twice the normal one. By intervals of 15 s, the p99 was 1.7, 0.7, 8.1, 0.2 and 0.8 s.
+
+The 8 s came when admission lowered the running limit below the number of queries already running, which also closed the
+other users' share. That share is now counted separately. Only the simulation has tested the correction.
+
+`bench/faults hub coordinator --sample 0.1 --burst-size 600` ran at a load average of 100 to 250. In its 8 hub and 6 leader cases
+no query failed and no compared answer was wrong. Four hub cases and three leader cases missed their time limits. Four hub
+cases missed the byte limit; in the two that were examined, the bytes were background column transfers. The run stopped
+at the first coordinator restore, which never saw 300 unfinished queries.
+
 ## Wrong guesses
 
 - That 35,000 RPCs were a large cost. Removing them changed the hubs' CPU by about as much as two runs differ.

@@ -45,6 +45,13 @@ final class UserLoads {
         return queryCount > getBurstSize();
     }
 
+    /** Returns the runnable queries of the users that have no burst. */
+    int getOrdinaryCount() {
+        return countsByUser.values().stream()
+                .mapToInt(count -> isBurst(count) ? 0 : count)
+                .sum();
+    }
+
     boolean isBurstRunning() {
         return isBurst(runnableCount);
     }

@@ -98,7 +98,8 @@ final class WindowGatherer {
         FairQueue queue = isBurst ? bursts : ordinary;
         List<PendingQuery> taken = new ArrayList<>();
         if (queue.isDue()) {
-            while (runningCount + taken.size() < loads.getRunningLimit(isBurst) && queue.queryCount > 0) {
+            int capacity = getCapacity(isBurst, runningCount);
+            while (taken.size() < capacity && queue.queryCount > 0) {
                 Map.Entry<String, SequencedSet<PendingQuery>> user = queue.queriesByUser.firstEntry();
                 queue.queriesByUser.putLast(user.getKey(), user.getValue());
                 taken.add(user.getValue().getFirst());
@@ -125,6 +126,15 @@ final class WindowGatherer {
 
     boolean isEmpty() {
         return ordinary.queryCount + bursts.queryCount == 0;
+    }
+
+    /** After the limit has dropped, running bursts can exceed it. The share of the other queries stays usable meanwhile. */
+    private int getCapacity(boolean isBurst, int runningCount) {
+        int capacity = loads.getRunningLimit(isBurst) - runningCount;
+        int ordinaryShare = loads.getRunningLimit(false) - loads.getRunningLimit(true);
+        return isBurst
+                ? capacity
+                : Math.max(capacity, ordinaryShare - Math.max(0, loads.getOrdinaryCount() - ordinary.queryCount));
     }
 
     private final class FairQueue {

@@ -508,14 +508,16 @@ class WindowSchedulerTest {
         assertThat(limited.submissions).hasSize(expectedCount);
     }
 
-    @Test
-    void answersAnotherUserAtOnceWhileABurstIsGatheredAndFillsTheCapacity() {
+    @ParameterizedTest
+    @ValueSource(ints = {Integer.MAX_VALUE, 128})
+    void answersAnotherUserAtOnceWhileABurstIsGatheredAndFillsTheCapacity(int laterLimit) {
         simulation.hubs.transferTime = Duration.ofSeconds(20);
         for (int index = 0; index < 6000; index++) {
             simulation.submit("SELECT " + index, Sites.ALL);
             simulation.runFor(Duration.ofNanos(900_000));
         }
         simulation.userName = "light";
+        simulation.scheduler.setRunningLimit(laterLimit);
         simulation.hubs.transferTime = Duration.ZERO;
         Submission light = simulation.submit("SELECT -1", Sites.ALL);
         simulation.runFor(Duration.ofMillis(5));
