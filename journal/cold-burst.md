@@ -41,6 +41,11 @@ No change alters a plan or a codec. The bytes fell because a shorter burst has f
 ends. Sending each subquery's aggregate adds to the requests, by less than the 0.87 to 0.94 MB over which the sites'
 received bytes varied. The store's start rose from 17 to 27 CPU-seconds.
 
+Without the profiler, a later build took 35 CPU-seconds, with a median of 16 s, a p99 of 28 s and 36.5 MB. Its hub took more
+columns in place of aggregates. The first burst of the `mixed` workload has longer ranges: 50 CPU-seconds, 17 s and 40 s.
+The targets of 8 s and 20 s are missed on this machine. The hub and the coordinator, which had just started, used another
+165 to 220 CPU-seconds on their seven cores.
+
 - **Columns, not blocks, are the unit of a read.** So all scans of a table can share one cache and one pass, whatever their keys.
 - **The row cache is valid by date.** MIN, MAX and distinct counts cannot take signed corrections, but commits touch few dates.
 - **The order within a pass mattered more than its loops.** With 200 targets taking turns on 16,384 rows, each found its

@@ -22,8 +22,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Aggregates a table's rows at one version: from the {@link RowCache} where it is valid, and otherwise from DuckDB. */
 final class RowScans {
@@ -86,13 +88,7 @@ final class RowScans {
     private void runPass(
             Scope scope, ScanInputs inputs, long version, List<IntRanges> partitions, List<Target> targets) {
         Column dateColumn = inputs.findDateColumn().orElse(null);
-        List<Column> columns = Stream.concat(
-                        Stream.ofNullable(dateColumn),
-                        targets.stream()
-                                .flatMap(target ->
-                                        RowCache.findColumns(target.rollup().target()).stream()))
-                .distinct()
-                .toList();
+        List<Column> columns = findColumns(targets.stream(), dateColumn);
         RowCache.TableRows cached = cache.findRows(inputs, version)
                 .filter(rows -> rows.source()
                         .projection()
@@ -102,11 +98,21 @@ final class RowScans {
                 .orElse(null);
         if (cached == null) {
             BlockSource source = passes.createSource(scope.source(), targets, dateColumn);
-            passes.run(new PassInput(scope, source, partitions, createStreamReader(inputs, version, source)), targets);
+            passes.run(
+                    new PassInput(scope, source, partitions, createStreamReader(inputs, version, _ -> source)),
+                    targets);
             return;
         }
-        BlockReader streamReader =
-                createStreamReader(inputs, version, passes.createSource(scope.source(), columns, Set.of(), dateColumn));
+        // Few targets reach beyond the cache, so each statement has only the columns of those that read its dates.
+        BlockReader streamReader = createStreamReader(
+                inputs,
+                version,
+                dates -> passes.createSource(
+                        scope.source(),
+                        findColumns(
+                                targets.stream().filter(target -> target.dates().intersects(dates)), dateColumn),
+                        Set.of(),
+                        dateColumn));
         BlockReader reader = (dates, output) -> {
             for (RowCache.DatedBlock block : cached.blocks()) {
                 if (block.dates().intersects(dates)) {
@@ -120,14 +126,26 @@ final class RowScans {
         passes.run(new PassInput(scope, cached.source(), partitions, reader), targets);
     }
 
-    private static BlockReader createStreamReader(ScanInputs inputs, long version, BlockSource source) {
+    private static List<Column> findColumns(Stream<Target> targets, @Nullable Column dateColumn) {
+        return Stream.concat(
+                        Stream.ofNullable(dateColumn),
+                        targets.flatMap(
+                                target -> RowCache.findColumns(target.rollup().target()).stream()))
+                .distinct()
+                .toList();
+    }
+
+    private static BlockReader createStreamReader(
+            ScanInputs inputs, long version, Function<IntRanges, BlockSource> sourceFactory) {
         return (dates, output) -> {
             for (IntRanges range :
                     inputs.findDateColumn().isEmpty() ? List.of(dates) : BlockSource.splitRanges(dates)) {
-                source.streamAhead(
-                        inputs.connection(),
-                        inputs.getRowsSql(version, range),
-                        block -> output.accept(block, IntRanges.ALL));
+                sourceFactory
+                        .apply(range)
+                        .streamAhead(
+                                inputs.connection(),
+                                inputs.getRowsSql(version, range),
+                                block -> output.accept(block, IntRanges.ALL));
             }
         };
     }
