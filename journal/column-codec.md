@@ -83,7 +83,7 @@ Costs do not add: date and product take 1.3 bits, date and receipt about 0.5, an
 
 ## Speed
 
-The aim was 300 ns a row to read and encode, and 200 ns to decode. Both were missed by a factor of about four; docs/transfers.md has the figures. The wrong guess was 10 ns for a decision. On this machine a random read in 8 MB took 146 ns, and the profile is flat: models 50%, assignments 18%, reading inputs and states 11%, sorting 10%.
+The aim was 300 ns a row to read and encode, and 200 ns to decode. Both were missed by a factor of about four; docs/internals/transfers.md has the figures. The wrong guess was 10 ns for a decision. On this machine a random read in 8 MB took 146 ns, and the profile is flat: models 50%, assignments 18%, reading inputs and states 11%, sorting 10%.
 
 | Change | Result, single runs under load |
 | --- | --- |

@@ -40,3 +40,9 @@ Commit 0ee5987 and this design, alternately, on a table of 9 columns, at load av
 | This design | 7.9, 9.1, 8.3 s | 4.8, 4.3, 5.8 s | 3.1 to 4.7 s |
 
 The copy is slower than it could be, since one thread parses each value in Java.
+
+## Throughput on one core
+
+A site on one core follows PostgreSQL at 43,000 to 65,000 rows a second, and at 35,000 to 46,000 while the JVM warms up, for a table of 9 columns.
+That is the time from resuming a paused site until `GET /v1/commit_version` returns, with a backlog of 20,000 `pgbench` transactions of 5 inserts and 5 updates.
+The machine was shared, and a range spans three or five runs.

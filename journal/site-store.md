@@ -78,3 +78,23 @@ It now streams the unchanged imported rows, and checks the others by key. A stat
 
 Both cores are 85% to 91% busy, so only less work shortens the burst. One join and aggregation over all rows would take 17 s on two cores.
 53 answers of the first burst, over recent dates, were compared with the oracle, and all agree. Each burst started after the site had loaded its pre-aggregates.
+
+## Throughput
+
+Measured on a shared 32-core machine under other load, pinned with `taskset`, with a DuckDB memory limit of 2 GiB. A range spans three or five runs.
+
+| Store operation | 10 million rows, 1 core | 200 million rows, 2 cores |
+| --- | --- | --- |
+| Import of Parquet, with the sort (one run) | 6.1 s | 127 s |
+| Transactions of 20 rows, one writer | 1,100 to 1,900 a second | 830 to 1,200 a second |
+| The same, 16 writers | 2,500 to 2,800 a second | 2,000 to 2,500 a second |
+| Transactions of 1,000 rows | 82,000 to 141,000 rows a second | 105,000 to 129,000 rows a second |
+| One transaction and the close of its version | 27 to 30 ms | 44 to 48 ms |
+| The same, with 10 deletes of random old rows | 78 to 170 ms | 93 to 214 ms |
+| Sum by day, at a version / ignoring versions | 52 to 62 / 60 to 61 ms | 344 to 486 / 515 to 808 ms |
+
+```sh
+bin/carpool --version   # builds the classes
+taskset -c 0 java -cp 'cli/target/carpool/lib/*:storage/target/test-classes' \
+  dev.carpool.storage.version.TestingStoreBenchmark /tmp/store-benchmark 10000000
+```

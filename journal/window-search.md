@@ -38,6 +38,8 @@ compile and 0.36 to 1.2 s to plan 2,000 queries; the best pass used 5.2 CPU-seco
 bytes. For 10,000 queries the third pass of a JVM took 2.5 s and 1.0 s, the second 5.2 s and 1.0 s.
 
 
+In all, the warm-up takes about 25 CPU-seconds, and shortens the first burst by over a second.
+
 ## The price of a scan
 
 A cold burst of 2,000 queries on 10 sites, estimated:
@@ -58,3 +60,8 @@ for each site and shipped keys. The test now distributes the columns first.
 That exposed a real case of 7.8 times: the new price of scans bought a daily aggregate of 43 kB to save one scan of a
 year. A few scans load no site, so that price now applies only to windows with more than 20 unserved fragments. Over 200
 windows, the worst is 1.009 times the optimum, and the test asserts 1.1.
+
+## Accuracy of the cost model
+
+In `CostModelAccuracyTest`, the uncalibrated estimates total within 5% of the encoded bytes, and single transfers are
+estimated at 0.2 to 3 times their size.
