@@ -43,7 +43,7 @@ final class ColumnarEvaluation {
 
     private record SiteScan(FragmentScan scan, SiteBlocks blocks, long cost) {}
 
-    /** A task has either partial cells or, if it was the only one and small, the final chunks. */
+    /** Either all tasks of a request have partial cells, or all have final chunks. */
     private record TaskResult(List<ColumnBlock> cells, List<byte[]> chunks) {}
 
     ColumnarEvaluation(RequestTasks tasks, MemoryPool memory, long maxAggregationBytes) {
@@ -96,7 +96,9 @@ final class ColumnarEvaluation {
             List<ColumnBlock> cells =
                     results.stream().flatMap(result -> result.cells().stream()).toList();
             return cells.isEmpty()
-                    ? results.getFirst().chunks()
+                    ? results.stream()
+                            .flatMap(result -> result.chunks().stream())
+                            .toList()
                     : tasks.runStageFirst(partitionCells(cells), partition -> mergeCells(partition, encoder)).stream()
                             .flatMap(List::stream)
                             .toList();

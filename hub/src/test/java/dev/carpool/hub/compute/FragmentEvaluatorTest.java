@@ -235,6 +235,30 @@ class FragmentEvaluatorTest {
                 .containsExactly("[3, 140000, 140000]");
     }
 
+    /** The input is large enough for several tasks, whether or not a worker is idle. */
+    @Test
+    void rowsWithUniqueKeysComeFromEveryTask() {
+        AggregateDefinition fragment = compile("SELECT receipt, line FROM sales WHERE receipt < 2")
+                .findFirst()
+                .orElseThrow();
+        List<Column> columns = List.of(
+                new Column("day", SqlType.DATE),
+                new Column("receipt", SqlType.BIGINT),
+                new Column("line", SqlType.INTEGER));
+        SiteRows sales = new SiteRows(
+                List.of(sites.readSegment(
+                        "SELECT DATE '2025-01-01', range // 10, range % 10 FROM range(100000)", columns, "day")),
+                null,
+                IntRanges.ALL);
+        List<RowInput> rows = IntStream.rangeClosed(1, 250)
+                .mapToObj(siteId -> new RowInput(siteId, Map.of("sales", sales)))
+                .toList();
+
+        assertThat(ChunkCodec.getRowCount(
+                        evaluator.evaluate(new Request(fragment, rows, fragment, List.of(), null), () -> false)))
+                .isEqualTo(250 * 20);
+    }
+
     @Test
     void cancelledOrOversizedFragmentFails() {
         Request request = createRequest(new Read(COVER, wideCover, IntRanges.of(1, 2), IntRanges.ALL), sites.advance());
