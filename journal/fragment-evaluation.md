@@ -47,8 +47,8 @@ The second burst, without distinct customers and cross-site joins, after the fir
 
 ## The target was missed
 
-Later bursts take 67 CPU-seconds, or 31 to 39 without distinct customers and cross-site joins. Those return 75 to 87
-million cells, at about 400 ns each in hash tables and encoding. Of the rest, half is spent building summaries: for new
+Later bursts take 61 to 65 CPU-seconds, or 31 to 39 without distinct customers and cross-site joins. Those return 95 to 114
+million cells, at about 300 ns each in hash tables and encoding. Of the rest, half is spent building summaries: for new
 panels, whose combinations of keys and filters are mostly unique, and for shared views. The profile is otherwise flat.
 
 ## Wrong guesses
@@ -61,6 +61,9 @@ panels, whose combinations of keys and filters are mostly unique, and for shared
 - That an undated summary could be keyed like a dated one. It then included dates that were also read patched, and baskets
   were counted twice. The differential test missed that, because its table had no primary key and so no derived source. It
   now asserts which fragments run without SQL.
+- That fewer cells from shipments were a gain of skipping the hash table. Only the first task's chunks were returned. The
+  differential test was too small for two tasks; comparing the benchmark's answers with DuckDB's found it, in 5 of 300. After
+  the fix, 600 of 600 were equal. The runs of the tables above had this fault, but did all of the work.
 
 ## Not done
 
