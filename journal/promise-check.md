@@ -4,6 +4,53 @@ The fault scenarios in `bench/faults` share their author's assumptions and the p
 promises from the requirements and the docs, and tests them from outside with its own client and oracle.
 [docs/promise-check.md](../docs/promise-check.md) describes it.
 
+## After the rewrite of the hubs
+
+The store, the engine, the column codec and the scheduler were new. No fault touched retained files or replaced a site's
+history, so `--faults retention` and the scenarios `columns`, `aggregates` and `membership` were added. All runs shared a
+machine at a load average of 50 to 250. Most had 1 GiB heaps and only the C1 compiler; `coordinator`, `hub` and
+`excess_load.py` had 8 reserved cores and the default options. A commit below is the base of the build, without the fix under test.
+
+### Defects
+
+| Defect | Found by | Fix and test |
+| --- | --- | --- |
+| **Wrong answer.** A roll-up over site-local groups, such as baskets by size, counted a changed date twice. | 1 of 3,338 answers; then 6 in `columns` and 1 in the soak, all of them basket queries | c7dd5e6, `FragmentEvaluatorTest` |
+| **Wrong answer.** A reader at an older version could start a newer version's first fetch, and label the cells with its own reference version. | Reading the code. It fits one failure of `StoreSimulationTest`; no cluster run showed it. | 70eb98d, `SiteAggregatesTest` |
+| After a restart of all hubs, queries took the version on disk, which counts as stale, although the sites reconnected within seconds. | 195 stale answers in a run without a long outage. The check passed, since they said so. | `RetryPolicy` waits after a hub's return, which left 17. An old confirmation now also causes a rerun, which left 0. `WindowSchedulerTest`, `HubExecutorTest` |
+| The first hub to return would get every site, and transfer again what the others had on disk. | Reading the code, after the wrong guess below | It leaves other hubs' sites unread for 20 s. `StandbyTest` |
+| `cluster up` failed after 30 s, because the leader keeps a returning hub out of a burst for 60 s. | The first `--faults retention` run stopped there. | `/v1/status` has `excluded`. `WindowSchedulerTest` |
+
+### Runs
+
+| Commit | Command | Outcome |
+| --- | --- | --- |
+| 7c33754 | `promises run --seconds 420` | 15 faults, 3,405 queries. **One wrong answer.** |
+| 3351c12 | The same | 18 faults, 3,417 queries, no violation |
+| fe9b253, 579a4b1, 0a33f65 | `promises run --faults retention --seconds 420 --scale 2` | 14, 20 and 23 faults; 3,208, 3,423 and 3,437 queries; no violation. The second read 7,001 times from columns, 485 times from aggregates and 2,333 times from sites, and had 183 column transfers. |
+| 7c33754 | `soak.py --minutes 60` | 74 faults, 51,897 commits, all 11,773 queries answered. **One wrong answer** of 1,186 compared. Not repeated after the fix. |
+| 9207328 | `faults columns aggregates --sample 0.1` | `aggregates` holds. `columns` met its byte and staleness limits, with **six wrong answers**. |
+| 3351c12 | `faults columns --sample 0.1`, its first 5 cases | Hold, including two that had wrong answers |
+| 579a4b1 | `faults coordinator`, and `hub` in two parts, `--sample 0.02` | The misses in [guarantees.md](../docs/guarantees.md#results). Both parts of `hub` were stopped before their second fault. |
+| 579a4b1 | `excess_load.py --cases excess --warm-up-seconds 30 --seconds 60` | See there. The client could send only 29,000 of 127,000 queries, since acknowledgements slowed down. The peak was 402 a second afterwards, so the first peak was not warm. |
+| 579a4b1 | `disk_faults.py` | All 365 answers exact; recovery within 3.1 s |
+| cf01bbb | `faults membership --sample 0.3 --burst-size 500` | Holds |
+| 0a33f65 | `faults offline disk clock --sample 0.2` | Hold |
+| cc44987 | `StoreSimulationTest`, 140 seeds, with random delays of up to 6 ms patched into the store and the caches | No wrong cells. In seed 49, the older version that the store had named was unreadable. The scheduler retries that; the cause was not established. |
+
+In the soak, threads, open files, the Raft log (under 9 MB), results and site history stayed level. Retained files grew
+from 4.1 to 5.8 MB. A hub's heap did not level off: its minimum in each 10 minutes rose from 65 to 237 MB. After a full
+collection it had 160 MB, mostly summaries and code maps, which `hub.pool_mib` bounds, and no window or reader object.
+
+### What went wrong
+
+- The first restart of all hubs in `aggregates` cost 19% of a cold start. I blamed the order in which hubs return. The logs
+  showed instead that the overloaded machine had both hubs of two sites excluded as slow, one after the other, and those
+  two sites sent the extra bytes. That remains possible. The case now restarts the hubs during the burst, one of them first.
+- The last case of `disk_faults.py` no longer read the corrupt `site.duckdb`: its query succeeded. It now runs with `sharing=none`.
+- The `hub` scenario compares bytes with one control run, and controls now differ ninefold. The likely cause is the time at
+  which the policy copies columns. The limit was left as it is.
+
 ## The committed check, after the fast paths
 
 The first client, described further down, was never committed. A review found that it could not have caught several defects:
