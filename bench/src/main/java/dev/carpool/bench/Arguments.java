@@ -2,8 +2,9 @@ package dev.carpool.bench;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import java.util.Locale;
 
-/** Checks of command options. */
+/** Checks and formats the values of command options. */
 public final class Arguments {
     private Arguments() {}
 
@@ -16,6 +17,11 @@ public final class Arguments {
 
     public static CarpoolException createError(String message) {
         return new CarpoolException(ErrorCode.INVALID_PARAMETER_VALUE, message);
+    }
+
+    /** Returns a constant as options and reports spell it, such as {@code cold-burst}. */
+    public static String toLabel(Enum<?> constant) {
+        return constant.name().toLowerCase(Locale.ROOT).replace('_', '-');
     }
 
     private static String format(double value) {

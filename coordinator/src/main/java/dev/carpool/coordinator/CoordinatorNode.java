@@ -9,6 +9,7 @@ import dev.carpool.coordinator.query.QueryService;
 import dev.carpool.coordinator.schedule.HubCluster;
 import dev.carpool.coordinator.schedule.QueryScheduler;
 import dev.carpool.coordinator.schedule.ResultReader;
+import dev.carpool.core.ComponentStack;
 import dev.carpool.core.Node;
 import dev.carpool.core.catalog.LiveCatalog;
 import dev.carpool.core.config.LiveTopology;
@@ -20,19 +21,14 @@ import dev.carpool.transport.http.HttpServer;
 import dev.carpool.transport.http.Routes;
 import dev.carpool.transport.security.LiveUsers;
 import java.time.InstantSource;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A running coordinator: the query log, the scheduler while it leads, and the client protocols. */
 public final class CoordinatorNode implements Node {
-    private static final Logger LOG = LoggerFactory.getLogger(CoordinatorNode.class);
 
-    private final Deque<AutoCloseable> components = new ArrayDeque<>();
+    private final ComponentStack components = new ComponentStack();
 
     /** Created first, because addMetrics installs the registry in which the components record. */
     private final Routes routes = new Routes().addMetrics();
@@ -69,7 +65,7 @@ public final class CoordinatorNode implements Node {
     public static CoordinatorNode start(NodeConfig configured, ClientProtocols clientProtocols) {
         NodeConfig config = configured.withCatalog(LiveCatalog.open(configured));
         return create(config, clientProtocols, node -> {
-            HubCluster hubs = node.addComponent(new HubCluster(config, node.topology));
+            HubCluster hubs = node.components.push(new HubCluster(config, node.topology));
             node.startServices(
                     config,
                     hubs::startScheduler,
@@ -94,7 +90,7 @@ public final class CoordinatorNode implements Node {
                         config,
                         schedulerFactory,
                         resultReader,
-                        node.addComponent(new HubConnections(config, node.topology)),
+                        node.components.push(new HubConnections(config, node.topology)),
                         hubProbe));
     }
 
@@ -103,17 +99,9 @@ public final class CoordinatorNode implements Node {
         return failureCheck.get();
     }
 
-    /** Stops the components in the reverse order of their start. */
     @Override
-    public synchronized void close() {
-        while (!components.isEmpty()) {
-            AutoCloseable component = components.pop();
-            try {
-                component.close();
-            } catch (Exception e) {
-                LOG.warn("Cannot close {}", component, e);
-            }
-        }
+    public void close() {
+        components.close();
     }
 
     private static CoordinatorNode create(
@@ -134,26 +122,21 @@ public final class CoordinatorNode implements Node {
             ResultReader resultReader,
             HubCaller hubs,
             HubProbe hubProbe) {
-        CoordinatorPeers peers = addComponent(new CoordinatorPeers(config, topology, NodeAddress::rpcPort));
-        QueryHistory history = addComponent(new QueryHistory(config, peers));
-        AuditLog audit = addComponent(new AuditLog(config, peers));
-        QueryLog log = addComponent(QueryLog.start(config, topology, history::recordOutcome));
-        addComponent(new HubReachabilityCheck(log, peers, hubProbe));
+        CoordinatorPeers peers = components.push(new CoordinatorPeers(config, topology, NodeAddress::rpcPort));
+        QueryHistory history = components.push(new QueryHistory(config, peers));
+        AuditLog audit = components.push(new AuditLog(config, peers));
+        QueryLog log = components.push(QueryLog.start(config, topology, history::recordOutcome));
+        components.push(new HubReachabilityCheck(log, peers, hubProbe));
         MembershipService membership =
-                addComponent(new MembershipService(config, topology, log, peers, hubs, InstantSource.system()));
-        QueryService service = addComponent(
+                components.push(new MembershipService(config, topology, log, peers, hubs, InstantSource.system()));
+        QueryService service = components.push(
                 new QueryService(config, log, peers, schedulerFactory, resultReader, InstantSource.system()));
 
         failureCheck = log::findFailure;
         routes.addHealth(log::findUnavailableReason);
-        UserService users = addComponent(new UserService(new LiveUsers(config), topology, log, peers, hubs));
-        addComponent(clientProtocols.start(
+        UserService users = components.push(new UserService(new LiveUsers(config), topology, log, peers, hubs));
+        components.push(clientProtocols.start(
                 new Services(config, peers, log, membership, users, history, audit, service), routes));
-        addComponent(HttpServer.start(config, users.getLiveUsers(), routes));
-    }
-
-    private <T extends AutoCloseable> T addComponent(T component) {
-        components.push(component);
-        return component;
+        components.push(HttpServer.start(config, users.getLiveUsers(), routes));
     }
 }

@@ -1,5 +1,6 @@
 package dev.carpool.core;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,15 @@ public class CarpoolException extends RuntimeException {
             return from(cause);
         }
         return new CarpoolException(ErrorCode.INTERNAL_ERROR, error.toString(), error);
+    }
+
+    /** Waits for a future, and throws its failure as {@link #from} converts it. */
+    public static <T> T joinOrThrow(CompletableFuture<T> future) {
+        try {
+            return future.join();
+        } catch (CompletionException e) {
+            throw CarpoolException.from(e);
+        }
     }
 
     public ErrorCode getCode() {

@@ -1,9 +1,11 @@
 package dev.carpool.core;
 
 import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.zip.CRC32C;
 
-/** The checksum of records in files and of segments on links. */
+/** The checksum of records in files and on links, and the digest by which content is compared. */
 public final class Checksums {
     private Checksums() {}
 
@@ -16,5 +18,13 @@ public final class Checksums {
         CRC32C checksum = new CRC32C();
         checksum.update(bytes.duplicate());
         return (int) checksum.getValue();
+    }
+
+    public static MessageDigest createSha256() {
+        try {
+            return MessageDigest.getInstance("SHA-256");
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("SHA-256 is unavailable", e);
+        }
     }
 }

@@ -1,6 +1,7 @@
 package dev.carpool.hub;
 
 import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ComponentStack;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Node;
 import dev.carpool.core.catalog.LiveCatalog;
@@ -28,21 +29,15 @@ import dev.carpool.transport.rpc.RpcOptions;
 import dev.carpool.transport.rpc.RpcServer;
 import dev.carpool.transport.security.LiveUsers;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A running hub: it receives transfers from sites, retains them, runs residual queries and stores their results. */
 public final class HubNode implements Node {
-    private static final Logger LOG = LoggerFactory.getLogger(HubNode.class);
 
-    /** In the order in which they close. */
-    private final Deque<AutoCloseable> components = new ArrayDeque<>();
+    private final ComponentStack components = new ComponentStack();
 
     private final List<Supplier<Optional<String>>> failureChecks = new ArrayList<>();
 
@@ -67,13 +62,7 @@ public final class HubNode implements Node {
 
     @Override
     public void close() {
-        while (!components.isEmpty()) {
-            try {
-                components.pop().close();
-            } catch (Exception e) {
-                LOG.warn("Cannot close a hub component", e);
-            }
-        }
+        components.close();
     }
 
     private void startComponents(NodeConfig config) {
@@ -92,22 +81,23 @@ public final class HubNode implements Node {
                 openDatabase(threadCount, memoryMib / 2, config.dataDirectory().resolve("parallel-spill"));
         LiveTopology topology = new LiveTopology(config);
         RpcHandlers handlers = new RpcHandlers();
-        HubConnections peers = addComponent(new HubConnections(config, topology));
+        HubConnections peers = components.push(new HubConnections(config, topology));
         MemoryPool memory = MemoryPool.create(settings);
-        SiteLinks links = addComponent(new SiteLinks(config, topology, database, memory, handlers, peers::getClient));
+        SiteLinks links =
+                components.push(new SiteLinks(config, topology, database, memory, handlers, peers::getClient));
         ObservedSiteGateway gateway = new ObservedSiteGateway(links.getGateway());
         ReferenceStore references = gateway.observeReferences(links.getReferenceStore());
 
-        WorkerPool workers = addComponent(new WorkerPool(settings.get(ClusterSettings.RETENTION_WORKER_COUNT)));
+        WorkerPool workers = components.push(new WorkerPool(settings.get(ClusterSettings.RETENTION_WORKER_COUNT)));
         FragmentEvaluator evaluator =
-                addComponent(new FragmentEvaluator(config.catalog(), database, workers, memory, settings));
-        HubStore store = addComponent(HubStore.start(
+                components.push(new FragmentEvaluator(config.catalog(), database, workers, memory, settings));
+        HubStore store = components.push(HubStore.start(
                 config,
                 topology,
                 new HubStore.Dependencies(database, gateway, references, workers, evaluator),
                 handlers,
                 peers::getClient));
-        HubExecutor executor = addComponent(new HubExecutor(
+        HubExecutor executor = components.push(new HubExecutor(
                 config,
                 topology,
                 new HubExecutor.Resources(database, parallelDatabase, workers, memory, System::nanoTime),
@@ -117,9 +107,9 @@ public final class HubNode implements Node {
         failureChecks.add(executor::findStorageFailure);
         LiveUsers users = new LiveUsers(config);
         UserRelay.register(handlers, topology, users);
-        addComponent(RpcServer.start(config.listenHost(), address.rpcPort(), RpcOptions.of(config), handlers));
+        components.push(RpcServer.start(config.listenHost(), address.rpcPort(), RpcOptions.of(config), handlers));
         links.prefetchReferences();
-        addComponent(HttpServer.start(
+        components.push(HttpServer.start(
                 config,
                 users,
                 routes.addHealth(
@@ -128,15 +118,10 @@ public final class HubNode implements Node {
 
     /** A database holds only what a hub can obtain again, so it is in memory and spills to the data directory. */
     private Database openDatabase(long threadCount, long memoryMib, Path spillDirectory) {
-        Database database = addComponent(
+        Database database = components.push(
                 Database.open(new Database.Options(null, Math.toIntExact(threadCount), memoryMib, spillDirectory)));
         database.run(PostgresFunctions::install);
         failureChecks.add(() -> database.findStorageFailure().map(CarpoolException::getMessage));
         return database;
-    }
-
-    private <T extends AutoCloseable> T addComponent(T component) {
-        components.push(component);
-        return component;
     }
 }

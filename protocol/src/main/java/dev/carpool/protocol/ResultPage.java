@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ArrayRecordComponent") // Pages are never compared, and copying the payload would be wasteful.
 public record ResultPage(Key key, int checksum, byte[] payload) {
+    /** What each value counts towards result.max_mib, besides its characters. */
+    public static final int VALUE_OVERHEAD_BYTES = 4;
+
     private static final int COMPRESSION_LEVEL = 1;
     private static final TypeReference<List<List<@Nullable String>>> ROWS_TYPE = new TypeReference<>() {};
 

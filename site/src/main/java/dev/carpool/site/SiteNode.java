@@ -1,6 +1,7 @@
 package dev.carpool.site;
 
 import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ComponentStack;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Node;
 import dev.carpool.core.SourceHealth;
@@ -23,8 +24,6 @@ import dev.carpool.transport.http.HttpServer;
 import dev.carpool.transport.http.Routes;
 import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -44,7 +43,7 @@ public final class SiteNode implements Node {
     private static final long MAX_PURGE_INTERVAL_SECONDS = 600;
 
     /** Closed from first to last, the reverse of the order in which they were opened. */
-    private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+    private final ComponentStack components = new ComponentStack();
 
     private final AtomicLong historyRowCount = new AtomicLong();
     private Supplier<Optional<String>> failureCheck = Optional::empty;
@@ -74,26 +73,20 @@ public final class SiteNode implements Node {
     }
 
     @Override
-    public synchronized void close() {
-        while (!resources.isEmpty()) {
-            try {
-                resources.pop().close();
-            } catch (Exception e) {
-                LOGGER.warn("Cannot close a resource of the site", e);
-            }
-        }
+    public void close() {
+        components.close();
     }
 
     private void openResources(NodeConfig config) {
         Routes routes = new Routes().addMetrics();
-        Database database = register(Database.open(getDatabaseOptions(config)));
+        Database database = components.push(Database.open(getDatabaseOptions(config)));
         // Otherwise DuckDB returns freed memory only during later allocations, of which an idle site has none.
         database.execute("SET allocator_background_threads = true");
         // A statement that spills past this fails alone. A full disk would stop the site.
         database.execute("SET max_temp_directory_size = '%dMiB'"
                 .formatted(Math.max(64, config.dataDirectory().toFile().getUsableSpace() >> 21)));
         database.run(PostgresFunctions::install);
-        SiteSource source = register(config.settings()
+        SiteSource source = components.push(config.settings()
                 .findQualified(ClusterSettings.SOURCE, config.siteId())
                 .<SiteSource>map(url -> PostgresSource.start(config, database, url))
                 .orElseGet(() -> EmbeddedSource.open(config, database)));
@@ -111,7 +104,7 @@ public final class SiteNode implements Node {
         });
         source.addRoutes(routes);
         routes.add("GET", "/v1/schema_status", Access.OPERATOR, _ -> HttpResponse.json(200, SchemaStatus.of(store)));
-        HubLinks links = register(HubLinks.start(config, database, store));
+        HubLinks links = components.push(HubLinks.start(config, database, store));
         links.addRoutes(routes);
         links.reportSourceHealth(() -> new SourceHealth(
                 source.findUnavailableReason().or(links::findSchemaMismatch).orElse(null),
@@ -130,7 +123,7 @@ public final class SiteNode implements Node {
 
         ScheduledExecutorService purger = Executors.newSingleThreadScheduledExecutor(
                 Thread.ofPlatform().name("history-purge").daemon().factory());
-        register(purger);
+        components.push(purger);
         // The history exceeds its retention by at most one interval.
         long intervalSeconds =
                 Math.clamp(StoreOptions.of(config).historyRetention().toSeconds() / 10, 1, MAX_PURGE_INTERVAL_SECONDS);
@@ -142,17 +135,14 @@ public final class SiteNode implements Node {
                 && !config.topology().hubs().isEmpty()) {
             links.awaitFirstHandshake(HANDSHAKE_WAIT);
         }
-        httpPort = register(HttpServer.start(config, links.getUsers(), routes)).getPort();
+        httpPort = components
+                .push(HttpServer.start(config, links.getUsers(), routes))
+                .getPort();
     }
 
     /** A restart does not repair a corrupt block, and the site can still serve the others. */
     private static boolean isCorruption(CarpoolException error) {
         return error.getCode() == ErrorCode.DATA_CORRUPTED;
-    }
-
-    private <T extends AutoCloseable> T register(T resource) {
-        resources.push(resource);
-        return resource;
     }
 
     private static Database.Options getDatabaseOptions(NodeConfig config) {

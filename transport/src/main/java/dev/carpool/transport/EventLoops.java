@@ -1,14 +1,10 @@
 package dev.carpool.transport;
 
-import dev.carpool.core.CarpoolException;
-import dev.carpool.core.ErrorCode;
 import dev.carpool.core.config.Role;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -34,7 +30,7 @@ public final class EventLoops {
 
     private EventLoops() {}
 
-    public static ServerBootstrap createServerBootstrap(Role role) {
+    static ServerBootstrap createServerBootstrap(Role role) {
         return new ServerBootstrap()
                 .group(getGroup(role))
                 .channel(EpollServerSocketChannel.class)
@@ -49,18 +45,6 @@ public final class EventLoops {
                 .channel(EpollSocketChannel.class)
                 .option(ChannelOption.ALLOCATOR, ALLOCATOR)
                 .option(ChannelOption.TCP_NODELAY, true);
-    }
-
-    /** Returns the listening channel, or throws IO_ERROR. */
-    public static Channel bindServer(ServerBootstrap bootstrap, String host, int port) {
-        ChannelFuture bound = bootstrap.bind(host, port).awaitUninterruptibly();
-        if (!bound.isSuccess()) {
-            throw new CarpoolException(
-                    ErrorCode.IO_ERROR,
-                    "Cannot listen on %s:%d: %s".formatted(host, port, bound.cause()),
-                    bound.cause());
-        }
-        return bound.channel();
     }
 
     private static EventLoopGroup getGroup(Role role) {

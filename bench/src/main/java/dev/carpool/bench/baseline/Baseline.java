@@ -1,6 +1,6 @@
 package dev.carpool.bench.baseline;
 
-import java.util.Locale;
+import dev.carpool.bench.Arguments;
 
 /** The strategies and systems whose bytes are compared. */
 public enum Baseline {
@@ -20,6 +20,6 @@ public enum Baseline {
 
     @Override
     public String toString() {
-        return name().toLowerCase(Locale.ROOT).replace('_', '-');
+        return Arguments.toLabel(this);
     }
 }

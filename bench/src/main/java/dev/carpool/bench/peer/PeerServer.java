@@ -1,5 +1,6 @@
 package dev.carpool.bench.peer;
 
+import dev.carpool.bench.Arguments;
 import dev.carpool.bench.Directories;
 import dev.carpool.bench.Parallel;
 import dev.carpool.bench.data.BodegaSchema;
@@ -17,7 +18,6 @@ import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
@@ -34,7 +34,7 @@ public final class PeerServer implements AutoCloseable {
 
         @Override
         public String toString() {
-            return name().toLowerCase(Locale.ROOT).replace('_', '-');
+            return Arguments.toLabel(this);
         }
     }
 

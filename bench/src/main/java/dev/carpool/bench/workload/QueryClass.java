@@ -1,6 +1,7 @@
 package dev.carpool.bench.workload;
 
 import com.fasterxml.jackson.annotation.JsonValue;
+import dev.carpool.bench.Arguments;
 import java.util.Locale;
 
 /** The classes by which waits are reported. A query with features of several classes has the last of them. */
@@ -16,6 +17,6 @@ public enum QueryClass {
 
     @JsonValue
     public String getLabel() {
-        return name().toLowerCase(Locale.ROOT).replace('_', '-');
+        return Arguments.toLabel(this);
     }
 }

@@ -1,8 +1,8 @@
 package dev.carpool.bench.workload;
 
+import dev.carpool.bench.Arguments;
 import dev.carpool.bench.Resources;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.regex.MatchResult;
@@ -37,7 +37,7 @@ public final class QueryTemplate {
 
         @Override
         public String toString() {
-            return name().toLowerCase(Locale.ROOT).replace('_', '-');
+            return Arguments.toLabel(this);
         }
     }
 

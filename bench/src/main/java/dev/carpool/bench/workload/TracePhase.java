@@ -1,7 +1,7 @@
 package dev.carpool.bench.workload;
 
 import com.fasterxml.jackson.annotation.JsonValue;
-import java.util.Locale;
+import dev.carpool.bench.Arguments;
 
 /** The kinds of load under which a query arrives, by which waits are reported. */
 public enum TracePhase {
@@ -11,6 +11,6 @@ public enum TracePhase {
 
     @JsonValue
     public String getLabel() {
-        return name().toLowerCase(Locale.ROOT).replace('_', '-');
+        return Arguments.toLabel(this);
     }
 }

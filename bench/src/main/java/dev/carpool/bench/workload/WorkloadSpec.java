@@ -1,7 +1,6 @@
 package dev.carpool.bench.workload;
 
 import dev.carpool.bench.Arguments;
-import java.util.Locale;
 
 /**
  * The parameters of a trace.
@@ -27,7 +26,7 @@ public record WorkloadSpec(
 
         @Override
         public String toString() {
-            return name().toLowerCase(Locale.ROOT).replace('_', '-');
+            return Arguments.toLabel(this);
         }
     }
 

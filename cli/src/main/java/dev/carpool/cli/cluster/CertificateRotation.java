@@ -1,7 +1,9 @@
 package dev.carpool.cli.cluster;
 
+import dev.carpool.core.DurableFiles;
 import dev.carpool.transport.security.CertificateAuthority;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -41,7 +43,8 @@ public final class CertificateRotation {
                 Path tlsDirectory = directory.getNodeDirectory(node.name()).resolve("tls");
                 issuer.loadOrIssue(
                         node.name(), List.of(node.httpUrl().replaceAll("^https?://|:\\d+$", "")), tlsDirectory);
-                CertificateAuthority.replaceFile(tlsDirectory.resolve("ca.pem"), bundle);
+                DurableFiles.replacePrivateFile(
+                        tlsDirectory.resolve("ca.pem"), bundle.getBytes(StandardCharsets.UTF_8));
             }
             if (step == Step.FINISH) {
                 Files.delete(nextAuthority.resolve("ca.pem"));
@@ -63,8 +66,8 @@ public final class CertificateRotation {
         String bundle = switch (step) {
             case TRUST -> trusted.contains(next) ? trusted : trusted + next;
             case ISSUE -> {
-                CertificateAuthority.replaceFile(
-                        authority.resolve("ca.key"), Files.readString(nextAuthority.resolve("ca.key")));
+                DurableFiles.replacePrivateFile(
+                        authority.resolve("ca.key"), Files.readAllBytes(nextAuthority.resolve("ca.key")));
                 yield next + trusted.replace(next, "");
             }
             case FINISH -> {
@@ -74,7 +77,7 @@ public final class CertificateRotation {
                 yield next;
             }
         };
-        CertificateAuthority.replaceFile(authority.resolve("ca.pem"), bundle);
+        DurableFiles.replacePrivateFile(authority.resolve("ca.pem"), bundle.getBytes(StandardCharsets.UTF_8));
         return bundle;
     }
 }

@@ -1,5 +1,6 @@
 package dev.carpool.cli.cluster;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.carpool.cli.cluster.ClusterSpec.Machine;
 import dev.carpool.cli.cluster.ClusterSpec.Site;
 import dev.carpool.core.catalog.Catalog;
@@ -112,6 +113,17 @@ public final class ClusterDirectory {
 
     Path getNodeFile(String name) {
         return getNodeDirectory(name).resolve("node.json");
+    }
+
+    /** Sets one field in each node.json that exists. */
+    void updateNodeFiles(String fieldName, Object value) throws IOException {
+        for (ClusterFile.Node node : readClusterFile().nodes()) {
+            Path nodeFile = getNodeFile(node.name());
+            if (Files.exists(nodeFile)) {
+                JsonFiles.write(
+                        nodeFile, JsonFiles.read(nodeFile, ObjectNode.class).putPOJO(fieldName, value));
+            }
+        }
     }
 
     /** Returns the catalog in the existing node directories. */

@@ -1,6 +1,5 @@
 package dev.carpool.cli.cluster;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.carpool.cli.cluster.ProgressWait.Pending;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.catalog.ColumnSchema;
@@ -91,13 +90,7 @@ public final class ClusterSchema {
     /** Commits a change, and records the catalog in the node directories, from which a replaced machine starts. */
     CatalogSnapshot commitChange(ClusterClient client, Plan plan) throws IOException, InterruptedException {
         CatalogSnapshot catalog = client.changeCatalog(plan.expectedVersion(), plan.declaredTables());
-        for (ClusterFile.Node node : directory.readClusterFile().nodes()) {
-            Path nodeFile = directory.getNodeFile(node.name());
-            if (Files.exists(nodeFile)) {
-                JsonFiles.write(
-                        nodeFile, JsonFiles.read(nodeFile, ObjectNode.class).putPOJO("catalog", catalog));
-            }
-        }
+        directory.updateNodeFiles("catalog", catalog);
         for (ClusterFile.Node node : directory.readClusterFile().getNodes(Role.COORDINATOR)) {
             // A coordinator that has answered this request compiles with the new catalog.
             var _ = client.findResource(node, "/v1/catalog", CatalogSnapshot.class);

@@ -1,9 +1,7 @@
 package dev.carpool.cli.cluster;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.carpool.cli.cluster.ClusterSpec.Account;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -89,13 +87,7 @@ public final class ClusterUsers {
         JsonFiles.write(file, users);
         UserFile.Entry operator = users.getEntry(UserFile.OPERATOR_NAME);
         directory.updateClusterFile(cluster -> cluster.withSecrets(operator.token(), operator.password()));
-        for (ClusterFile.Node node : directory.readClusterFile().nodes()) {
-            Path nodeFile = directory.getNodeFile(node.name());
-            if (Files.exists(nodeFile)) {
-                JsonFiles.write(
-                        nodeFile, JsonFiles.read(nodeFile, ObjectNode.class).putPOJO("users", users.listVerifiers()));
-            }
-        }
+        directory.updateNodeFiles("users", users.listVerifiers());
     }
 
     private void sendUsers(UserFile users) throws IOException, InterruptedException {

@@ -2,12 +2,12 @@ package dev.carpool.cli.cluster;
 
 import com.fasterxml.jackson.core.JacksonException;
 import dev.carpool.core.CarpoolException;
+import dev.carpool.core.DurableFiles;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 
 /** Configuration files: private to their owner, and replaced atomically. */
 public final class JsonFiles {
@@ -26,11 +26,8 @@ public final class JsonFiles {
     }
 
     public static void write(Path file, Object value) throws IOException {
-        // createTempFile gives mode 0600.
-        Path temporaryFile = Files.createTempFile(
-                Files.createDirectories(file.toAbsolutePath().getParent()), null, null);
-        Json.MAPPER.writerWithDefaultPrettyPrinter().writeValue(temporaryFile.toFile(), value);
-        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        DurableFiles.replacePrivateFile(
+                file, Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(value));
     }
 
     static void checkFormatVersion(int actualVersion, int expectedVersion) {

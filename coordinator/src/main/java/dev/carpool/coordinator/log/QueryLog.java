@@ -19,7 +19,6 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
@@ -135,11 +134,7 @@ public final class QueryLog implements AutoCloseable {
 
     /** Blocks until {@link #append} has completed, and throws its error. */
     public void commit(Command command) {
-        try {
-            append(command).join();
-        } catch (CompletionException e) {
-            throw CarpoolException.from(e);
-        }
+        CarpoolException.joinOrThrow(append(command));
     }
 
     /** Returns the watch of a query that is active in this replica. */

@@ -32,7 +32,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -152,7 +151,10 @@ public final class QueryService implements AutoCloseable {
     public QueryDescription describeQuery(Requester requester, String sql, QueryContext context) {
         ExplainPrefix prefix = ExplainPrefix.parse(sql);
         QueryDescription description = callInNamespace(
-                requester, sql, namespace -> join(compiler.describe(prefix.query(), context.withNamespace(namespace))));
+                requester,
+                sql,
+                namespace -> CarpoolException.joinOrThrow(
+                        compiler.describe(prefix.query(), context.withNamespace(namespace))));
         return new QueryDescription(
                 ExplainPrefix.getResultColumns(prefix.mode(), description.columns()),
                 description.parameterTypes(),
@@ -189,7 +191,7 @@ public final class QueryService implements AutoCloseable {
     /** Cancels a query unless it has finished, and returns its final state. */
     public QueryRecord cancelQuery(User user, long queryId) {
         if (getQuery(user, queryId) instanceof QueryRecord.Active) {
-            join(log.append(new Command.Cancel(queryId, clock.millis())));
+            CarpoolException.joinOrThrow(log.append(new Command.Cancel(queryId, clock.millis())));
         }
         return getQuery(user, queryId);
     }
@@ -198,7 +200,8 @@ public final class QueryService implements AutoCloseable {
     public List<List<@Nullable String>> readPage(Outcome.Succeeded outcome, int pageIndex) {
         try {
             long deadlineNanos = System.nanoTime() + PAGE_RETRY_PERIOD.toNanos();
-            return join(readPageWithRetries(outcome.answer().result(), pageIndex, deadlineNanos));
+            return CarpoolException.joinOrThrow(
+                    readPageWithRetries(outcome.answer().result(), pageIndex, deadlineNanos));
         } catch (CarpoolException e) {
             if (e.getCode() != ErrorCode.UNDEFINED_OBJECT) {
                 throw e;
@@ -300,10 +303,10 @@ public final class QueryService implements AutoCloseable {
                 clock.millis());
         reserveSlots(submission);
         try {
-            if (join(compiler.compile(submission)).returnsEveryRow()) {
+            if (CarpoolException.joinOrThrow(compiler.compile(submission)).returnsEveryRow()) {
                 rawRowAdmission.admitQuery(user.name());
             }
-            join(log.append(new Command.Submit(submission)));
+            CarpoolException.joinOrThrow(log.append(new Command.Submit(submission)));
         } finally {
             admission.release(user.name(), submission.getSlotCount());
         }
@@ -341,7 +344,7 @@ public final class QueryService implements AutoCloseable {
 
     /** Waits until this replica holds everything that any coordinator has acknowledged so far. */
     private void synchronizeWithLeader() {
-        join(log.append(new Command.Barrier()));
+        CarpoolException.joinOrThrow(log.append(new Command.Barrier()));
     }
 
     private void pollLoad() {
@@ -362,13 +365,5 @@ public final class QueryService implements AutoCloseable {
                 .toList();
         return new AdmissionController.Load(
                 System.nanoTime(), log.getTable().getFinishedCount(), blockedCount, activeQueryIds);
-    }
-
-    private static <T> T join(CompletableFuture<T> future) {
-        try {
-            return future.join();
-        } catch (CompletionException e) {
-            throw CarpoolException.from(e);
-        }
     }
 }

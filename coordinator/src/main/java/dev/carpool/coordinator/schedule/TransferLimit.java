@@ -13,6 +13,7 @@ import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.planner.ClusterView;
 import dev.carpool.planner.Planner;
 import dev.carpool.protocol.Failure;
+import dev.carpool.protocol.ResultPage;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,8 +24,6 @@ import java.util.OptionalLong;
  * filtered fragment is never refused by its estimate alone. Sites and hubs also limit the actual bytes.
  */
 record TransferLimit(long maxSiteMib, long maxFragmentMib, long maxResultMib) {
-    /** A result counts each value as its characters plus this many bytes. */
-    private static final int VALUE_OVERHEAD_BYTES = 4;
 
     /** Rows are counted first once their compressed size may be this share of the largest result. */
     private static final int COUNT_THRESHOLD_DIVISOR = 16;
@@ -85,11 +84,13 @@ record TransferLimit(long maxSiteMib, long maxFragmentMib, long maxResultMib) {
         String sql = """
                 SELECT CASE WHEN sum(%1$s) > %2$d THEN error('%3$s: The result would have ' || sum(%1$s) \
                 || ' rows, and exceed result.max_mib=%4$d; add a filter, an aggregate or a LIMIT') ELSE '' END FROM %5$s""".formatted(
-                Cells.ROW_COUNT.name(),
-                (maxResultMib << 20) / VALUE_OVERHEAD_BYTES / query.columns().size(),
-                ErrorCode.PROGRAM_LIMIT_EXCEEDED.getSqlState(),
-                maxResultMib,
-                SqlText.quoteIdentifier(CompiledQuery.getFragmentName(0)));
+                        Cells.ROW_COUNT.name(),
+                        (maxResultMib << 20)
+                                / ResultPage.VALUE_OVERHEAD_BYTES
+                                / query.columns().size(),
+                        ErrorCode.PROGRAM_LIMIT_EXCEEDED.getSqlState(),
+                        maxResultMib,
+                        SqlText.quoteIdentifier(CompiledQuery.getFragmentName(0)));
         return new PlanDecision.CountFirst(
                 new CompiledQuery(List.of(count), sql, Map.of(), query.columns().subList(0, 1)));
     }

@@ -107,6 +107,16 @@ public record SqlType(
         return (kind == Kind.TEXT || kind == Kind.VARCHAR) && elementKind == null && encodedType == null;
     }
 
+    /** Returns the maximum number of digits before the decimal point of an exact number type. */
+    public int getIntegerDigits() {
+        return switch (kind) {
+            case SMALLINT -> 5;
+            case INTEGER -> 10;
+            case BIGINT -> 19;
+            default -> precision - scale;
+        };
+    }
+
     /** Returns the labels of an enum, in their order. */
     public Optional<List<String>> findEnumLabels() {
         return Optional.ofNullable(encodedType == null || isArray() ? null : encodedType.labels());

@@ -32,10 +32,10 @@ public final class Widenings {
         }
         if (from.isExactNumber() && to.kind() == Kind.NUMERIC) {
             return to.scale() == SqlType.VARIABLE_SCALE
-                    || (to.scale() >= from.scale() && countIntegerDigits(to) >= countIntegerDigits(from));
+                    || (to.scale() >= from.scale() && to.getIntegerDigits() >= from.getIntegerDigits());
         }
         if (from.isInteger() && to.isInteger()) {
-            return countIntegerDigits(to) > countIntegerDigits(from);
+            return to.getIntegerDigits() > from.getIntegerDigits();
         }
         return switch (from.kind()) {
             case SMALLINT, INTEGER, REAL -> to.equals(SqlType.DOUBLE);
@@ -57,14 +57,5 @@ public final class Widenings {
         }
         return type.getPostgresName()
                 + (type.kind() == Kind.VARCHAR && type.precision() > 0 ? "(" + type.precision() + ")" : "");
-    }
-
-    private static int countIntegerDigits(SqlType type) {
-        return switch (type.kind()) {
-            case SMALLINT -> 5;
-            case INTEGER -> 10;
-            case BIGINT -> 19;
-            default -> type.precision() - type.scale();
-        };
     }
 }

@@ -1,10 +1,8 @@
 package dev.carpool.core.config;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.SYNC;
-
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.carpool.core.CarpoolException;
+import dev.carpool.core.DurableFiles;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Json;
 import java.io.IOException;
@@ -34,10 +32,7 @@ public final class NodeStateFile<T> {
         }
         try {
             ObjectNode fields = Json.MAPPER.readValue(file.toFile(), ObjectNode.class);
-            int formatVersion = fields.path("format_version").asInt();
-            if (formatVersion != FORMAT_VERSION) {
-                throw new IOException("format_version=%d, expected %d".formatted(formatVersion, FORMAT_VERSION));
-            }
+            DurableFiles.checkFormatVersion(fields.path("format_version").asInt(), FORMAT_VERSION);
             return Optional.of(Json.MAPPER.treeToValue(fields.without("format_version"), type));
         } catch (IOException e) {
             throw new CarpoolException(
@@ -49,15 +44,8 @@ public final class NodeStateFile<T> {
 
     public void write(T content) throws IOException {
         ObjectNode fields = Json.MAPPER.valueToTree(content);
-        // createTempFile sets mode 0600.
-        Path temporaryFile = Files.createTempFile(file.getParent(), null, null);
-        try {
-            Files.write(
-                    temporaryFile, Json.MAPPER.writeValueAsBytes(fields.put("format_version", FORMAT_VERSION)), SYNC);
-            Files.move(temporaryFile, file, ATOMIC_MOVE);
-        } finally {
-            Files.deleteIfExists(temporaryFile);
-        }
+        DurableFiles.replacePrivateFile(
+                file, Json.MAPPER.writeValueAsBytes(fields.put("format_version", FORMAT_VERSION)));
     }
 
     @Override

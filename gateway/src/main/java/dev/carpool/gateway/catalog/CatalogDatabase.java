@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.ReadWriteLock;
@@ -149,11 +148,7 @@ public final class CatalogDatabase implements AutoCloseable {
     }
 
     private <T> T callInExecutor(Supplier<T> task) {
-        try {
-            return CompletableFuture.supplyAsync(task, executor).join();
-        } catch (CompletionException e) {
-            throw CarpoolException.from(e);
-        }
+        return CarpoolException.joinOrThrow(CompletableFuture.supplyAsync(task, executor));
     }
 
     private Database openDatabase(VisibleSchema schema) {

@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
  */
 public record WireType(ScalarType scalar, boolean isArray, int oid) {
     public static final WireType TEXT = new WireType(ScalarType.TEXT, false);
-    public static final WireType TEXT_ARRAY = new WireType(ScalarType.TEXT, true);
     private static final int UNKNOWN_OID = 705;
 
     private static final int FIRST_ENUM_OID = 1 << 30;

@@ -1,9 +1,9 @@
 package dev.carpool.hub.link;
 
 import dev.carpool.core.CarpoolException;
+import dev.carpool.core.DurableFiles;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Json;
-import dev.carpool.storage.version.DurableFiles;
 import dev.carpool.transport.protocol.LinkProtocol.SiteState;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -34,10 +34,7 @@ final class HighWaterMarks {
         }
         try {
             Content content = Json.MAPPER.readValue(path.toFile(), Content.class);
-            if (content.formatVersion() != FORMAT_VERSION) {
-                throw new IOException(
-                        "format_version=%d, expected %d".formatted(content.formatVersion(), FORMAT_VERSION));
-            }
+            DurableFiles.checkFormatVersion(content.formatVersion(), FORMAT_VERSION);
             states.putAll(content.sites());
         } catch (IOException e) {
             throw new CarpoolException(

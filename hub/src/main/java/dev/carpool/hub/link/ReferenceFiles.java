@@ -1,8 +1,8 @@
 package dev.carpool.hub.link;
 
 import dev.carpool.core.Checksums;
+import dev.carpool.core.DurableFiles;
 import dev.carpool.core.Json;
-import dev.carpool.storage.version.DurableFiles;
 import dev.carpool.transport.protocol.ChangeReport;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -1,11 +1,11 @@
 package dev.carpool.hub.result;
 
 import dev.carpool.core.CarpoolException;
+import dev.carpool.core.Checksums;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.protocol.ResultPage;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -21,8 +21,6 @@ public record EncodedResult(List<byte[]> payloads, long rowCount, long digest) {
     public static final class Builder {
         private static final int MAX_PAGE_ROWS = 10_000;
         private static final int MAX_PAGE_SIZE = 1 << 20;
-        /** The size that a value adds to its text, so that the limit also bounds NULLs and empty strings. */
-        private static final int VALUE_OVERHEAD = 4;
 
         private final long maxSize;
         private final List<byte[]> payloads = new ArrayList<>();
@@ -39,9 +37,9 @@ public record EncodedResult(List<byte[]> payloads, long rowCount, long digest) {
         public void addRow(List<@Nullable String> row) {
             long size = 0;
             for (String value : row) {
-                size += VALUE_OVERHEAD + (value == null ? 0 : value.length());
+                size += ResultPage.VALUE_OVERHEAD_BYTES + (value == null ? 0 : value.length());
             }
-            totalSize += Math.max(VALUE_OVERHEAD, size);
+            totalSize += Math.max(ResultPage.VALUE_OVERHEAD_BYTES, size);
             if (totalSize > maxSize) {
                 throw new CarpoolException(
                         ErrorCode.PROGRAM_LIMIT_EXCEEDED,
@@ -58,16 +56,12 @@ public record EncodedResult(List<byte[]> payloads, long rowCount, long digest) {
 
         public EncodedResult build() {
             finishPage();
-            try {
-                MessageDigest digest = MessageDigest.getInstance("SHA-256");
-                payloads.forEach(digest::update);
-                return new EncodedResult(
-                        List.copyOf(payloads),
-                        rowCount,
-                        ByteBuffer.wrap(digest.digest()).getLong());
-            } catch (NoSuchAlgorithmException e) {
-                throw new IllegalStateException(e);
-            }
+            MessageDigest digest = Checksums.createSha256();
+            payloads.forEach(digest::update);
+            return new EncodedResult(
+                    List.copyOf(payloads),
+                    rowCount,
+                    ByteBuffer.wrap(digest.digest()).getLong());
         }
 
         private void finishPage() {

@@ -1,11 +1,11 @@
 package dev.carpool.hub.store;
 
+import dev.carpool.core.DurableFiles;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.HeldColumns;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.config.SiteLink;
 import dev.carpool.hub.store.disk.SegmentDirectory;
-import dev.carpool.storage.version.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

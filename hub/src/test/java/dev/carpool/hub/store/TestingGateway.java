@@ -141,7 +141,8 @@ final class TestingGateway implements SiteGateway, ReferenceStore {
                         Map.of(),
                         List.of(),
                         List.of());
-                return ColumnCostSampler.measureCosts(database, SALES, rows.getRelationSql(), statistics);
+                return ColumnCostSampler.measureSample(database, SALES, rows.getRelationSql(), statistics)
+                        .costs();
             }
         });
     }

@@ -1,14 +1,11 @@
 package dev.carpool.site.ledger;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.APPEND;
-import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
-import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.Checksums;
+import dev.carpool.core.DurableFiles;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.transport.protocol.WireReader;
 import dev.carpool.transport.protocol.WireWriter;
@@ -86,10 +83,7 @@ final class LedgerFile {
         WireWriter content = new WireWriter();
         content.writeUnsigned(FORMAT_VERSION);
         content.writeRawBytes(encodeFrame(state));
-        Files.createDirectories(path.toAbsolutePath().getParent());
-        Path temporaryPath = path.resolveSibling(path.getFileName() + ".new");
-        Files.write(temporaryPath, content.toByteArray(), CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
-        Files.move(temporaryPath, path, ATOMIC_MOVE);
+        DurableFiles.replaceFile(path, content.toByteArray());
         rewrittenBytes = content.getSize();
         appendedBytes = 0;
     }

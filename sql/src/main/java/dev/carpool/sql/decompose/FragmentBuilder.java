@@ -172,8 +172,7 @@ final class FragmentBuilder {
         boolean isInjective = switch (call.type().kind()) {
             case TEXT, VARCHAR ->
                 Predicates.hasExactEquality(source) && call.name().equals("to_text");
-            case DOUBLE ->
-                source.isExactNumber() && Types.getIntegerDigits(source) + source.scale() <= MAX_DOUBLE_DIGITS;
+            case DOUBLE -> source.isExactNumber() && source.getIntegerDigits() + source.scale() <= MAX_DOUBLE_DIGITS;
             case TIMESTAMP -> source.equals(SqlType.DATE);
             case TIMESTAMPTZ -> DatePredicateSolver.isNativeCast(call);
             case DATE -> input instanceof Call truncation && WHOLE_DAY_TRUNCATIONS.contains(truncation.name());

@@ -211,7 +211,7 @@ public final class AggregateExpander {
             if (type.kind() == Kind.SMALLINT || type.kind() == Kind.INTEGER) {
                 return cast(sum, SqlType.BIGINT);
             }
-            return cast(sum, Types.ofDigits(Types.getIntegerDigits(sum.type()), type.scale()));
+            return cast(sum, Types.ofDigits(sum.type().getIntegerDigits(), type.scale()));
         }
         if (MixedScale.isPair(value) && !isDistinct) {
             Expression exact = MixedScale.getValue(value);

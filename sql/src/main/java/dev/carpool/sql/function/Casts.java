@@ -222,7 +222,7 @@ public final class Casts {
             return value;
         }
         if (target.kind() == Kind.NUMERIC) {
-            return createNativeCast(value, Types.ofDigits(Types.getIntegerDigits(source), 0), false);
+            return createNativeCast(value, Types.ofDigits(source.getIntegerDigits(), 0), false);
         }
         if (Types.isInteger(target)) {
             return createNativeCast(value, target, !Magnitudes.fits(Magnitudes.estimate(value), target));
@@ -279,7 +279,7 @@ public final class Casts {
         }
         Expression exact = removeWidening(MixedScale.getValue(value));
         int carryDigits = target.scale() < exact.type().scale() ? 1 : 0;
-        boolean fits = Types.getIntegerDigits(exact.type()) + carryDigits <= Types.getIntegerDigits(target);
+        boolean fits = exact.type().getIntegerDigits() + carryDigits <= target.getIntegerDigits();
         return exact.type().equals(target) ? exact : createNativeCast(exact, target, !fits);
     }
 

@@ -89,7 +89,7 @@ public final class Conditionals {
                 return Optional.empty();
             }
             SqlType type = MixedScale.getValue(value).type();
-            integerDigits = Math.max(integerDigits, Types.getIntegerDigits(type));
+            integerDigits = Math.max(integerDigits, type.getIntegerDigits());
             scale = Math.max(scale, type.scale());
         }
         boolean fits = integerDigits + scale <= SqlType.MAX_PRECISION || scale <= MAX_COMMON_SCALE;

@@ -4,7 +4,6 @@ import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.SqlType.Kind;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Call;
-import dev.carpool.sql.value.Types;
 import java.util.List;
 
 /** Upper bounds on the absolute values of expressions, which prove that arithmetic cannot overflow. */
@@ -51,7 +50,7 @@ final class Magnitudes {
             case SMALLINT -> 0x1p15;
             case INTEGER -> 0x1p31;
             case BIGINT -> 0x1p63;
-            default -> type.isExactNumber() ? Math.pow(10, Types.getIntegerDigits(type)) : Double.POSITIVE_INFINITY;
+            default -> type.isExactNumber() ? Math.pow(10, type.getIntegerDigits()) : Double.POSITIVE_INFINITY;
         };
     }
 }

@@ -25,7 +25,7 @@ public final class MixedScale {
     /** Pairs an exact value with a display scale that drops only zeros. */
     public static Expression of(Expression value, Expression scale) {
         if (Literals.findValue(scale) instanceof Long constant) {
-            return cast(value, Types.ofDigits(Types.getIntegerDigits(value.type()), constant.intValue()));
+            return cast(value, Types.ofDigits(value.type().getIntegerDigits(), constant.intValue()));
         }
         return call(FUNCTION_NAME, value, scale);
     }

@@ -169,8 +169,8 @@ final class NumericFunctions {
         Expression left = MixedScale.getValue(arguments.getFirst());
         Expression right = MixedScale.getValue(arguments.getLast());
         boolean isProduct = operator.equals("*");
-        int leftDigits = Types.getIntegerDigits(left.type());
-        int rightDigits = Types.getIntegerDigits(right.type());
+        int leftDigits = left.type().getIntegerDigits();
+        int rightDigits = right.type().getIntegerDigits();
         int integerDigits = isProduct ? leftDigits + rightDigits : Math.max(leftDigits, rightDigits) + 1;
         int scale = isProduct
                 ? left.type().scale() + right.type().scale()
@@ -233,7 +233,7 @@ final class NumericFunctions {
             return null;
         }
         Expression value = MixedScale.getValue(operand);
-        int integerDigits = Types.getIntegerDigits(value.type());
+        int integerDigits = value.type().getIntegerDigits();
         if (scale >= value.type().scale()) {
             return cast(value, Types.ofDigits(integerDigits, scale));
         }
@@ -263,7 +263,7 @@ final class NumericFunctions {
         }
         // The offset makes the dividend positive, since DuckDB's integer division truncates.
         long offset = 1_000_000_000_000_000_000L / constant.longValue();
-        SqlType resultType = Types.ofDigits(Types.getIntegerDigits(type) + 1, 0);
+        SqlType resultType = Types.ofDigits(type.getIntegerDigits() + 1, 0);
         String template = "CAST((CAST(floor({0}) AS BIGINT) + %d) // {1} - %d AS %s)"
                 .formatted(offset * constant.longValue(), offset, resultType.getDuckDbType());
         return new Call("floor_divide", template, List.of(dividend, literal(constant.longValue())), resultType, false);

@@ -148,16 +148,6 @@ public final class Types {
         return type.kind() == Kind.NUMERIC && type.scale() == SqlType.VARIABLE_SCALE;
     }
 
-    /** Returns the maximum number of digits before the decimal point of an exact number type. */
-    public static int getIntegerDigits(SqlType type) {
-        return switch (type.kind()) {
-            case SMALLINT -> 5;
-            case INTEGER -> 10;
-            case BIGINT -> 19;
-            default -> type.precision() - type.scale();
-        };
-    }
-
     /** Returns a fixed-scale numeric type, with its precision capped at the maximum. */
     public static SqlType ofDigits(int integerDigits, int scale) {
         return SqlType.numeric(Math.min(SqlType.MAX_PRECISION, Math.max(1, integerDigits) + scale), scale);

@@ -34,11 +34,6 @@ public final class ColumnCostSampler {
 
     private ColumnCostSampler() {}
 
-    public static ColumnCosts measureCosts(
-            Database database, TableSchema table, String snapshotSql, TableStatistics statistics) {
-        return measureSample(database, table, snapshotSql, statistics).costs();
-    }
-
     /** {@code snapshotSql} is the table at a recent version. */
     public static Sample measureSample(
             Database database, TableSchema table, String snapshotSql, TableStatistics statistics) {

@@ -1,17 +1,12 @@
 package dev.carpool.storage.version;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.SYNC;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import dev.carpool.core.CarpoolException;
+import dev.carpool.core.DurableFiles;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -85,10 +80,7 @@ final class CommitGaps {
 
     private void writeGaps(List<Gap> gaps) {
         try {
-            Path temporaryPath = path.resolveSibling(path.getFileName() + ".new");
-            byte[] bytes = Json.MAPPER.writeValueAsBytes(new Content(FORMAT_VERSION, gaps));
-            Files.write(temporaryPath, bytes, CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
-            Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
+            DurableFiles.replaceFile(path, Json.MAPPER.writeValueAsBytes(new Content(FORMAT_VERSION, gaps)));
             DurableFiles.syncParentDirectory(path);
         } catch (IOException e) {
             throw DurableFiles.translate(e, path);
@@ -99,10 +91,7 @@ final class CommitGaps {
     private static List<Gap> readGaps(Path path) {
         try {
             Content content = Json.MAPPER.readValue(path.toFile(), Content.class);
-            if (content.formatVersion() != FORMAT_VERSION) {
-                throw new IOException(
-                        "format_version=%d, expected %d".formatted(content.formatVersion(), FORMAT_VERSION));
-            }
+            DurableFiles.checkFormatVersion(content.formatVersion(), FORMAT_VERSION);
             return content.gaps();
         } catch (IOException e) {
             throw new CarpoolException(

@@ -2,6 +2,7 @@ package dev.carpool.storage.version;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.Checksums;
+import dev.carpool.core.DurableFiles;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Json;
 import java.io.IOException;

@@ -1,5 +1,6 @@
 package dev.carpool.storage.version;
 
+import dev.carpool.core.Checksums;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
@@ -9,7 +10,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
-import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -115,8 +115,6 @@ final class CommitTimeline {
     }
 
     private static int computeChecksum(ByteBuffer record) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(record.slice(0, RECORD_BYTES - Integer.BYTES));
-        return (int) checksum.getValue();
+        return Checksums.computeCrc32c(record.slice(0, RECORD_BYTES - Integer.BYTES));
     }
 }

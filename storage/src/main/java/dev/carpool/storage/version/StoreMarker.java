@@ -3,6 +3,7 @@ package dev.carpool.storage.version;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.carpool.core.CarpoolException;
+import dev.carpool.core.DurableFiles;
 import dev.carpool.core.ErrorCode;
 import java.io.IOException;
 import java.io.RandomAccessFile;

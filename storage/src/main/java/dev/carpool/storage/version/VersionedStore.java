@@ -3,6 +3,7 @@ package dev.carpool.storage.version;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.carpool.core.CarpoolException;
+import dev.carpool.core.DurableFiles;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.catalog.ColumnStates;

@@ -134,11 +134,12 @@ class ColumnTransferTest {
         addColumn("amount", SqlType.numeric(10, 2), "(1 + h // 2000 % 4) * (hash(h % 2000) % 999) / 100");
         TableSchema table = createTable(80_000);
         database.execute("CREATE OR REPLACE TABLE t AS FROM t ORDER BY day, receipt");
-        ColumnCosts costs = ColumnCosts.decode(ColumnCostSampler.measureCosts(
+        ColumnCosts costs = ColumnCosts.decode(ColumnCostSampler.measureSample(
                         database,
                         table,
                         "t",
                         new TableStatistics(80_000, IntRanges.range(0, 8), Map.of(), List.of(), List.of()))
+                .costs()
                 .encode());
 
         assertThat(costs.addParents(List.of("channel", "amount")))

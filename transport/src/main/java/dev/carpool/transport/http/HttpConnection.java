@@ -149,7 +149,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             exchange.action = body -> runHandler(
                     target,
                     match.route().handler(),
-                    new HttpRequest(user, address, match.pathParameters(), queryParameters, headers, body));
+                    new HttpRequest(user, address, match.pathParameters(), queryParameters, body));
         }
     }
 

@@ -8,7 +8,6 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Json;
 import dev.carpool.core.config.User;
-import io.netty.handler.codec.http.HttpHeaders;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +22,6 @@ public final class HttpRequest {
     private final String address;
     private final Map<String, String> pathParameters;
     private final Map<String, List<String>> queryParameters;
-    private final HttpHeaders headers;
     private final byte[] body;
 
     HttpRequest(
@@ -31,13 +29,11 @@ public final class HttpRequest {
             String address,
             Map<String, String> pathParameters,
             Map<String, List<String>> queryParameters,
-            HttpHeaders headers,
             byte[] body) {
         this.user = user;
         this.address = address;
         this.pathParameters = pathParameters;
         this.queryParameters = queryParameters;
-        this.headers = headers;
         this.body = body;
     }
 
@@ -69,10 +65,6 @@ public final class HttpRequest {
                     "Parameter %s=%s is not an integer".formatted(name, value.orElseThrow()),
                     e);
         }
-    }
-
-    public Optional<String> getHeader(String name) {
-        return Optional.ofNullable(headers.get(name));
     }
 
     public byte[] getBody() {

@@ -3,17 +3,12 @@ package dev.carpool.transport.http;
 import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.transport.EventLoops;
+import dev.carpool.transport.TcpListener;
 import dev.carpool.transport.security.LiveUsers;
 import dev.carpool.transport.security.TlsContexts;
-import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.group.ChannelGroup;
-import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateHandler;
-import io.netty.util.concurrent.GlobalEventExecutor;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.concurrent.atomic.AtomicLong;
@@ -24,12 +19,10 @@ public final class HttpServer implements AutoCloseable {
     private static final int MAX_BUFFERED_BODY_COUNT = 8;
     private static final int IDLE_TIMEOUT_SECONDS = 1800;
 
-    private final Channel listener;
-    private final ChannelGroup connections;
+    private final TcpListener listener;
 
-    private HttpServer(Channel listener, ChannelGroup connections) {
+    private HttpServer(TcpListener listener) {
         this.listener = listener;
-        this.connections = connections;
     }
 
     /** Returns once the server listens. An httpPort of 0 selects a free port. */
@@ -43,24 +36,16 @@ public final class HttpServer implements AutoCloseable {
                 config.siteId(),
                 maxBodyBytes,
                 new AtomicLong((long) MAX_BUFFERED_BODY_COUNT * maxBodyBytes));
-        ChannelGroup connections = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
-        ServerBootstrap bootstrap = EventLoops.createServerBootstrap(config.role())
-                .childHandler(new ChannelInitializer<Channel>() {
-                    @Override
-                    protected void initChannel(Channel channel) {
-                        if (tls != null) {
-                            channel.pipeline()
-                                    .addLast(tls.get().newHandler(channel.alloc(), EventLoops.VIRTUAL_THREADS));
-                        }
-                        channel.pipeline()
-                                .addLast(
-                                        new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS),
-                                        new HttpServerCodec(),
-                                        new HttpConnection(shared));
-                        connections.add(channel);
-                    }
-                });
-        return new HttpServer(EventLoops.bindServer(bootstrap, config.listenHost(), config.httpPort()), connections);
+        return new HttpServer(TcpListener.bind(config.role(), config.listenHost(), config.httpPort(), channel -> {
+            if (tls != null) {
+                channel.pipeline().addLast(tls.get().newHandler(channel.alloc(), EventLoops.VIRTUAL_THREADS));
+            }
+            channel.pipeline()
+                    .addLast(
+                            new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS),
+                            new HttpServerCodec(),
+                            new HttpConnection(shared));
+        }));
     }
 
     /** Returns whether a server that listens on listenHost uses HTTPS. */
@@ -70,12 +55,11 @@ public final class HttpServer implements AutoCloseable {
     }
 
     public int getPort() {
-        return ((InetSocketAddress) listener.localAddress()).getPort();
+        return listener.getPort();
     }
 
     @Override
     public void close() {
-        var _ = listener.close().awaitUninterruptibly();
-        var _ = connections.close().awaitUninterruptibly();
+        listener.close();
     }
 }

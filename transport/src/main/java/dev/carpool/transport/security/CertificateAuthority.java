@@ -1,6 +1,7 @@
 package dev.carpool.transport.security;
 
 import dev.carpool.core.CarpoolException;
+import dev.carpool.core.DurableFiles;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.config.TlsFiles;
 import io.netty.util.NetUtil;
@@ -8,10 +9,9 @@ import java.io.IOException;
 import java.io.Reader;
 import java.io.StringWriter;
 import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
@@ -203,14 +203,6 @@ public final class CertificateAuthority {
         try (PemWriter writer = new PemWriter(text)) {
             writer.writeObject(new PemObject(type, content));
         }
-        replaceFile(file, text.toString());
-    }
-
-    /** Replaces a file atomically. */
-    public static void replaceFile(Path file, String text) throws IOException {
-        // createTempFile sets mode 0600.
-        Path temporaryFile = Files.createTempFile(Files.createDirectories(file.getParent()), null, null);
-        Files.writeString(temporaryFile, text, StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
-        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        DurableFiles.replacePrivateFile(file, text.toString().getBytes(StandardCharsets.UTF_8));
     }
 }

@@ -1,10 +1,10 @@
 package dev.carpool.transport.security;
 
 import dev.carpool.core.CarpoolException;
+import dev.carpool.core.Checksums;
 import dev.carpool.core.ErrorCode;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
-import java.security.MessageDigest;
 import java.util.Base64;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -76,11 +76,7 @@ public final class ScramVerifier {
     }
 
     public static byte[] sha256(byte[] message) {
-        try {
-            return MessageDigest.getInstance("SHA-256").digest(message);
-        } catch (GeneralSecurityException e) {
-            throw new IllegalStateException("SHA-256 is unavailable", e);
-        }
+        return Checksums.createSha256().digest(message);
     }
 
     public int iterations() {

@@ -1,8 +1,8 @@
 package dev.carpool.hub.store.disk;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.carpool.core.DurableFiles;
 import dev.carpool.storage.segment.Segment;
-import dev.carpool.storage.version.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,7 +1,5 @@
-package dev.carpool.storage.version;
+package dev.carpool.core;
 
-import dev.carpool.core.CarpoolException;
-import dev.carpool.core.ErrorCode;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -31,6 +29,25 @@ public final class DurableFiles {
                 StandardOpenOption.TRUNCATE_EXISTING,
                 StandardOpenOption.SYNC);
         Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    /** Like {@link #replaceFile}, for a file that only its owner may read, whatever the umask. */
+    public static void replacePrivateFile(Path file, byte[] content) throws IOException {
+        // createTempFile sets mode 0600.
+        Path temporaryFile = Files.createTempFile(
+                Files.createDirectories(file.toAbsolutePath().getParent()), null, null);
+        try {
+            Files.write(temporaryFile, content, StandardOpenOption.SYNC);
+            Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        } finally {
+            Files.deleteIfExists(temporaryFile);
+        }
+    }
+
+    public static void checkFormatVersion(int actualVersion, int expectedVersion) throws IOException {
+        if (actualVersion != expectedVersion) {
+            throw new IOException("format_version=%d, expected %d".formatted(actualVersion, expectedVersion));
+        }
     }
 
     public static CarpoolException translate(IOException error, Path file) {
