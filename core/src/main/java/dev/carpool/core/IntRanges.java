@@ -145,7 +145,7 @@ public final class IntRanges {
         return "IntRanges[bounds=" + Arrays.toString(bounds) + "]";
     }
 
-    private IntRanges combine(IntRanges other, Membership membership) {
+    private IntRanges combine(IntRanges other, SetOperation membership) {
         int[] result = new int[bounds.length + other.bounds.length];
         int length = 0;
         int left = 0;
@@ -163,7 +163,7 @@ public final class IntRanges {
         return length == 0 ? EMPTY : new IntRanges(Arrays.copyOf(result, length));
     }
 
-    private interface Membership {
+    private interface SetOperation {
         boolean test(boolean isInLeft, boolean isInRight);
     }
 }

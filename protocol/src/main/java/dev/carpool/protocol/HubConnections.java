@@ -6,7 +6,7 @@ import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.Role;
-import dev.carpool.transport.protocol.CatalogOffer;
+import dev.carpool.transport.protocol.PublishCatalog;
 import dev.carpool.transport.rpc.RpcCaller;
 import dev.carpool.transport.rpc.RpcClient;
 import dev.carpool.transport.rpc.RpcClients;
@@ -22,15 +22,16 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** A node's reconnecting clients of every other hub. A coordinator's call waits until the hub has accepted its catalog. */
 public final class HubConnections implements HubCaller, AutoCloseable {
-    private static final Duration OFFER_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration PUBLICATION_TIMEOUT = Duration.ofSeconds(2);
 
     private final RpcClients clients;
     private final Catalog catalog;
     private final boolean isCoordinator;
-    private final Map<String, Offer> offersByHub = new ConcurrentHashMap<>();
+    private final Map<String, Publication> publicationsByHub = new ConcurrentHashMap<>();
 
     /** An acceptance holds for one connection, since the hub may have restarted on another configuration before the next. */
-    private record Offer(Optional<RpcConnection> connection, CatalogSnapshot catalog, CompletableFuture<?> reply) {}
+    private record Publication(
+            Optional<RpcConnection> connection, CatalogSnapshot catalog, CompletableFuture<?> reply) {}
 
     public HubConnections(NodeConfig config, LiveTopology topology) {
         catalog = config.catalog();
@@ -53,16 +54,16 @@ public final class HubConnections implements HubCaller, AutoCloseable {
         }
         CompletableFuture<?> acceptance;
         try {
-            acceptance = offerCatalog(clients.getClient(hub));
+            acceptance = publishCatalog(clients.getClient(hub));
         } catch (CarpoolException e) {
             return CompletableFuture.failedFuture(e);
         }
         return RpcClient.callAfter(acceptance, method, hub, timeout, () -> clients.call(hub, method, request, timeout));
     }
 
-    private CompletableFuture<?> offerCatalog(RpcClient client) {
+    private CompletableFuture<?> publishCatalog(RpcClient client) {
         Optional<RpcConnection> connection = client.findConnection();
-        return offersByHub
+        return publicationsByHub
                 .compute(client.getPeerName(), (_, last) -> {
                     CatalogSnapshot current = catalog.getSnapshot();
                     return last != null
@@ -70,7 +71,8 @@ public final class HubConnections implements HubCaller, AutoCloseable {
                                     && last.catalog.equals(current)
                                     && !last.reply.isCompletedExceptionally()
                             ? last
-                            : new Offer(connection, current, CatalogOffer.send(client, current, OFFER_TIMEOUT));
+                            : new Publication(
+                                    connection, current, PublishCatalog.send(client, current, PUBLICATION_TIMEOUT));
                 })
                 .reply();
     }

@@ -11,7 +11,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A coordinator's offer of the current topology to a hub or another coordinator.
+ * Sends a coordinator's current topology to a hub or another coordinator.
  *
  * @param update null unless the node's last reply named an older version
  */

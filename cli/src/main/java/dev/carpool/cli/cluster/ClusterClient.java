@@ -111,8 +111,8 @@ final class ClusterClient implements AutoCloseable {
                 MembershipStatus.class);
     }
 
-    UserRoutes.Status getUsers() throws IOException, InterruptedException {
-        return callCoordinator("/v1/users", HttpRequest.newBuilder(), UserRoutes.Status.class);
+    UserRoutes.UserListStatus getUsers() throws IOException, InterruptedException {
+        return callCoordinator("/v1/users", HttpRequest.newBuilder(), UserRoutes.UserListStatus.class);
     }
 
     void replaceUsers(List<User> users) throws IOException, InterruptedException {
@@ -120,7 +120,7 @@ final class ClusterClient implements AutoCloseable {
         callCoordinator(
                 "/v1/users",
                 HttpRequest.newBuilder().PUT(HttpRequest.BodyPublishers.ofByteArray(body)),
-                UserRoutes.Status.class);
+                UserRoutes.UserListStatus.class);
     }
 
     CatalogSnapshot getCatalog() throws IOException, InterruptedException {

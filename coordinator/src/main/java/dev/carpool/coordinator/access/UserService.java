@@ -104,10 +104,10 @@ public final class UserService implements AutoCloseable {
 
     private UserState commit(Command command) {
         log.commit(command);
-        return adoptLoggedUsers();
+        return applyLoggedUsers();
     }
 
-    private UserState adoptLoggedUsers() {
+    private UserState applyLoggedUsers() {
         UserState state = log.getTable().getUsers();
         if (state.version() > users.get().version()) {
             users.update(state.toUserList());
@@ -117,24 +117,25 @@ public final class UserService implements AutoCloseable {
 
     private void publishUsers() {
         try {
-            adoptLoggedUsers();
+            applyLoggedUsers();
             peers.getPeerNames()
                     .forEach(name ->
-                            offerUsers(name, (method, request, timeout) -> peers.call(name, method, request, timeout)));
+                            sendUsers(name, (method, request, timeout) -> peers.call(name, method, request, timeout)));
             Topology.getNames(topology.get().hubs())
                     .forEach(name ->
-                            offerUsers(name, (method, request, timeout) -> hubs.call(name, method, request, timeout)));
+                            sendUsers(name, (method, request, timeout) -> hubs.call(name, method, request, timeout)));
         } catch (RuntimeException e) {
             LOG.warn("Cannot publish the users; retrying", e);
         }
     }
 
-    private void offerUsers(String nodeName, PublishUsers.Caller caller) {
+    private void sendUsers(String nodeName, PublishUsers.Caller caller) {
         UserList current = users.get();
         if (current.version() > 0 && !calledNames.contains(nodeName)) {
-            CompletableFuture<PublishUsers.Reply> offer = PublishUsers.offer(caller, current.version(), () -> current);
+            CompletableFuture<PublishUsers.Reply> publication =
+                    PublishUsers.send(caller, current.version(), () -> current);
             calledNames.add(nodeName);
-            var _ = offer.whenComplete((reply, _) -> {
+            var _ = publication.whenComplete((reply, _) -> {
                 replies.compute(nodeName, (_, _) -> reply);
                 calledNames.remove(nodeName);
             });

@@ -26,7 +26,7 @@ public final class CatalogService {
     /** Returns the catalog with every change that was acknowledged before the call. This node then compiles with it. */
     public CatalogSnapshot getCatalog() {
         log.commit(new Command.Barrier());
-        return adoptLoggedCatalog()
+        return applyLoggedCatalog()
                 .orElseThrow(() -> new CarpoolException(ErrorCode.CANNOT_CONNECT_NOW, "The cluster is starting"));
     }
 
@@ -52,13 +52,13 @@ public final class CatalogService {
 
     /** The first leader of a log without a catalog commits its own. One thread calls this, once the log has caught up. */
     void runStep(boolean isLeader) {
-        if (adoptLoggedCatalog().isEmpty() && isLeader && initialCommit.isDone()) {
+        if (applyLoggedCatalog().isEmpty() && isLeader && initialCommit.isDone()) {
             initialCommit = log.append(new Command.ChangeCatalog(catalog.getSnapshot()));
         }
     }
 
     /** The lock keeps a caller that has read an older version from replacing a newer one. */
-    private synchronized Optional<CatalogSnapshot> adoptLoggedCatalog() {
+    private synchronized Optional<CatalogSnapshot> applyLoggedCatalog() {
         Optional<CatalogSnapshot> logged = log.getTable().findCatalog();
         logged.ifPresent(catalog::replace);
         return logged;

@@ -175,7 +175,7 @@ public final class MembershipService implements AutoCloseable {
         if (!log.hasCaughtUp()) {
             return;
         }
-        // Publishing offers the catalog too, so a hub that has this membership version also has its catalog.
+        // Publishing sends the catalog too, so a hub that has this membership version also has its catalog.
         catalog.runStep(isLeader);
         LiveTopology.Versioned versioned =
                 new LiveTopology.Versioned(current.version(), current.getConnectedTopology());

@@ -67,14 +67,14 @@ public final class LiveCatalog implements Catalog {
         preparers.add(preparer);
     }
 
-    /** Adopts a catalog if it is newer than the current one. */
+    /** Switches to a catalog if it is newer than the current one. */
     public synchronized void update(CatalogSnapshot received) {
         if (received.version() > current.version()) {
             replace(received);
         }
     }
 
-    /** Adopts any catalog. Only a node without derived data may do so. */
+    /** Switches to any catalog. Only a node without derived data may do so. */
     public synchronized void replace(CatalogSnapshot received) {
         if (!received.equals(current)) {
             try {
@@ -105,7 +105,7 @@ public final class LiveCatalog implements Catalog {
         }
     }
 
-    /** Returns why this node refused the last catalog that it was offered. */
+    /** Returns why this node refused the last catalog that it received. */
     public Optional<String> findMismatch() {
         return Optional.ofNullable(mismatch);
     }

@@ -52,7 +52,7 @@ public final class LiveTopology {
         listener.accept(get());
     }
 
-    /** Adopts a topology if it is newer than the current one. */
+    /** Switches to a topology if it is newer than the current one. */
     public synchronized void update(Versioned received) {
         if (received.version() <= current.version()) {
             return;

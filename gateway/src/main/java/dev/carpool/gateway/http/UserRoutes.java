@@ -34,7 +34,7 @@ public final class UserRoutes {
             List<User> users) {}
 
     /** The names of the users, and the nodes that may still have older ones. */
-    public record Status(long version, List<String> userNames, List<String> pendingNodes) {}
+    public record UserListStatus(long version, List<String> userNames, List<String> pendingNodes) {}
 
     public UserRoutes(UserService service, AuditLog audit) {
         this.audit = audit;
@@ -62,7 +62,7 @@ public final class UserRoutes {
         UserList current = service.getUsers();
         return HttpResponse.json(
                 200,
-                new Status(
+                new UserListStatus(
                         current.version(),
                         current.users().stream().map(User::name).toList(),
                         service.findPendingNodes(current.version())));

@@ -61,7 +61,7 @@ public final class Session {
     private final TableCommands tableCommands;
 
     /** The transaction status that ReadyForQuery reports. */
-    public enum Status {
+    public enum TransactionStatus {
         IDLE,
         IN_TRANSACTION,
         FAILED
@@ -120,7 +120,7 @@ public final class Session {
         return portals;
     }
 
-    public Status getStatus() {
+    public TransactionStatus getStatus() {
         return transaction.getStatus();
     }
 
@@ -141,7 +141,7 @@ public final class Session {
 
     /** Ends the implicit transaction, unless a transaction block is open. */
     public void commitImplicitTransaction() {
-        if (getStatus() == Status.IDLE) {
+        if (getStatus() == TransactionStatus.IDLE) {
             endTransaction(true);
         }
     }
@@ -149,7 +149,7 @@ public final class Session {
     /** Aborts the current transaction after an error. */
     public void abortTransaction(CarpoolException error) {
         client.audit().recordError(error);
-        if (getStatus() == Status.IDLE) {
+        if (getStatus() == TransactionStatus.IDLE) {
             endTransaction(false);
         } else {
             transaction.markFailed();
@@ -246,7 +246,7 @@ public final class Session {
                     assignSettings(begin.modes(), true);
                 });
             case End end -> {
-                boolean isCommit = end.isCommit() && getStatus() != Status.FAILED;
+                boolean isCommit = end.isCommit() && getStatus() != TransactionStatus.FAILED;
                 yield runCommand(isCommit ? "COMMIT" : "ROLLBACK", () -> endTransaction(isCommit));
             }
             case Savepoint(String name) -> runCommand("SAVEPOINT", () -> transaction.addSavepoint(name));
@@ -272,7 +272,7 @@ public final class Session {
     /** Throws if the transaction has failed and the statement does not end it. */
     void checkUsable(SessionStatement statement) {
         boolean isRecovery = statement instanceof End || statement instanceof RollbackTo || statement instanceof Empty;
-        if (getStatus() == Status.FAILED && !isRecovery) {
+        if (getStatus() == TransactionStatus.FAILED && !isRecovery) {
             throw new CarpoolException(
                     ErrorCode.IN_FAILED_SQL_TRANSACTION,
                     "current transaction is aborted, commands ignored until end of transaction block");
@@ -368,7 +368,7 @@ public final class Session {
     }
 
     private void discardAll() {
-        if (getStatus() != Status.IDLE) {
+        if (getStatus() != TransactionStatus.IDLE) {
             throw new CarpoolException(
                     ErrorCode.ACTIVE_SQL_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
         }

@@ -14,7 +14,7 @@ final class SessionTransaction {
     private final SessionSettings settings;
     private final SessionRelations relations;
     private final List<Savepoint> savepoints = new ArrayList<>();
-    private Session.Status status = Session.Status.IDLE;
+    private Session.TransactionStatus status = Session.TransactionStatus.IDLE;
     private long startMicros;
     private long firstSnapshotVersion;
 
@@ -25,13 +25,13 @@ final class SessionTransaction {
         this.settings = settings;
     }
 
-    Session.Status getStatus() {
+    Session.TransactionStatus getStatus() {
         return status;
     }
 
     void beginBlock(long nowMicros) {
-        if (status == Session.Status.IDLE) {
-            status = Session.Status.IN_TRANSACTION;
+        if (status == Session.TransactionStatus.IDLE) {
+            status = Session.TransactionStatus.IN_TRANSACTION;
             startMicros = nowMicros;
             // Fixes the level, so that a later change of the default does not affect this transaction.
             settings.assignValue(
@@ -40,7 +40,7 @@ final class SessionTransaction {
     }
 
     void markFailed() {
-        status = Session.Status.FAILED;
+        status = Session.TransactionStatus.FAILED;
     }
 
     Requester getRequester() {
@@ -50,7 +50,7 @@ final class SessionTransaction {
     /** A commit can fail. The block has then ended, and the caller must roll back. */
     void endTransaction(boolean isCommit) {
         savepoints.clear();
-        status = Session.Status.IDLE;
+        status = Session.TransactionStatus.IDLE;
         firstSnapshotVersion = 0;
         if (isCommit) {
             relations.commit();
@@ -62,7 +62,7 @@ final class SessionTransaction {
 
     /** Returns the value of now(): the start of the transaction block, if there is one. */
     long getNowMicros(long currentMicros) {
-        return status == Session.Status.IDLE ? currentMicros : startMicros;
+        return status == Session.TransactionStatus.IDLE ? currentMicros : startMicros;
     }
 
     /** Returns the version that the next query must read, or 0 for the newest. */
@@ -85,7 +85,7 @@ final class SessionTransaction {
     }
 
     void checkInBlock(String command) {
-        if (status == Session.Status.IDLE) {
+        if (status == Session.TransactionStatus.IDLE) {
             throw new CarpoolException(
                     ErrorCode.NO_ACTIVE_SQL_TRANSACTION, command + " can only be used in transaction blocks");
         }
@@ -110,7 +110,7 @@ final class SessionTransaction {
         savepoints.subList(getSavepointIndex(name) + 1, savepoints.size()).clear();
         settings.restoreState(savepoints.getLast().settings());
         relations.restoreState(savepoints.getLast().relations());
-        status = Session.Status.IN_TRANSACTION;
+        status = Session.TransactionStatus.IN_TRANSACTION;
     }
 
     private int getSavepointIndex(String name) {

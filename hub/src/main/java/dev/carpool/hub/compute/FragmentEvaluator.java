@@ -120,7 +120,8 @@ public final class FragmentEvaluator implements AutoCloseable {
         ComputeContext context = new ComputeContext(catalog, aggregator, caches, references);
         return aggregateSegments(
                 context,
-                () -> new ScanSource.TableRows(context, (Source.Table) definition.source()).findChangesPlan(definition),
+                () -> new ScanSource.StoredRows(context, (Source.Table) definition.source())
+                        .findChangesPlan(definition),
                 Rollup.fromRows(definition, Segment.WEIGHT),
                 siteId,
                 new SiteRows(List.of(changes), null, dates));
@@ -188,7 +189,7 @@ public final class FragmentEvaluator implements AutoCloseable {
         if (!request.rows().isEmpty()) {
             switch (fragment.source()) {
                 case Source.Table table ->
-                    addRows(evaluation, new ScanSource.TableRows(context, table), fragment, request);
+                    addRows(evaluation, new ScanSource.StoredRows(context, table), fragment, request);
                 case Source.Derived derived -> chunks.addAll(evaluateDerived(request, derived, context, tasks));
             }
         }

@@ -8,7 +8,6 @@ import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expressions;
-import dev.carpool.hub.store.table.TableRows;
 import dev.carpool.storage.columnar.AggregationPlan;
 import dev.carpool.storage.columnar.LookupTables;
 import dev.carpool.transport.codec.ColumnBatch;
@@ -23,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * dates or blocks, the summary of a block is a block of those rows.
  */
 final class GroupedRows implements ScanSource {
-    private final TableRows table;
+    private final StoredRows table;
     private final AggregateDefinition grouping;
     private final ViewDefinitions definitions;
     private final ViewReader groups;
@@ -32,7 +31,7 @@ final class GroupedRows implements ScanSource {
 
     GroupedRows(ComputeContext context, AggregateDefinition grouping) {
         this.grouping = grouping;
-        table = new TableRows(context, (Source.Table) grouping.source());
+        table = new StoredRows(context, (Source.Table) grouping.source());
         definitions = new ViewDefinitions(table.date());
         groups = new ViewReader(
                 table,

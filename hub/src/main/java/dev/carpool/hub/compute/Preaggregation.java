@@ -31,9 +31,9 @@ final class Preaggregation {
     /** Computes the fragment from the cover's cells. */
     final Rollup rollup;
 
-    private final ScanSource.TableRows table;
+    private final ScanSource.StoredRows table;
 
-    private Preaggregation(ScanSource.TableRows table, AggregateDefinition cover, Rollup rollup) {
+    private Preaggregation(ScanSource.StoredRows table, AggregateDefinition cover, Rollup rollup) {
         this.table = table;
         this.cover = cover;
         this.rollup = rollup;
@@ -43,7 +43,7 @@ final class Preaggregation {
         if (!(fragment.source() instanceof Source.Table source)) {
             return null;
         }
-        ScanSource.TableRows table = new ScanSource.TableRows(context, source);
+        ScanSource.StoredRows table = new ScanSource.StoredRows(context, source);
         List<Expression> conjuncts = fragment.predicate().stream()
                 .filter(conjunct -> isSupported(table, List.of(conjunct), List.of()))
                 .toList();
@@ -96,7 +96,7 @@ final class Preaggregation {
         }
     }
 
-    private static Stream<Expression> streamOperands(ScanSource.TableRows table, Expression expression) {
+    private static Stream<Expression> streamOperands(ScanSource.StoredRows table, Expression expression) {
         if (Expressions.streamColumns(expression).allMatch(Cells.SITE::equals)) {
             return Stream.empty();
         }
@@ -105,7 +105,7 @@ final class Preaggregation {
                 : expression.getChildren().stream().flatMap(child -> streamOperands(table, child));
     }
 
-    private static boolean isSupported(ScanSource.TableRows table, List<Expression> keys, List<Measure> measures) {
+    private static boolean isSupported(ScanSource.StoredRows table, List<Expression> keys, List<Measure> measures) {
         try {
             var _ = table.plan(
                     new AggregateDefinition(new Source.Table(table.table()), List.of(), keys, measures),

@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A kind of blocks from which definitions can be computed. An instance serves one request, and is thread-safe. */
-sealed interface ScanSource permits ScanSource.TableRows, ScanSource.CoverCells, GroupedRows {
+sealed interface ScanSource permits ScanSource.StoredRows, ScanSource.CoverCells, GroupedRows {
     ComputeContext context();
 
     /** Returns the date column under the name that definitions use, or null if the blocks have no dates. */
@@ -87,9 +87,9 @@ sealed interface ScanSource permits ScanSource.TableRows, ScanSource.CoverCells,
     }
 
     /** The rows of a table. */
-    record TableRows(
+    record StoredRows(
             ComputeContext context, String table, @Nullable Column date) implements ScanSource {
-        TableRows(ComputeContext context, Source.Table table) {
+        StoredRows(ComputeContext context, Source.Table table) {
             this(context, table.name(), table.findDateColumn(context.catalog()).orElse(null));
         }
 

@@ -1,5 +1,6 @@
 package dev.carpool.hub.compute;
 
+import dev.carpool.core.Checksums;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.DateRanges;
 import dev.carpool.core.expression.Expression.Column;
@@ -19,7 +20,6 @@ import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.Compression;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Comparator;
@@ -205,20 +205,16 @@ final class SiteBlocks {
         byte[] header = changeSegment.getColumns().toString().getBytes(StandardCharsets.UTF_8);
         ColumnBatch changedRows = changeSegment.readBlock(0, names);
         DateRuns runs = changeSegment.getDateRuns(0);
-        try {
-            MessageDigest digest = MessageDigest.getInstance("SHA-256");
-            return new Digests(IntStream.range(0, runs.getRunCount())
-                    .mapToObj(run -> {
-                        digest.update(header);
-                        int[] dateRows = IntStream.range(runs.getStart(run), runs.getStart(run + 1))
-                                .toArray();
-                        return Base64.getEncoder()
-                                .encodeToString(digest.digest(
-                                        ChunkCodec.encode(changedRows.selectRows(dateRows), Compression.FAST)));
-                    })
-                    .toList());
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException(e);
-        }
+        MessageDigest digest = Checksums.createSha256();
+        return new Digests(IntStream.range(0, runs.getRunCount())
+                .mapToObj(run -> {
+                    digest.update(header);
+                    int[] dateRows = IntStream.range(runs.getStart(run), runs.getStart(run + 1))
+                            .toArray();
+                    return Base64.getEncoder()
+                            .encodeToString(digest.digest(
+                                    ChunkCodec.encode(changedRows.selectRows(dateRows), Compression.FAST)));
+                })
+                .toList());
     }
 }

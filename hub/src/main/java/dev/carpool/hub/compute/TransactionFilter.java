@@ -23,11 +23,11 @@ final class TransactionFilter {
     /** With more transactions the filter saves too little to keep their keys and rows on the heap. */
     private static final int MAX_TRANSACTION_COUNT = 250_000;
 
-    private final ScanSource.TableRows table;
+    private final ScanSource.StoredRows table;
     private final Column key;
     private final List<AggregateDefinition> keyQueries;
 
-    private TransactionFilter(ScanSource.TableRows table, Column key, List<AggregateDefinition> keyQueries) {
+    private TransactionFilter(ScanSource.StoredRows table, Column key, List<AggregateDefinition> keyQueries) {
         this.table = table;
         this.key = key;
         this.keyQueries = keyQueries;
@@ -50,7 +50,7 @@ final class TransactionFilter {
                 .toList();
         return (keyQueries.isEmpty() || !key.type().isInteger())
                 ? null
-                : new TransactionFilter(new ScanSource.TableRows(context, source), key, keyQueries);
+                : new TransactionFilter(new ScanSource.StoredRows(context, source), key, keyQueries);
     }
 
     /** Returns some columns of the rows that pass the most selective requirement, or null to read all rows. */

@@ -42,7 +42,7 @@ public final class WorkerPool implements AutoCloseable {
                 MAX_GROWTH_FACTOR * workerCount,
                 0,
                 TimeUnit.SECONDS,
-                new PriorityBlockingQueue<>(workerCount, Comparator.comparingLong(task -> ((Task<?>) task).rank)),
+                new PriorityBlockingQueue<>(workerCount, Comparator.comparingLong(task -> ((QueuedWork<?>) task).rank)),
                 Thread.ofPlatform()
                         .name("hub-worker-", 0)
                         .inheritInheritableThreadLocals(false)
@@ -64,7 +64,7 @@ public final class WorkerPool implements AutoCloseable {
     public <T> CompletableFuture<T> submit(long inputRowCount, Supplier<T> work) {
         long delayNanos = Math.min(inputRowCount * DELAY_NANOS_PER_ROW, MAX_DELAY_NANOS)
                 - (Objects.equals(HAS_PRIORITY.get(), true) ? PRIORITY_LEAD_NANOS : 0);
-        Task<T> task = new Task<>(System.nanoTime() - startNanos + delayNanos, work);
+        QueuedWork<T> task = new QueuedWork<>(System.nanoTime() - startNanos + delayNanos, work);
         executor.execute(task);
         return task.result;
     }
@@ -97,20 +97,16 @@ public final class WorkerPool implements AutoCloseable {
         }
     }
 
-    /** Runs work that many reads wait for ahead of everything that is queued, and blocks until it has run. */
-    public <T> T callFirst(Supplier<T> work) {
-        Task<T> task = new Task<>(0, work);
-        executor.execute(task);
-        return await(task.result);
-    }
-
-    /** Runs work for each input like {@link #callFirst}, on at most maxWorkerCount workers. All calls end, even if one fails. */
+    /**
+     * Runs work for each input ahead of everything that is queued, on at most maxWorkerCount workers. It blocks until
+     * all calls have ended, even if one fails.
+     */
     public <T, R> List<R> callEach(List<T> inputs, int maxWorkerCount, Function<T, R> work) {
         Semaphore permits = new Semaphore(Math.max(1, maxWorkerCount));
         List<CompletableFuture<R>> results = new ArrayList<>();
         for (T input : inputs) {
             permits.acquireUninterruptibly();
-            Task<R> task = new Task<>(0, () -> work.apply(input));
+            QueuedWork<R> task = new QueuedWork<>(0, () -> work.apply(input));
             executor.execute(task);
             results.add(task.result.whenComplete((_, _) -> permits.release()));
         }
@@ -142,15 +138,15 @@ public final class WorkerPool implements AutoCloseable {
 
     @Override
     public void close() {
-        executor.shutdownNow().forEach(task -> ((Task<?>) task).result.cancel(false));
+        executor.shutdownNow().forEach(task -> ((QueuedWork<?>) task).result.cancel(false));
     }
 
-    private static final class Task<T> implements Runnable {
+    private static final class QueuedWork<T> implements Runnable {
         private final long rank;
         private final Supplier<T> work;
         private final CompletableFuture<T> result = new CompletableFuture<>();
 
-        Task(long rank, Supplier<T> work) {
+        QueuedWork(long rank, Supplier<T> work) {
             this.rank = rank;
             this.work = work;
         }

@@ -26,7 +26,7 @@ import dev.carpool.protocol.ReleaseWindow;
 import dev.carpool.protocol.RunPartition;
 import dev.carpool.protocol.RunQuery;
 import dev.carpool.storage.Database;
-import dev.carpool.transport.protocol.CatalogOffer;
+import dev.carpool.transport.protocol.PublishCatalog;
 import dev.carpool.transport.rpc.Empty;
 import dev.carpool.transport.rpc.RpcCall;
 import dev.carpool.transport.rpc.RpcHandlers;
@@ -140,7 +140,7 @@ public final class HubExecutor implements AutoCloseable {
     public void registerMethods(RpcHandlers handlers) {
         handlers.addListener(traffic);
         RpcHandlers forCoordinators = handlers.restrictTo(topology::isCoordinator);
-        CatalogOffer.register(forCoordinators, catalog);
+        PublishCatalog.register(forCoordinators, catalog);
         CommitMark.register(handlers, topology);
         PublishTopology.register(handlers, topology, gateway::getConnectedSites);
         forCoordinators.register(HubMethods.HEARTBEAT, this::handleHeartbeat);

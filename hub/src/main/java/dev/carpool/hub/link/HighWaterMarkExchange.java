@@ -4,7 +4,7 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.SiteLink;
-import dev.carpool.transport.protocol.LinkProtocol.SiteState;
+import dev.carpool.transport.protocol.LinkProtocol.HighWaterMark;
 import dev.carpool.transport.rpc.MethodId;
 import dev.carpool.transport.rpc.Priority;
 import dev.carpool.transport.rpc.RpcCaller;
@@ -38,11 +38,11 @@ final class HighWaterMarkExchange {
     private final LiveTopology topology;
     private final HighWaterMarks marks;
     private final Function<String, ? extends RpcCaller> hubByName;
-    private final Map<Integer, SiteState> copiedMarks = new ConcurrentHashMap<>();
+    private final Map<Integer, HighWaterMark> copiedMarks = new ConcurrentHashMap<>();
 
     record MarkRequest(IntRanges sites) {}
 
-    record MarkList(Map<Integer, SiteState> own, Map<Integer, SiteState> copied) {}
+    record MarkList(Map<Integer, HighWaterMark> own, Map<Integer, HighWaterMark> copied) {}
 
     HighWaterMarkExchange(
             String hubName,
@@ -56,15 +56,15 @@ final class HighWaterMarkExchange {
     }
 
     MarkList getMarks(MarkRequest request) {
-        Map<Integer, SiteState> own =
-                request.sites().stream().boxed().collect(Collectors.toMap(siteId -> siteId, marks::getState));
-        Map<Integer, SiteState> copied = new HashMap<>(copiedMarks);
+        Map<Integer, HighWaterMark> own =
+                request.sites().stream().boxed().collect(Collectors.toMap(siteId -> siteId, marks::getMark));
+        Map<Integer, HighWaterMark> copied = new HashMap<>(copiedMarks);
         copied.keySet().retainAll(own.keySet());
         return new MarkList(own, copied);
     }
 
     /** Blocks until the site's other hubs have replied or failed, and returns their marks and this hub's copy. */
-    List<SiteState> collectPeerMarks(int siteId) {
+    List<HighWaterMark> collectPeerMarks(int siteId) {
         List<CompletableFuture<MarkList>> replies = topology.get().sites().stream()
                 .filter(site -> site.siteId() == siteId)
                 .flatMap(site -> site.hubs().stream().limit(MAX_ASKED_HUB_COUNT))

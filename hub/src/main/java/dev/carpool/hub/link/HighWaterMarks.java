@@ -4,7 +4,7 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.DurableFiles;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Json;
-import dev.carpool.transport.protocol.LinkProtocol.SiteState;
+import dev.carpool.transport.protocol.LinkProtocol.HighWaterMark;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,15 +17,15 @@ import java.util.concurrent.atomic.AtomicBoolean;
 /** The latest commit that this hub has seen of each site. A site compares it with its disk to detect lost commits. */
 final class HighWaterMarks {
     private static final int FORMAT_VERSION = 1;
-    private static final SiteState UNSEEN = new SiteState(0, 0);
-    private static final Comparator<SiteState> ORDER =
-            Comparator.comparingLong(SiteState::incarnation).thenComparingLong(SiteState::latestCommitVersion);
+    private static final HighWaterMark UNSEEN = new HighWaterMark(0, 0);
+    private static final Comparator<HighWaterMark> ORDER =
+            Comparator.comparingLong(HighWaterMark::incarnation).thenComparingLong(HighWaterMark::latestCommitVersion);
 
     private final Path path;
-    private final Map<Integer, SiteState> states = new ConcurrentHashMap<>();
+    private final Map<Integer, HighWaterMark> marks = new ConcurrentHashMap<>();
     private final AtomicBoolean isDirty = new AtomicBoolean();
 
-    record Content(int formatVersion, Map<Integer, SiteState> sites) {}
+    record Content(int formatVersion, Map<Integer, HighWaterMark> sites) {}
 
     HighWaterMarks(Path path) {
         this.path = path;
@@ -35,24 +35,24 @@ final class HighWaterMarks {
         try {
             Content content = Json.MAPPER.readValue(path.toFile(), Content.class);
             DurableFiles.checkFormatVersion(content.formatVersion(), FORMAT_VERSION);
-            states.putAll(content.sites());
+            marks.putAll(content.sites());
         } catch (IOException e) {
             throw new CarpoolException(
                     ErrorCode.DATA_CORRUPTED, "Cannot read %s: %s".formatted(path, e.getMessage()), e);
         }
     }
 
-    static SiteState getLater(SiteState left, SiteState right) {
+    static HighWaterMark getLater(HighWaterMark left, HighWaterMark right) {
         return ORDER.compare(left, right) > 0 ? left : right;
     }
 
-    SiteState getState(int siteId) {
-        return states.getOrDefault(siteId, UNSEEN);
+    HighWaterMark getMark(int siteId) {
+        return marks.getOrDefault(siteId, UNSEEN);
     }
 
-    void observeState(int siteId, SiteState state) {
-        if (ORDER.compare(state, getState(siteId)) > 0) {
-            states.merge(siteId, state, HighWaterMarks::getLater);
+    void observeMark(int siteId, HighWaterMark mark) {
+        if (ORDER.compare(mark, getMark(siteId)) > 0) {
+            marks.merge(siteId, mark, HighWaterMarks::getLater);
             isDirty.set(true);
         }
     }
@@ -62,7 +62,7 @@ final class HighWaterMarks {
             return;
         }
         try {
-            byte[] bytes = Json.MAPPER.writeValueAsBytes(new Content(FORMAT_VERSION, new TreeMap<>(states)));
+            byte[] bytes = Json.MAPPER.writeValueAsBytes(new Content(FORMAT_VERSION, new TreeMap<>(marks)));
             DurableFiles.replaceFile(path, bytes);
         } catch (IOException e) {
             isDirty.set(true);

@@ -28,10 +28,10 @@ final class ProjectionServer {
 
     private final Database database;
     private final Catalog catalog;
-    private final AsyncCache<Range, Encoded> chunksByRange;
+    private final AsyncCache<VersionRange, Encoded> chunksByRange;
 
     /** Both versions are change versions of the projection, so sites at different versions share a range. */
-    private record Range(
+    private record VersionRange(
             long incarnation,
             ReferenceProjection projection,
             boolean isCopy,
@@ -53,7 +53,7 @@ final class ProjectionServer {
         chunksByRange = Caffeine.newBuilder()
                 .executor(databaseExecutor)
                 .maximumWeight(CACHE_BYTES)
-                .weigher((Range _, Encoded encoded) -> ENTRY_OVERHEAD_BYTES + encoded.getByteCount())
+                .weigher((VersionRange _, Encoded encoded) -> ENTRY_OVERHEAD_BYTES + encoded.getByteCount())
                 .buildAsync();
     }
 
@@ -68,7 +68,7 @@ final class ProjectionServer {
         long readVersion = Math.min(Math.max(request.fromVersion(), copy.getBaseVersion()), toVersion);
         long fromVersion = copy.getLastChangeVersion(projection, readVersion);
         boolean isCopy = !request.isIncremental() || fromVersion > request.fromVersion();
-        Range range = new Range(
+        VersionRange range = new VersionRange(
                 copy.getIncarnation(),
                 projection,
                 isCopy,
@@ -101,7 +101,7 @@ final class ProjectionServer {
         return givens;
     }
 
-    private Encoded encodeRange(HistoryTable table, Range range, long readVersion, long toVersion) {
+    private Encoded encodeRange(HistoryTable table, VersionRange range, long readVersion, long toVersion) {
         List<ColumnSchema> columns = range.projection().getColumnSchemas(catalog);
         List<byte[]> chunks = HistoryTable.exportNetChanges(
                 database, table.getChangesSql(readVersion, toVersion), columns, Compression.COMPACT);

@@ -48,15 +48,15 @@ final class ReferencePrefetcher {
 
     private void copyTables() {
         try {
-            while (references.findCopy() == null) {
+            while (!references.hasCopy()) {
                 boolean wasConnected = sites.isConnected(REFERENCE_SITE_ID);
                 // This also lets site 0 reach its other hub, so that both agree on which of them reads it.
                 Thread.sleep(POLL_INTERVAL);
                 if (wasConnected) {
                     startedAtNanos = OptionalLong.of(startedAtNanos.orElse(System.nanoTime()));
                     // Both are in the past on site 0's clock, whatever this hub's clock says.
-                    LinkProtocol.SiteState state = highWaterMarks.getState(REFERENCE_SITE_ID);
-                    references.updateFromHubs(Math.max(state.incarnation(), state.latestCommitVersion()));
+                    LinkProtocol.HighWaterMark mark = highWaterMarks.getMark(REFERENCE_SITE_ID);
+                    references.updateFromHubs(Math.max(mark.incarnation(), mark.latestCommitVersion()));
                 } else {
                     references.copyFromPeers();
                 }

@@ -67,7 +67,7 @@ final class RemoteSiteGateway implements SiteGateway {
         Map<String, List<String>> columns = new TreeMap<>();
         changeColumns.forEach((table, names) -> columns.put(table, List.copyOf(names)));
         SiteRequest request = new SiteRequest.Advance(fromVersion, toVersion, columns, List.copyOf(queryIds));
-        CompletableFuture<SiteConnections.Confirmation> confirmed =
+        CompletableFuture<SiteConnections.ConfirmedReport> confirmed =
                 sites.requestConfirmation(siteId, request, toVersion);
         CompletableFuture<SiteAdvance> result = confirmed.thenApply(confirmation -> new SiteAdvance(
                 confirmation.incarnation(),

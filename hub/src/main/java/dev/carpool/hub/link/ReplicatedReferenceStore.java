@@ -6,18 +6,13 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.Catalog;
-import dev.carpool.core.catalog.CatalogSnapshot;
-import dev.carpool.core.catalog.ColumnStates;
-import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.hub.link.ReferenceProtocol.PeerRequest;
 import dev.carpool.hub.link.ReferenceProtocol.PeerResponse;
 import dev.carpool.hub.link.ReferenceStore.ReferenceSnapshot;
-import dev.carpool.hub.link.SiteConnections.Confirmation;
-import dev.carpool.storage.Database;
-import dev.carpool.storage.replica.HistorySchema;
+import dev.carpool.hub.link.SiteConnections.ConfirmedReport;
 import dev.carpool.transport.protocol.ChangeReport;
 import dev.carpool.transport.protocol.ReferenceLayout;
 import dev.carpool.transport.protocol.ReferenceProjection;
@@ -25,7 +20,6 @@ import dev.carpool.transport.protocol.SiteRequest;
 import dev.carpool.transport.protocol.TransferKey.ReferenceStamp;
 import dev.carpool.transport.rpc.Empty;
 import dev.carpool.transport.rpc.RpcCaller;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -33,151 +27,73 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentNavigableMap;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a hub's {@link ReferenceCopy} current. Every hub tries site 0's hubs in the same order, and only the first that
+ * Keeps a hub's {@link LocalReferences} current. Every hub tries site 0's hubs in the same order, and only the first that
  * is connected to site 0 reads from it. So each change crosses that link once, without an election. A hub
  * that is slow to answer a ping is tried last.
  */
 final class ReplicatedReferenceStore implements ReferenceStore {
-    private static final Logger LOG = LoggerFactory.getLogger(ReplicatedReferenceStore.class);
     private static final Duration PING_TIMEOUT = Duration.ofMillis(150);
     private static final Duration PEER_TIMEOUT = Duration.ofMinutes(10);
-    private static final long PRUNE_INTERVAL_MICROS = TimeUnit.HOURS.toMicros(1);
-    private static final int MAX_CONFIRMATION_COUNT = 10_000;
     private static final int BOOTSTRAP_PEER_COUNT = 2;
     private static final long UNKNOWN_AGE = -1;
 
     /** How long queries wait for changes before they fall back on the copy. The update itself continues. */
     private static final Duration UPDATE_TIMEOUT = Duration.ofSeconds(5);
 
-    /** The age reported for a version that site 0 did not confirm, and that omits a change. */
-    private static final Duration UNCONFIRMED_AGE = Duration.ofDays(1);
-
     private final String hubName;
     private final Catalog catalog;
-    private final Database database;
-    private final HistorySchema schema;
+    private final LocalReferences local;
     private final Executor databaseExecutor;
     private final SiteConnections sites;
     private final Function<String, ? extends RpcCaller> hubByName;
     private final LiveTopology topology;
-    private final long historyMicros;
-    private final ReferenceFiles files;
     private final Map<Long, CompletableFuture<Snapshot>> pendingOpens = new ConcurrentHashMap<>();
-    private final ConcurrentNavigableMap<Long, Freshness> confirmations = new ConcurrentSkipListMap<>();
 
     /** Held while reading from peers, which never need it to answer. */
     private final ReentrantLock peerLock = new ReentrantLock();
 
     private final ReentrantLock siteLock = new ReentrantLock();
-    private volatile @Nullable ReferenceCopy copy;
     private volatile boolean isSiteUnreachable;
-    private volatile boolean hasTables;
-    private @Nullable ReferenceCopy lastCreatedCopy;
 
     ReplicatedReferenceStore(
             NodeConfig config,
             LiveTopology topology,
-            Database database,
+            LocalReferences local,
             Executor databaseExecutor,
             SiteConnections sites,
             Function<String, ? extends RpcCaller> hubByName) {
         this.hubName = config.name();
         this.catalog = config.catalog();
-        this.database = database;
-        this.schema = new HistorySchema(database);
         this.databaseExecutor = databaseExecutor;
         this.sites = sites;
         this.hubByName = hubByName;
-        this.historyMicros = TimeUnit.MICROSECONDS.convert(config.settings().get(ClusterSettings.REFERENCE_RETENTION));
         this.topology = topology;
-        this.files = new ReferenceFiles(config.dataDirectory().resolve("reference"));
-        catalog.subscribe(this::applyCatalog);
+        this.local = local;
     }
 
-    /** Loads the copy of an earlier process, unless the catalog or site 0's incarnation has changed since. */
-    synchronized void restoreCopy(long latestIncarnation) {
-        CatalogSnapshot snapshot = catalog.getSnapshot();
-        List<ReferenceFiles.Part> parts = files.readParts();
-        if (!hasTables || parts.isEmpty()) {
-            return;
-        }
-        ReferenceFiles.Part first = parts.getFirst();
-        ReferenceLayout layout = Objects.requireNonNull(first.report().layout());
-        if (first.incarnation() >= latestIncarnation
-                && layout.columnsDigest() == ReferenceLayout.computeDigest(snapshot)) {
-            ReferenceCopy restored = new ReferenceCopy(
-                    database,
-                    schema,
-                    snapshot,
-                    layout,
-                    first.incarnation(),
-                    first.report().baseVersion());
-            restored.restoreBaseChangeVersions(first.baseChangeVersions());
-            parts.forEach(part -> restored.applyReport(part.report(), part.toVersion()));
-            copy = restored;
-            lastCreatedCopy = restored;
-            LOG.info(
-                    "Restored the reference tables: incarnation={}, version={}",
-                    first.incarnation(),
-                    restored.getToVersion());
-        }
-    }
-
-    void storeCopy() {
-        ReferenceCopy current = copy;
-        try {
-            if (current != null && hasTables) {
-                files.storeCopy(current);
-            }
-        } catch (IOException | CarpoolException e) {
-            LOG.warn("Cannot store the reference tables: {}", e.toString());
-        }
-    }
-
-    /** Discards a copy with other columns. The next one has the same history, so what was derived from it stays valid. */
-    private synchronized void applyCatalog(CatalogSnapshot snapshot) {
-        ReferenceLayout layout = ReferenceLayout.of(snapshot, ColumnStates.EMPTY);
-        ReferenceCopy current = copy;
-        hasTables = !ReferenceLayout.getColumns(snapshot).isEmpty();
-        if (!hasTables) {
-            ReferenceCopy emptyCopy = new ReferenceCopy(database, schema, snapshot, layout, 0, 0);
-            emptyCopy.applyReport(new ChangeReport(0, 0, 0, layout, List.of()), Long.MAX_VALUE);
-            copy = emptyCopy;
-        } else if (current != null && current.getLayout().columnsDigest() != layout.columnsDigest()) {
-            copy = null;
-        }
+    boolean hasCopy() {
+        return local.findCopy() != null;
     }
 
     private List<String> getSourceHubs() {
-        return !hasTables
+        return !local.hasTables()
                 ? List.of()
                 : topology.get().getHubsOfSite(REFERENCE_SITE_ID).stream()
                         .map(NodeAddress::name)
                         .toList();
-    }
-
-    @Nullable
-    ReferenceCopy findCopy() {
-        return copy;
     }
 
     @Override
@@ -202,12 +118,12 @@ final class ReplicatedReferenceStore implements ReferenceStore {
         if (request.requiredVersion() != 0) {
             updateFromSite(request.requiredVersion());
         }
-        ReferenceCopy current = copy;
+        ReferenceCopy current = local.findCopy();
         if (current == null || current.getIncarnation() < request.incarnation()) {
             return new PeerResponse(0, 0, new byte[0]);
         }
         long toVersion = current.getToVersion();
-        Optional<Freshness> freshness = findFreshness(current, Math.min(request.requiredVersion(), toVersion));
+        Optional<Freshness> freshness = local.findFreshness(current, Math.min(request.requiredVersion(), toVersion));
         long ageMs = freshness
                 .map(known -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - known.completeAtNanos()) + 1)
                 .orElse(UNKNOWN_AGE);
@@ -223,7 +139,7 @@ final class ReplicatedReferenceStore implements ReferenceStore {
     }
 
     private CompletableFuture<Snapshot> openSnapshot(long version, boolean needsConfirmation) {
-        if (needsConfirmation ? isConfirmed(version) : getToVersion() >= version) {
+        if (needsConfirmation ? local.isConfirmed(version) : local.getToVersion() >= version) {
             return CompletableFuture.completedFuture(version).thenApply(this::createSnapshot);
         }
         CompletableFuture<Snapshot> opened = pendingOpens.computeIfAbsent(
@@ -238,7 +154,7 @@ final class ReplicatedReferenceStore implements ReferenceStore {
                             }
                         },
                         Thread::startVirtualThread));
-        if (copy == null) {
+        if (local.findCopy() == null) {
             return opened.copy();
         }
         return opened.copy()
@@ -255,9 +171,9 @@ final class ReplicatedReferenceStore implements ReferenceStore {
     }
 
     private Snapshot createSnapshot(long version) {
-        ReferenceCopy current = copy;
+        ReferenceCopy current = local.findCopy();
         if (current == null || current.getToVersion() < version) {
-            throw new SitesUnavailableException(IntRanges.of(REFERENCE_SITE_ID), getToVersion());
+            throw new SitesUnavailableException(IntRanges.of(REFERENCE_SITE_ID), local.getToVersion());
         }
         if (version < current.getBaseVersion()) {
             throw new CarpoolException(
@@ -265,10 +181,7 @@ final class ReplicatedReferenceStore implements ReferenceStore {
                     "Reference tables are held from base_version=%d, not at version=%d"
                             .formatted(current.getBaseVersion(), version));
         }
-        // An earlier version omits at least as much, so its confirmation is a bound.
-        Freshness freshness = findFreshness(current, version)
-                .or(() -> Optional.ofNullable(confirmations.floorEntry(version)).map(Map.Entry::getValue))
-                .orElse(new Freshness(System.nanoTime() - UNCONFIRMED_AGE.toNanos(), 0, IntRanges.EMPTY));
+        Freshness freshness = local.getFreshnessBound(current, version);
         IntRanges unreachableSites = isSiteUnreachable ? IntRanges.of(REFERENCE_SITE_ID) : IntRanges.EMPTY;
         return new Snapshot(
                 current,
@@ -276,39 +189,16 @@ final class ReplicatedReferenceStore implements ReferenceStore {
                 new Freshness(freshness.completeAtNanos(), freshness.latestCommitVersion(), unreachableSites));
     }
 
-    private long getToVersion() {
-        ReferenceCopy current = copy;
-        return current == null ? 0 : current.getToVersion();
-    }
-
-    private boolean isConfirmed(long version) {
-        ReferenceCopy current = copy;
-        return current != null
-                && current.getToVersion() >= version
-                && (version < current.getBaseVersion()
-                        || findFreshness(current, version).isPresent());
-    }
-
-    /** A confirmation holds for every version that has the same reference rows. */
-    private Optional<Freshness> findFreshness(ReferenceCopy current, long version) {
-        if (!hasTables) {
-            return Optional.of(new Freshness(System.nanoTime(), 0, IntRanges.EMPTY));
-        }
-        return Optional.ofNullable(confirmations.lowerEntry(current.getNextChangeVersion(version)))
-                .filter(entry -> entry.getKey() >= version)
-                .map(Map.Entry::getValue);
-    }
-
     void updateFromHubs(long version) {
         peerLock.lock();
         try {
             Deque<String> hubs = new ArrayDeque<>(getSourceHubs());
             Set<String> deferredHubs = new HashSet<>();
-            while (!hubs.isEmpty() && !isConfirmed(version)) {
+            while (!hubs.isEmpty() && !local.isConfirmed(version)) {
                 String hub = hubs.removeFirst();
                 if (hub.equals(hubName)) {
                     updateFromSite(version);
-                } else if (copy != null && !deferredHubs.contains(hub) && isSlow(hub)) {
+                } else if (local.findCopy() != null && !deferredHubs.contains(hub) && isSlow(hub)) {
                     // Changes are cheap to read twice, unlike the first copy.
                     deferredHubs.add(hub);
                     hubs.addLast(hub);
@@ -316,7 +206,7 @@ final class ReplicatedReferenceStore implements ReferenceStore {
                     updateFromPeer(hub, version);
                 }
             }
-            isSiteUnreachable = !isConfirmed(version);
+            isSiteUnreachable = !local.isConfirmed(version);
         } finally {
             peerLock.unlock();
         }
@@ -324,12 +214,12 @@ final class ReplicatedReferenceStore implements ReferenceStore {
 
     /** Takes the copy, or a later one, from another hub, if one has it. Nothing crosses the link of site 0. */
     void copyFromPeers() {
-        long heldVersion = getToVersion();
+        long heldVersion = local.getToVersion();
         getSourceHubs().stream()
                 .filter(hub -> !hub.equals(hubName))
                 .limit(BOOTSTRAP_PEER_COUNT)
                 .forEach(hub -> {
-                    if (getToVersion() <= heldVersion) {
+                    if (local.getToVersion() <= heldVersion) {
                         updateFromPeer(hub, 0);
                     }
                 });
@@ -346,10 +236,10 @@ final class ReplicatedReferenceStore implements ReferenceStore {
     private void updateFromSite(long version) {
         siteLock.lock();
         try {
-            if (isConfirmed(version) || !sites.isConnected(REFERENCE_SITE_ID)) {
+            if (local.isConfirmed(version) || !sites.isConnected(REFERENCE_SITE_ID)) {
                 return;
             }
-            Confirmation confirmation = requestChanges(version)
+            ConfirmedReport confirmation = requestChanges(version)
                     .or(() -> {
                         // A hub without a copy, or with a very old one, takes the tables from the backbone if it can.
                         copyFromPeers();
@@ -359,7 +249,7 @@ final class ReplicatedReferenceStore implements ReferenceStore {
                                     REFERENCE_SITE_ID, new SiteRequest.CopyReferenceTables(version), version)
                             .join());
             applyReport(confirmation.incarnation(), confirmation.report(), version);
-            addConfirmation(version, confirmation.completeAtNanos(), confirmation.report());
+            local.addConfirmation(version, confirmation.completeAtNanos(), confirmation.report());
             isSiteUnreachable = false;
         } catch (CompletionException e) {
             rethrowUnless(ErrorCode.CONNECTION_FAILURE, e);
@@ -369,8 +259,8 @@ final class ReplicatedReferenceStore implements ReferenceStore {
     }
 
     /** Returns nothing if site 0's changes do not continue the copy. */
-    private Optional<Confirmation> requestChanges(long version) {
-        ReferenceCopy current = copy;
+    private Optional<ConfirmedReport> requestChanges(long version) {
+        ReferenceCopy current = local.findCopy();
         if (current == null) {
             return Optional.empty();
         }
@@ -391,7 +281,7 @@ final class ReplicatedReferenceStore implements ReferenceStore {
     }
 
     private void updateFromPeer(String hub, long requiredVersion) {
-        ReferenceCopy current = copy;
+        ReferenceCopy current = local.findCopy();
         PeerRequest request = current == null
                 ? new PeerRequest(0, null, 0, requiredVersion)
                 : new PeerRequest(
@@ -412,63 +302,14 @@ final class ReplicatedReferenceStore implements ReferenceStore {
             applyReport(response.incarnation(), report, response.toVersion());
             if (report.omittedAgeMs() != UNKNOWN_AGE) {
                 long completeAtNanos = sentAtNanos - TimeUnit.MILLISECONDS.toNanos(report.omittedAgeMs());
-                addConfirmation(Math.min(requiredVersion, response.toVersion()), completeAtNanos, report);
+                local.addConfirmation(Math.min(requiredVersion, response.toVersion()), completeAtNanos, report);
             }
         }
     }
 
     private void applyReport(long incarnation, ChangeReport report, long toVersion) {
-        CompletableFuture.runAsync(() -> updateCopy(incarnation, report, toVersion), databaseExecutor)
+        CompletableFuture.runAsync(() -> local.updateCopy(incarnation, report, toVersion), databaseExecutor)
                 .join();
-    }
-
-    private synchronized void updateCopy(long incarnation, ChangeReport report, long toVersion) {
-        ReferenceCopy current = copy;
-        if (current != null
-                && current.getIncarnation() == incarnation
-                && report.baseVersion() == 0
-                && current.getLayout().equals(report.layout())) {
-            current.applyReport(report, toVersion);
-            if (current.getToVersion() - current.getBaseVersion() > historyMicros + PRUNE_INTERVAL_MICROS) {
-                current.pruneHistory(current.getToVersion() - historyMicros);
-            }
-            return;
-        }
-        boolean isNewer = current == null
-                || incarnation > current.getIncarnation()
-                || (incarnation == current.getIncarnation() && toVersion > current.getToVersion());
-        CatalogSnapshot snapshot = catalog.getSnapshot();
-        ReferenceLayout layout = Objects.requireNonNull(report.layout());
-        if (report.baseVersion() == 0
-                || !isNewer
-                || layout.columnsDigest() != ReferenceLayout.computeDigest(snapshot)) {
-            return;
-        }
-        // Cells that were computed from another incarnation must appear changed, and cannot be corrected by a diff.
-        ReferenceCopy previous = lastCreatedCopy;
-        long baseVersion = Math.max(
-                report.baseVersion(),
-                previous == null
-                        ? 0
-                        : previous.getIncarnation() == incarnation
-                                ? previous.getBaseVersion()
-                                : previous.getToVersion() + 1);
-        ReferenceCopy created = new ReferenceCopy(database, schema, snapshot, layout, incarnation, baseVersion);
-        created.applyReport(report, toVersion);
-        confirmations.clear();
-        copy = created;
-        lastCreatedCopy = created;
-        LOG.info("Copied the reference tables: incarnation={}, version={}", incarnation, toVersion);
-        if (previous != null) {
-            previous.getTables().forEach(schema::retireTable);
-        }
-    }
-
-    private void addConfirmation(long version, long completeAtNanos, ChangeReport report) {
-        confirmations.put(version, new Freshness(completeAtNanos, report.latestCommitVersion(), IntRanges.EMPTY));
-        if (confirmations.size() > MAX_CONFIRMATION_COUNT) {
-            confirmations.pollFirstEntry();
-        }
     }
 
     private <T> T callOnDatabase(Supplier<T> function) {

@@ -12,11 +12,11 @@ import dev.carpool.core.config.Topology;
 import dev.carpool.core.statistics.TableStatistics;
 import dev.carpool.hub.link.PendingRequest.Response;
 import dev.carpool.hub.memory.MemoryPool;
-import dev.carpool.transport.protocol.CatalogOffer;
 import dev.carpool.transport.protocol.ChangeReport;
 import dev.carpool.transport.protocol.LinkProtocol;
 import dev.carpool.transport.protocol.LinkProtocol.Handshake;
-import dev.carpool.transport.protocol.LinkProtocol.SiteState;
+import dev.carpool.transport.protocol.LinkProtocol.HighWaterMark;
+import dev.carpool.transport.protocol.PublishCatalog;
 import dev.carpool.transport.protocol.SiteReply;
 import dev.carpool.transport.protocol.SiteRequest;
 import dev.carpool.transport.protocol.StatisticsCodec;
@@ -66,7 +66,7 @@ final class SiteConnections implements ConnectionListener {
     private volatile Map<Integer, Map<String, TableStatistics>> statistics = Map.of();
 
     /** A site's confirmation of a version, on this hub's clock. */
-    record Confirmation(long incarnation, long completeAtNanos, ChangeReport report) {}
+    record ConfirmedReport(long incarnation, long completeAtNanos, ChangeReport report) {}
 
     private record StatisticsRequest(long incarnation, long requestedAtNanos) {}
 
@@ -149,18 +149,18 @@ final class SiteConnections implements ConnectionListener {
     }
 
     /** Submits a request whose payload is a {@link ChangeReport}. */
-    CompletableFuture<Confirmation> requestConfirmation(int siteId, SiteRequest request, long toVersion) {
+    CompletableFuture<ConfirmedReport> requestConfirmation(int siteId, SiteRequest request, long toVersion) {
         return submitRequest(siteId, request, response -> {
             ChangeStreamReader stream = response.changeStream();
             ChangeReport report = stream == null
                     ? ChangeReport.decode(response.payload(), catalog, toVersion)
                     : stream.decode(response.payload(), (SiteRequest.Advance) request, catalog);
-            observeState(siteId, new SiteState(response.incarnation(), report.latestCommitVersion()));
+            observeMark(siteId, new HighWaterMark(response.incarnation(), report.latestCommitVersion()));
             closedVersion.accumulateAndGet(toVersion, Math::max);
             refreshStatistics(siteId, response.incarnation());
             // The site measured the age after the request was sent, so the difference errs on the side of age.
             long completeAtNanos = response.sentAtNanos() - TimeUnit.MILLISECONDS.toNanos(report.omittedAgeMs());
-            return new Confirmation(response.incarnation(), completeAtNanos, report);
+            return new ConfirmedReport(response.incarnation(), completeAtNanos, report);
         });
     }
 
@@ -172,18 +172,18 @@ final class SiteConnections implements ConnectionListener {
             var _ = submitRequest(
                             siteId,
                             new SiteRequest.Advance(1, 1, Map.of(), List.of()),
-                            response -> new SiteState(
+                            response -> new HighWaterMark(
                                     response.incarnation(),
                                     ChangeReport.decode(response.payload(), catalog, 1)
                                             .latestCommitVersion()))
-                    .thenAccept(state -> observeState(siteId, state));
+                    .thenAccept(mark -> observeMark(siteId, mark));
         }
     }
 
-    private void observeState(int siteId, SiteState state) {
-        highWaterMarks.observeState(siteId, state);
+    private void observeMark(int siteId, HighWaterMark mark) {
+        highWaterMarks.observeMark(siteId, mark);
         markedAtNanos.put(siteId, System.nanoTime());
-        latestCommitVersion.accumulateAndGet(state.latestCommitVersion(), Math::max);
+        latestCommitVersion.accumulateAndGet(mark.latestCommitVersion(), Math::max);
     }
 
     long getLatestCommitVersion() {
@@ -251,14 +251,14 @@ final class SiteConnections implements ConnectionListener {
     private void performHandshake(int siteId, RpcConnection connection, Duration backoff) {
         Handshake handshake = new Handshake(
                 LinkProtocol.VERSION,
-                highWaterMarks.getState(siteId),
+                highWaterMarks.getMark(siteId),
                 markExchange.collectPeerMarks(siteId),
                 closedVersion.get());
-        SiteState state;
+        HighWaterMark mark;
         try {
-            CatalogOffer.send(connection, catalog.getSnapshot(), HANDSHAKE_TIMEOUT)
+            PublishCatalog.send(connection, catalog.getSnapshot(), HANDSHAKE_TIMEOUT)
                     .join();
-            state = connection
+            mark = connection
                     .call(LinkProtocol.HANDSHAKE, handshake, HANDSHAKE_TIMEOUT)
                     .join();
         } catch (CompletionException e) {
@@ -275,10 +275,10 @@ final class SiteConnections implements ConnectionListener {
             }
             return;
         }
-        observeState(siteId, state);
-        findChannel(connection).ifPresent(channel -> channel.attachConnection(connection, state.incarnation()));
+        observeMark(siteId, mark);
+        findChannel(connection).ifPresent(channel -> channel.attachConnection(connection, mark.incarnation()));
         if (connection.isOpen()) {
-            refreshStatistics(siteId, state.incarnation());
+            refreshStatistics(siteId, mark.incarnation());
         } else {
             onDisconnected(connection);
         }

@@ -29,6 +29,7 @@ public final class SiteLinks implements AutoCloseable {
             3, Thread.ofPlatform().name("hub-links-", 0).daemon().factory());
     private final HighWaterMarks highWaterMarks;
     private final SiteConnections sites;
+    private final LocalReferences localReferences;
     private final ReplicatedReferenceStore references;
     private final ReferencePrefetcher prefetcher;
     private final SiteGateway gateway;
@@ -45,9 +46,11 @@ public final class SiteLinks implements AutoCloseable {
         HighWaterMarkExchange markExchange =
                 new HighWaterMarkExchange(config.name(), topology, highWaterMarks, hubByName);
         sites = new SiteConnections(config, topology, highWaterMarks, markExchange, memory);
-        references = new ReplicatedReferenceStore(config, topology, database, databaseExecutor, sites, hubByName);
-        references.restoreCopy(
-                highWaterMarks.getState(SiteLink.REFERENCE_SITE_ID).incarnation());
+        localReferences = new LocalReferences(config, database);
+        references =
+                new ReplicatedReferenceStore(config, topology, localReferences, databaseExecutor, sites, hubByName);
+        localReferences.restoreCopy(
+                highWaterMarks.getMark(SiteLink.REFERENCE_SITE_ID).incarnation());
         prefetcher = new ReferencePrefetcher(references, sites, highWaterMarks);
         gateway = new RemoteSiteGateway(config.catalog(), sites, references);
         ProjectionServer projections = new ProjectionServer(database, config.catalog(), databaseExecutor);
@@ -57,14 +60,14 @@ public final class SiteLinks implements AutoCloseable {
                 .register(LinkProtocol.REPORT_SOURCE_HEALTH, sites.getSourceHealth()::addReport)
                 .register(
                         LinkProtocol.READ_PROJECTION,
-                        (request, _) -> projections.readProjection(references.findCopy(), request));
+                        (request, _) -> projections.readProjection(localReferences.findCopy(), request));
         handlers.restrictTo(topology::isHub)
                 .register(ReferenceProtocol.PING, (request, _) -> request)
                 .register(HighWaterMarkExchange.GET_MARKS, (request, _) -> markExchange.getMarks(request))
                 .register(ReferenceProtocol.READ_CHANGES, (request, _) -> references.serveChanges(request));
         handlers.addListener(sites);
         var _ = timer.scheduleWithFixedDelay(sites::checkTimeouts, 0, TIMEOUT_CHECK_INTERVAL_MS, TimeUnit.MILLISECONDS);
-        var _ = timer.scheduleWithFixedDelay(references::storeCopy, 1, 1, TimeUnit.SECONDS);
+        var _ = timer.scheduleWithFixedDelay(localReferences::storeCopy, 1, 1, TimeUnit.SECONDS);
         var _ = timer.scheduleWithFixedDelay(this::flushHighWaterMarks, 1, 1, TimeUnit.SECONDS);
         var _ = timer.scheduleWithFixedDelay(
                 () -> markExchange.copyPeerMarks(sites::refreshHighWaterMark), 1, 1, TimeUnit.SECONDS);
@@ -93,7 +96,7 @@ public final class SiteLinks implements AutoCloseable {
         timer.close();
         sites.close();
         databaseExecutor.shutdown();
-        references.storeCopy();
+        localReferences.storeCopy();
         flushHighWaterMarks();
     }
 

@@ -14,13 +14,13 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 
-/** Follows the users that the coordinators publish, and offers each version once to every connected site. */
+/** Follows the users that the coordinators publish, and sends each version once to every connected site. */
 public final class UserRelay implements ConnectionListener {
-    private static final Offer NO_OFFER = new Offer(0, CompletableFuture.completedFuture(true));
+    private static final Publication NO_PUBLICATION = new Publication(0, CompletableFuture.completedFuture(true));
 
-    private final Map<RpcConnection, Offer> offers = new HashMap<>();
+    private final Map<RpcConnection, Publication> publications = new HashMap<>();
 
-    private record Offer(long version, CompletableFuture<?> reply) {}
+    private record Publication(long version, CompletableFuture<?> reply) {}
 
     private UserRelay() {}
 
@@ -34,25 +34,25 @@ public final class UserRelay implements ConnectionListener {
     @Override
     public synchronized void onConnected(RpcConnection connection) {
         if (connection.getPeerName().startsWith(SiteLink.NAME_PREFIX)) {
-            offers.put(connection, NO_OFFER);
+            publications.put(connection, NO_PUBLICATION);
         }
     }
 
     @Override
     public synchronized void onDisconnected(RpcConnection connection) {
-        offers.remove(connection);
+        publications.remove(connection);
     }
 
-    /** The coordinators call this several times a second, which also reaches new connections and repeats failed offers. */
+    /** The coordinators call this several times a second, which also reaches new connections and repeats failed calls. */
     private synchronized IntRanges relayUsers(UserList users) {
-        offers.replaceAll((connection, last) -> last.version() >= users.version()
+        publications.replaceAll((connection, last) -> last.version() >= users.version()
                         && !last.reply().isCompletedExceptionally()
                 ? last
-                : new Offer(
+                : new Publication(
                         users.version(),
-                        PublishUsers.offer(
+                        PublishUsers.send(
                                 connection::call, users.version(), () -> users.getSiteView(getSiteId(connection)))));
-        return IntRanges.from(offers.entrySet().stream()
+        return IntRanges.from(publications.entrySet().stream()
                 .filter(entry -> entry.getValue().reply().state() == Future.State.SUCCESS)
                 .mapToInt(entry -> getSiteId(entry.getKey())));
     }

@@ -46,14 +46,14 @@ public final class MemoryPool {
     }
 
     private static final class Usage {
-        final Deque<Request> queue = new ArrayDeque<>();
+        final Deque<PendingReservation> queue = new ArrayDeque<>();
         long byteCount;
         int reservationCount;
     }
 
-    private record Request(long byteCount, CompletableFuture<Reservation> result) {}
+    private record PendingReservation(long byteCount, CompletableFuture<Reservation> result) {}
 
-    private record Grant(Request request, Reservation reservation) {}
+    private record Grant(PendingReservation request, Reservation reservation) {}
 
     /** Reserved bytes. Closing it again has no effect. */
     public final class Reservation implements AutoCloseable {
@@ -117,7 +117,7 @@ public final class MemoryPool {
 
     /** Completes once the bytes are reserved, maybe on a thread that releases some. Cancelling it withdraws the request. */
     public CompletableFuture<Reservation> reserveAsync(Purpose purpose, long byteCount) {
-        Request request = new Request(byteCount, new CompletableFuture<>());
+        PendingReservation request = new PendingReservation(byteCount, new CompletableFuture<>());
         synchronized (this) {
             getUsage(purpose).queue.add(request);
         }
@@ -168,7 +168,7 @@ public final class MemoryPool {
         synchronized (this) {
             for (Usage usage : usages.values()) {
                 while (!usage.queue.isEmpty()) {
-                    Request request = usage.queue.getFirst();
+                    PendingReservation request = usage.queue.getFirst();
                     if (!request.result().isDone()) {
                         if (!canGrant(usage, request.byteCount())) {
                             break;

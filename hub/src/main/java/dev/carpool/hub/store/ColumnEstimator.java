@@ -46,7 +46,7 @@ final class ColumnEstimator {
     /** A part may be transferred alone, and then bears a whole request. */
     private static final int PART_OVERHEAD_BYTES = Materializer.REQUEST_BYTES;
 
-    /** A small table still has about this many ranges, so that a query of a few dates does not fund all of them. */
+    /** A small table still has about this many ranges, so that a query of a few dates does not credit all of them. */
     private static final int MIN_RANGE_COUNT = 32;
 
     /** Its segments are at most this many times smaller than usual. */

@@ -46,7 +46,7 @@ final class ColumnFetcher {
     private record ColumnStep(List<String> givenColumns, List<String> addedColumns) {}
 
     /** A range of dates, with the segment that it extends, if the hub has one. */
-    private record Range(IntRanges dates, Optional<ColumnSegment> given, long estimatedBytes) {}
+    private record RequestedDates(IntRanges dates, Optional<ColumnSegment> given, long estimatedBytes) {}
 
     ColumnFetcher(StoreServices services, ColumnEstimator estimator, SiteStore site) {
         this.services = services;
@@ -78,7 +78,7 @@ final class ColumnFetcher {
         transfers.values().removeIf(CompletableFuture::isDone);
         SiteState state = site.getState();
         List<CompletableFuture<Long>> awaited = new ArrayList<>();
-        Map<ColumnStep, List<Range>> rangesByStep = new HashMap<>();
+        Map<ColumnStep, List<RequestedDates>> rangesByStep = new HashMap<>();
         Map<IntRanges, List<ColumnPart>> partsByDates = parts.stream()
                 .sorted(Comparator.comparingInt(part -> part.dates().getStart(0)))
                 .collect(Collectors.groupingBy(ColumnPart::dates, LinkedHashMap::new, Collectors.toList()));
@@ -93,14 +93,14 @@ final class ColumnFetcher {
                 addRanges(state.getTable(table), entry.getKey(), entry.getValue(), context.version(), rangesByStep);
             }
         }
-        for (Map.Entry<ColumnStep, List<Range>> entry : rangesByStep.entrySet()) {
-            for (List<Range> ranges : splitBySize(entry.getValue())) {
+        for (Map.Entry<ColumnStep, List<RequestedDates>> entry : rangesByStep.entrySet()) {
+            for (List<RequestedDates> ranges : splitBySize(entry.getValue())) {
                 ColumnRequest request = new ColumnRequest(
                         table,
                         context.version(),
                         entry.getKey().givenColumns(),
                         entry.getKey().addedColumns(),
-                        ranges.stream().map(Range::dates).toList());
+                        ranges.stream().map(RequestedDates::dates).toList());
                 awaited.add(StoreServices.startTask(() -> runTransfer(state, request, ranges, context)));
                 transfers.put(request, awaited.getLast());
             }
@@ -114,7 +114,7 @@ final class ColumnFetcher {
             IntRanges dates,
             List<ColumnPart> parts,
             long version,
-            Map<ColumnStep, List<Range>> rangesByStep) {
+            Map<ColumnStep, List<RequestedDates>> rangesByStep) {
         Map<IntRanges, Optional<ColumnSegment>> segments = new LinkedHashMap<>();
         segments.put(dates.subtract(replica.getHeldDates(Set.of())), Optional.empty());
         segments.remove(IntRanges.EMPTY);
@@ -138,23 +138,24 @@ final class ColumnFetcher {
                                 .toList());
                 rangesByStep
                         .computeIfAbsent(step, _ -> new ArrayList<>())
-                        .add(new Range(range, segment, ColumnPart.sumBytes(added) / segments.size()));
+                        .add(new RequestedDates(range, segment, ColumnPart.sumBytes(added) / segments.size()));
             }
         });
     }
 
-    private static List<List<Range>> splitBySize(List<Range> ranges) {
+    private static List<List<RequestedDates>> splitBySize(List<RequestedDates> ranges) {
         long transferCount = Math.ceilDiv(
-                1 + ranges.stream().mapToLong(Range::estimatedBytes).sum(), MAX_TRANSFER_BYTES);
+                1 + ranges.stream().mapToLong(RequestedDates::estimatedBytes).sum(), MAX_TRANSFER_BYTES);
         return ranges.stream()
                 .gather(Gatherers.windowFixed((int) Math.ceilDiv(ranges.size(), transferCount)))
                 .toList();
     }
 
-    private long runTransfer(SiteState state, ColumnRequest request, List<Range> ranges, ReadContext context) {
+    private long runTransfer(SiteState state, ColumnRequest request, List<RequestedDates> ranges, ReadContext context) {
         Transfer transfer = WorkerPool.await(services.gateway().fetchColumns(site.siteId, request, context.queryIds()));
         long byteCount = ChunkCodec.getByteCount(transfer.chunks());
-        long estimatedBytes = ranges.stream().mapToLong(Range::estimatedBytes).sum();
+        long estimatedBytes =
+                ranges.stream().mapToLong(RequestedDates::estimatedBytes).sum();
         context.recordTransfer(site.siteId, byteCount, true);
         site.policy.recordMaterialization(estimatedBytes, byteCount);
         estimator.recordTransfer(request.table(), estimatedBytes, byteCount);
@@ -177,13 +178,13 @@ final class ColumnFetcher {
     }
 
     /** Returns the number of rows. */
-    private long addSegments(SiteState state, ColumnRequest request, List<Range> ranges, Transfer transfer) {
+    private long addSegments(SiteState state, ColumnRequest request, List<RequestedDates> ranges, Transfer transfer) {
         TableSchema table = services.catalog().getTable(request.table());
         TableReplica replica = state.getTable(request.table());
         ColumnTransferDecoder decoder =
                 new ColumnTransferDecoder(services.database(), table, request, transfer.chunks());
         long rowCount = 0;
-        for (Range range : ranges) {
+        for (RequestedDates range : ranges) {
             try {
                 Segment rows = services.workers()
                         .call(

@@ -61,7 +61,7 @@ final class SiteAggregates {
             AggregateDefinition definition, boolean hasDateKey, IntRanges missingDates, IntRanges readDates) {}
 
     /** A partition's newest revision, and when it was last read. */
-    record Usage(AggregateRevision revision, long readNanos) {}
+    record LastRead(AggregateRevision revision, long readNanos) {}
 
     /** Chooses the way to a partition's cells. */
     interface Router {
@@ -164,14 +164,14 @@ final class SiteAggregates {
     }
 
     List<AggregateRevision> getNewestRevisions() {
-        return getUsages().stream().map(Usage::revision).toList();
+        return getUsages().stream().map(LastRead::revision).toList();
     }
 
-    synchronized List<Usage> getUsages() {
+    synchronized List<LastRead> getUsages() {
         return partitionsByDefinition.values().stream()
                 .flatMap(List::stream)
                 .filter(partition -> !partition.revisions.isEmpty())
-                .map(partition -> new Usage(partition.revisions.lastEntry().getValue(), partition.readNanos))
+                .map(partition -> new LastRead(partition.revisions.lastEntry().getValue(), partition.readNanos))
                 .toList();
     }
 

@@ -7,7 +7,7 @@ import dev.carpool.core.aggregate.ColumnDemand;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.hub.compute.WorkerPool;
 import dev.carpool.hub.store.AggregateRevision.Description;
-import dev.carpool.hub.store.SiteAggregates.Usage;
+import dev.carpool.hub.store.SiteAggregates.LastRead;
 import dev.carpool.hub.store.table.ColumnSegment;
 import dev.carpool.hub.store.table.Compaction;
 import dev.carpool.hub.store.table.TableReplica;
@@ -166,7 +166,7 @@ final class SiteMaintenance {
 
     /** Removes the aggregates that columns have replaced, those of dropped columns, and the least recently read. */
     private void removeObsoleteAggregates(SiteState state) {
-        List<Usage> usages = new ArrayList<>(state.aggregates().getUsages());
+        List<LastRead> usages = new ArrayList<>(state.aggregates().getUsages());
         usages.sort(Comparator.comparingLong(usage -> trimmedNanos - usage.readNanos()));
         Set<AggregateRevision> obsolete = new HashSet<>();
         for (int index = 0; index < usages.size(); index++) {

@@ -91,7 +91,7 @@ class MaterializationBoundTest {
     }
 
     @Test
-    void overestimatedQueriesThatShareNothingFundNoPrediction() {
+    void overestimatedQueriesThatShareNothingCauseNoPrediction() {
         List<Slice> workload = IntStream.range(1, 12)
                 .mapToObj(end -> new Slice(TestingDefinitions.TOTAL, SITE, IntRanges.range(0, end)))
                 .toList();

@@ -13,7 +13,7 @@ import dev.carpool.core.expression.Expressions;
 import dev.carpool.core.statistics.TableStatistics;
 import dev.carpool.core.statistics.TableStatistics.ColumnStatistics;
 import dev.carpool.core.statistics.TableStatistics.PairCounts;
-import dev.carpool.planner.cost.SizeEstimate.Selection;
+import dev.carpool.planner.cost.SizeEstimate.Selectivity;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -72,7 +72,7 @@ final class ExpressionEstimator {
     }
 
     /** Returns the share of cells, and of each cell's rows, that a predicate keeps. */
-    Selection getSelection(List<Expression> predicate, List<Expression> keys, Catalog catalog) {
+    Selectivity getSelection(List<Expression> predicate, List<Expression> keys, Catalog catalog) {
         double rowFraction = 1;
         double cellFraction = 1;
         for (Expression conjunct : predicate) {
@@ -92,7 +92,7 @@ final class ExpressionEstimator {
             cellFraction *= Math.min(keptCellFraction, getListedShare(conjunct, keys));
             rowFraction *= selectivity / keptCellFraction;
         }
-        return new Selection(rowFraction, cellFraction);
+        return new Selectivity(rowFraction, cellFraction);
     }
 
     /** Returns the share of a key's values that an equality or a list names, however many rows those have; else 1. */

@@ -27,7 +27,7 @@ public final class SizeEstimate {
     private static final int MEMO_SIZE = 64;
 
     private final KeyModel keys;
-    private final Selection selection;
+    private final Selectivity selection;
     private final double daysPerGroup;
     private final int measureCount;
     private final double maxSiteBytes;
@@ -42,14 +42,14 @@ public final class SizeEstimate {
      * @param rowFraction the share of each cell's rows that it keeps
      * @param cellFraction the share of the cells that it keeps
      */
-    record Selection(double rowFraction, double cellFraction) {}
+    record Selectivity(double rowFraction, double cellFraction) {}
 
     private record Memo(double siteRowCount, int dayCount, double siteBytes) {}
 
     /** {@code daysPerGroup} is how many days the date-derived keys put into one group. */
     SizeEstimate(
             KeyModel keys,
-            Selection selection,
+            Selectivity selection,
             double daysPerGroup,
             int measureCount,
             long maxCellCount,

@@ -50,7 +50,7 @@ final class CoverOption {
     }
 
     /** Some members of an option, and the cost that they save by sharing it. */
-    record Choice(CoverOption option, List<Member> members, double saving) {}
+    record MemberSubset(CoverOption option, List<Member> members, double saving) {}
 
     /** {@code share} is the member's own cost over the cost of the cover on the member's sites and dates. */
     private record RankedMember(Member member, double share) {}
@@ -89,7 +89,7 @@ final class CoverOption {
 
     /** Takes the prefix of the members that saves most, then every member that it contains at no further cost. */
     @Nullable
-    Choice evaluate() {
+    MemberSubset evaluate() {
         members.removeIf(member -> member.isAssigned);
         if (members.size() < 2) {
             return null;
@@ -121,7 +121,7 @@ final class CoverOption {
                 chosen.add(members.get(index));
             }
         }
-        return chosen.size() < 2 ? null : new Choice(this, chosen, bestSaving);
+        return chosen.size() < 2 ? null : new MemberSubset(this, chosen, bestSaving);
     }
 
     private static double getShare(SizeEstimate estimate, Member member) {

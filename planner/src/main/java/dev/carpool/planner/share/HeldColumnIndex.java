@@ -20,11 +20,11 @@ public final class HeldColumnIndex {
 
     private final CostModel costModel;
     private final DefinitionCache<ColumnDemand> demands;
-    private final Map<Selection, IntRanges> heldDates = new HashMap<>();
+    private final Map<CacheKey, IntRanges> heldDates = new HashMap<>();
     private List<HeldColumns> reports = List.of();
     private Map<String, List<HeldColumns>> reportsByTable = Map.of();
 
-    private record Selection(String table, Set<String> columns, IntRanges sites) {}
+    private record CacheKey(String table, Set<String> columns, IntRanges sites) {}
 
     public HeldColumnIndex(Catalog catalog, CostModel costModel) {
         this.costModel = costModel;
@@ -47,7 +47,7 @@ public final class HeldColumnIndex {
         IntRanges missingDates = demands.get(fragment.definition())
                 .findMissingDates(
                         fragment.dates(),
-                        table -> getHeldDates(new Selection(table.table(), table.columns(), fragment.sites())));
+                        table -> getHeldDates(new CacheKey(table.table(), table.columns(), fragment.sites())));
         TableProfile profile = costModel.getProfile(fragment.definition().source());
         return missingDates.isEmpty()
                 ? 0
@@ -63,7 +63,7 @@ public final class HeldColumnIndex {
                         && report.dates().intersects(slice.dates()));
     }
 
-    private IntRanges getHeldDates(Selection selection) {
+    private IntRanges getHeldDates(CacheKey selection) {
         if (heldDates.size() > MAX_CACHED_SELECTIONS) {
             heldDates.clear();
         }
@@ -71,7 +71,7 @@ public final class HeldColumnIndex {
     }
 
     /** Divides the sites into groups that hold the same dates, and returns the dates that all groups hold. */
-    private IntRanges intersectHeldDates(Selection selection) {
+    private IntRanges intersectHeldDates(CacheKey selection) {
         Map<IntRanges, IntRanges> sitesByDates = new HashMap<>(Map.of(IntRanges.EMPTY, selection.sites()));
         for (HeldColumns report : reportsByTable.getOrDefault(selection.table(), List.of())) {
             if (report.sites().intersects(selection.sites()) && report.columns().containsAll(selection.columns())) {

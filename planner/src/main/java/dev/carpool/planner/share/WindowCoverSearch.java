@@ -12,8 +12,8 @@ import dev.carpool.planner.cost.SizeEstimate;
 import dev.carpool.planner.cost.TableProfile;
 import dev.carpool.planner.share.AccessPattern.CandidateGroup;
 import dev.carpool.planner.share.CandidateGenerator.Candidate;
-import dev.carpool.planner.share.CoverOption.Choice;
 import dev.carpool.planner.share.CoverOption.Member;
+import dev.carpool.planner.share.CoverOption.MemberSubset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -96,18 +96,18 @@ final class WindowCoverSearch {
     /** Returns a partition of the requests into groups. */
     List<Group> search(CandidateGenerator generator, BooleanSupplier isExpired) {
         List<Group> groups = new ArrayList<>();
-        PriorityQueue<Choice> queue =
-                new PriorityQueue<>(Comparator.comparingDouble(Choice::saving).reversed());
+        PriorityQueue<MemberSubset> queue = new PriorityQueue<>(
+                Comparator.comparingDouble(MemberSubset::saving).reversed());
         if (members.size() > 1) {
             queue.addAll(evaluateCandidates(generator, isExpired));
         }
         // Past the deadline, the choices already evaluated are still taken, but none is evaluated twice.
         while (!queue.isEmpty()) {
-            Choice choice = queue.remove().option().evaluate();
+            MemberSubset choice = queue.remove().option().evaluate();
             if (choice == null) {
                 continue;
             }
-            Choice nextChoice = queue.peek();
+            MemberSubset nextChoice = queue.peek();
             boolean isLate = isExpired.getAsBoolean();
             if (nextChoice == null || choice.saving() >= nextChoice.saving() || isLate) {
                 Optional<Group> group = createGroup(choice);
@@ -124,7 +124,7 @@ final class WindowCoverSearch {
         return groups;
     }
 
-    private List<Choice> evaluateCandidates(CandidateGenerator generator, BooleanSupplier isExpired) {
+    private List<MemberSubset> evaluateCandidates(CandidateGenerator generator, BooleanSupplier isExpired) {
         Map<AccessPattern, Double> weights = new LinkedHashMap<>();
         membersByPattern.forEach((pattern, samePattern) -> weights.put(
                 pattern,
@@ -179,7 +179,7 @@ final class WindowCoverSearch {
     }
 
     /** Narrows the cover to the measures of the chosen requests, and assigns them if it then saves anything. */
-    private Optional<Group> createGroup(Choice choice) {
+    private Optional<Group> createGroup(MemberSubset choice) {
         AggregateDefinition definition = analyzer.createDefinition(
                 candidateGroup, choice.option().candidate.keys, getMeasures(choice.members()), choice.option().isDated);
         DefinitionCache<Boolean> isServed = new DefinitionCache<>(

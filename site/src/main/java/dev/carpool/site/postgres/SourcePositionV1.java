@@ -30,7 +30,7 @@ record SourcePositionV1(long lsn, long commitMicros, Fingerprint fingerprint) {
 
     record Fingerprint(List<String> tableNames, UUID structure, UUID columnVersions, UUID files) {}
 
-    /** Adopts the fingerprints of a catalog that was read earlier, if no DDL has changed rows since this position. */
+    /** Takes the fingerprints of a catalog that was read earlier, if no DDL has changed rows since this position. */
     SourcePosition migrate(Connection source, SourceCatalog catalog, String publication) throws SQLException {
         List<List<String>> inputs = new ArrayList<>();
         Map<String, TableFingerprint> tables = new HashMap<>();

@@ -48,14 +48,14 @@ public final class PreaggregateMaintenance implements AutoCloseable {
     private final Preaggregates preaggregates;
     private final KeyDependencies dependencies;
     private final Set<Long> retiredIds = ConcurrentHashMap.newKeySet();
-    private final Set<Selection> finishedSelections = ConcurrentHashMap.newKeySet();
+    private final Set<TableIncarnation> finishedSelections = ConcurrentHashMap.newKeySet();
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("site-preaggregates").daemon().factory());
     private volatile boolean isAwaitingImport;
     private long lastId;
     private long advancedVersion;
 
-    private record Selection(long incarnation, String table) {}
+    private record TableIncarnation(long incarnation, String table) {}
 
     /** Tables with fewer than {@code minRowCount} rows get no pre-aggregates. */
     public PreaggregateMaintenance(Database database, Catalog catalog, VersionedStore store, long minRowCount) {
@@ -195,7 +195,7 @@ public final class PreaggregateMaintenance implements AutoCloseable {
         }
 
         void run() {
-            Selection selection = new Selection(reader.getIncarnation(), table.name());
+            TableIncarnation selection = new TableIncarnation(reader.getIncarnation(), table.name());
             if (finishedSelections.add(selection)) {
                 buildInitialSet();
             }

@@ -18,10 +18,10 @@ import dev.carpool.storage.version.VersionedStore;
 import dev.carpool.transport.http.Access;
 import dev.carpool.transport.http.HttpResponse;
 import dev.carpool.transport.http.Routes;
-import dev.carpool.transport.protocol.CatalogOffer;
 import dev.carpool.transport.protocol.LinkProtocol;
 import dev.carpool.transport.protocol.LinkProtocol.Handshake;
-import dev.carpool.transport.protocol.LinkProtocol.SiteState;
+import dev.carpool.transport.protocol.LinkProtocol.HighWaterMark;
+import dev.carpool.transport.protocol.PublishCatalog;
 import dev.carpool.transport.rpc.ByteListener;
 import dev.carpool.transport.rpc.ConnectionListener;
 import dev.carpool.transport.rpc.Empty;
@@ -93,7 +93,7 @@ public final class HubLinks implements AutoCloseable {
         users = new LiveUsers(config);
         RpcHandlers handlers = createHandlers();
         catalog = LiveCatalog.from(config.catalog());
-        CatalogOffer.register(handlers, catalog);
+        PublishCatalog.register(handlers, catalog);
         PublishUsers.register(handlers, users, _ -> IntRanges.EMPTY);
         RpcOptions options = RpcOptions.of(config).withByteListener(new LedgerListener());
         dialer = new HubDialer(
@@ -215,7 +215,7 @@ public final class HubLinks implements AutoCloseable {
         return handlers;
     }
 
-    private SiteState handleHandshake(Handshake handshake, RpcConnection connection) {
+    private HighWaterMark handleHandshake(Handshake handshake, RpcConnection connection) {
         if (handshake.protocolVersion() != LinkProtocol.VERSION) {
             throw new CarpoolException(
                     ErrorCode.PROTOCOL_VIOLATION,
@@ -229,14 +229,14 @@ public final class HubLinks implements AutoCloseable {
         store.findUnavailableReason().ifPresent(reason -> {
             throw new CarpoolException(ErrorCode.CANNOT_CONNECT_NOW, reason);
         });
-        SiteState state = new SiteState(store.getIncarnation(), store.getLatestCommitVersion());
-        sessions.put(connection, new HubSession(connection, state.incarnation(), producer, spool, ledger));
+        HighWaterMark mark = new HighWaterMark(store.getIncarnation(), store.getLatestCommitVersion());
+        sessions.put(connection, new HubSession(connection, mark.incarnation(), producer, spool, ledger));
         // A disconnect or a new incarnation may have preceded the insertion, and then missed this session.
-        if (!connection.isOpen() || store.getIncarnation() != state.incarnation()) {
+        if (!connection.isOpen() || store.getIncarnation() != mark.incarnation()) {
             sessions.remove(connection);
             connection.close();
         }
-        return state;
+        return mark;
     }
 
     private Empty handlePacket(byte[] packet, RpcCall call) {

@@ -80,41 +80,41 @@ public final class RelationWriter {
     }
 
     private String renderQuery(Relation relation, List<Expression> values, List<SortKey> keys) {
-        Scope scope = openScope(relation);
+        FromClause fromClause = createFromClause(relation);
         List<String> items = IntStream.range(0, values.size())
-                .mapToObj(index -> scope.toSql(values.get(index)) + " AS \"$r" + index + '"')
+                .mapToObj(index -> fromClause.toSql(values.get(index)) + " AS \"$r" + index + '"')
                 .toList();
-        return scope.toSelect(items, toOrderSql(keys, scope));
+        return fromClause.toSelect(items, toOrderSql(keys, fromClause));
     }
 
     private String renderRelation(Relation relation) {
         return switch (relation) {
             case Scan scan -> toScanSql(scan);
             case Project project -> {
-                Scope scope = openScope(project.input());
-                yield scope.toSelect(
+                FromClause fromClause = createFromClause(project.input());
+                yield fromClause.toSelect(
                         project.assignments().stream()
                                 .distinct()
-                                .map(assignment -> toItem(scope.toSql(assignment.value()), assignment.output()))
+                                .map(assignment -> toItem(fromClause.toSql(assignment.value()), assignment.output()))
                                 .toList(),
                         "");
             }
-            case Filter _, Join _ -> openScope(relation).toSelect(toNames(relation.getOutput()), "");
+            case Filter _, Join _ -> createFromClause(relation).toSelect(toNames(relation.getOutput()), "");
             case Apply apply -> {
-                Scope scope = openScope(apply.input());
-                yield scope.toSelect(
+                FromClause fromClause = createFromClause(apply.input());
+                yield fromClause.toSelect(
                         Predicates.concat(
                                 toNames(apply.input().getOutput()),
-                                List.of(toItem(toSubquerySql(apply, scope), apply.output()))),
+                                List.of(toItem(toSubquerySql(apply, fromClause), apply.output()))),
                         "");
             }
             case Aggregate aggregate -> toAggregateSql(aggregate);
             case Window window -> toWindowSql(window);
             case Sort sort -> {
-                Scope scope = openScope(sort.input());
-                String sql = scope.toSelect(
+                FromClause fromClause = createFromClause(sort.input());
+                String sql = fromClause.toSelect(
                         toNames(sort.getOutput()),
-                        toOrderSql(sort.keys(), scope)
+                        toOrderSql(sort.keys(), fromClause)
                                 + (sort.limit() < 0 ? "" : " LIMIT " + sort.limit())
                                 + (sort.offset() > 0 ? " OFFSET " + sort.offset() : ""));
                 // DuckDB pushes the keys of a join below a limit, but not into a materialized table.
@@ -179,11 +179,11 @@ public final class RelationWriter {
         return "SELECT " + toList(items) + " FROM " + SqlText.quoteIdentifier(scan.name()) + " AS " + alias;
     }
 
-    private String toSubquerySql(Apply apply, Scope scope) {
+    private String toSubquerySql(Apply apply, FromClause fromClause) {
         if (apply.comparison() instanceof Call comparison) {
             return "(%s %s ANY (%s))"
                     .formatted(
-                            scope.toSql(comparison.arguments().getFirst()),
+                            fromClause.toSql(comparison.arguments().getFirst()),
                             comparison.name(),
                             renderQuery(
                                     apply.subquery(),
@@ -289,16 +289,16 @@ public final class RelationWriter {
         }
         List<Assignment> assignments = new ArrayList<>(aggregate.keys());
         operands.forEach((value, column) -> assignments.add(new Assignment(column, value)));
-        Scope scope = openScope(Relations.createProject(aggregate.input(), assignments));
+        FromClause fromClause = createFromClause(Relations.createProject(aggregate.input(), assignments));
         List<String> items = new ArrayList<>(toNames(keys));
-        calls.forEach(call -> items.add(toItem(AggregateFunctions.toSql(call, scope::toSql), call.output())));
+        calls.forEach(call -> items.add(toItem(AggregateFunctions.toSql(call, fromClause::toSql), call.output())));
         if (items.isEmpty()) {
             items.add("count(*)");
         }
         if (Relations.isPlainGroupBy(aggregate)) {
-            return scope.toSelect(items, keys.isEmpty() ? "" : " GROUP BY " + toList(toNames(keys)));
+            return fromClause.toSelect(items, keys.isEmpty() ? "" : " GROUP BY " + toList(toNames(keys)));
         }
-        return scope.toSelect(
+        return fromClause.toSelect(
                 items,
                 aggregate.groupingSets().stream()
                         .map(set -> "("
@@ -340,13 +340,14 @@ public final class RelationWriter {
         return "SELECT " + toList(toNames(output)) + " FROM (" + sql + ") AS " + createAlias() + names;
     }
 
-    private Scope openScope(Relation relation) {
+    private FromClause createFromClause(Relation relation) {
         if (relation instanceof Filter filter) {
-            Scope scope = openScope(filter.input());
-            scope.conjuncts.add(scope.toSql(filter.predicate()));
-            return scope;
+            FromClause fromClause = createFromClause(filter.input());
+            fromClause.conjuncts.add(fromClause.toSql(filter.predicate()));
+            return fromClause;
         }
-        return new Scope(relation instanceof Join join ? toJoinSql(join) : toTableSql(relation), relation.getOutput());
+        return new FromClause(
+                relation instanceof Join join ? toJoinSql(join) : toTableSql(relation), relation.getOutput());
     }
 
     private String toTableSql(Relation relation) {
@@ -355,16 +356,16 @@ public final class RelationWriter {
 
     private String toJoinSql(Join join) {
 
-        Scope left = new Scope(toTableSql(join.left()), join.left().getOutput());
-        Scope right = new Scope(toTableSql(join.right()), join.right().getOutput());
+        FromClause left = new FromClause(toTableSql(join.left()), join.left().getOutput());
+        FromClause right = new FromClause(toTableSql(join.right()), join.right().getOutput());
         String condition = toSql(
                 join.condition(), lookup -> (Predicates.usesOnly(lookup, left.columns) ? left : right).toSql(lookup));
         return left.from + " " + join.kind() + " JOIN "
                 + (right.aliases.isEmpty() ? right.from : "(" + right.from + ")") + " ON " + condition;
     }
 
-    private String toOrderSql(List<SortKey> keys, Scope scope) {
-        return keys.isEmpty() ? "" : " ORDER BY " + AggregateFunctions.toOrderSql(keys, scope::toSql);
+    private String toOrderSql(List<SortKey> keys, FromClause fromClause) {
+        return keys.isEmpty() ? "" : " ORDER BY " + AggregateFunctions.toOrderSql(keys, fromClause::toSql);
     }
 
     private String toSql(Expression expression, Function<Lookup, String> lookupSql) {
@@ -430,13 +431,13 @@ public final class RelationWriter {
     private record JoinKey(String table, List<Expression> key) {}
 
     /** The FROM and WHERE clauses of one SELECT. A lookup by its own columns adds a LEFT JOIN. */
-    private final class Scope {
+    private final class FromClause {
         private final StringBuilder from;
         private final Set<Column> columns;
         private final List<String> conjuncts = new ArrayList<>();
         private final Map<JoinKey, String> aliases = new HashMap<>();
 
-        Scope(String fromSql, List<Column> columns) {
+        FromClause(String fromSql, List<Column> columns) {
             this.from = new StringBuilder(fromSql);
             this.columns = Set.copyOf(columns);
         }

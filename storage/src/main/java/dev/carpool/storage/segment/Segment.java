@@ -88,7 +88,7 @@ public final class Segment {
 
     public long getRowCount() {
         long rowCount = 0;
-        for (SegmentHeader.Block block : header.blocks()) {
+        for (SegmentHeader.BlockEntry block : header.blocks()) {
             rowCount += block.dateRuns().getRowCount();
         }
         return rowCount;
@@ -113,7 +113,7 @@ public final class Segment {
 
     /** Decodes one column of a block. */
     public PackedColumn readColumn(int blockIndex, String name) {
-        SegmentHeader.Block block = header.blocks().get(blockIndex);
+        SegmentHeader.BlockEntry block = header.blocks().get(blockIndex);
         return PageCodec.decode(
                 readPage(block.pages().get(getColumnIndex(name))),
                 block.dateRuns().getRowCount(),

@@ -29,7 +29,7 @@ import java.util.List;
  * @param clusterIndex the index of the column by which the rows of each date of a block are sorted, or -1
  */
 record SegmentHeader(
-        long id, List<Column> columns, int dateIndex, int clusterIndex, List<Block> blocks, long bodyLength) {
+        long id, List<Column> columns, int dateIndex, int clusterIndex, List<BlockEntry> blocks, long bodyLength) {
     private static final int FORMAT_VERSION = 1;
     private static final int PREFIX_LENGTH = 3 * Integer.BYTES;
 
@@ -42,7 +42,7 @@ record SegmentHeader(
     }
 
     /** {@code parentIndex} is the index of the column that pages may be predicted by, or -1. */
-    record Block(DateRuns dateRuns, int parentIndex, List<Page> pages) {}
+    record BlockEntry(DateRuns dateRuns, int parentIndex, List<Page> pages) {}
 
     /** One column of one block. The offset is relative to the body. */
     record Page(long offset, int length, int checksum) {}
@@ -59,7 +59,7 @@ record SegmentHeader(
                 output.writeUTF(Json.toText(column.type()));
             }
             output.writeInt(blocks.size());
-            for (Block block : blocks) {
+            for (BlockEntry block : blocks) {
                 output.writeInt(block.dateRuns().getRunCount());
                 for (int run = 0; run < block.dateRuns().getRunCount(); run++) {
                     output.writeInt(block.dateRuns().getDate(run));
@@ -113,7 +113,7 @@ record SegmentHeader(
         for (int remaining = input.readShort(); remaining > 0; remaining--) {
             columns.add(new Column(input.readUTF(), Json.fromText(input.readUTF(), SqlType.class)));
         }
-        List<Block> blocks = new ArrayList<>();
+        List<BlockEntry> blocks = new ArrayList<>();
         long offset = 0;
         for (int remaining = input.readInt(); remaining > 0; remaining--) {
             int[] dates = new int[input.readInt()];
@@ -128,7 +128,7 @@ record SegmentHeader(
                 pages.add(new Page(offset, input.readInt(), input.readInt()));
                 offset += pages.getLast().length();
             }
-            blocks.add(new Block(
+            blocks.add(new BlockEntry(
                     new DateRuns(dateIndex < 0 ? new int[0] : dates, starts), parentIndex, List.copyOf(pages)));
         }
         return new SegmentHeader(id, List.copyOf(columns), dateIndex, clusterIndex, List.copyOf(blocks), offset);

@@ -33,7 +33,7 @@ public final class SegmentWriter {
 
     private final List<Column> columns;
     private final int dateIndex;
-    private final List<SegmentHeader.Block> blocks = new ArrayList<>();
+    private final List<SegmentHeader.BlockEntry> blocks = new ArrayList<>();
     private final List<byte[]> pages = new ArrayList<>();
     private final List<ColumnBatch> pendingRows = new ArrayList<>();
     private int clusterIndex;
@@ -137,7 +137,7 @@ public final class SegmentWriter {
         DateRuns dateRuns = dateIndex < 0
                 ? DateRuns.createUndated(rows.length)
                 : DateRuns.of(RowOrder.selectValues(dates, sortedRows));
-        blocks.add(new SegmentHeader.Block(dateRuns, parentIndex, entries));
+        blocks.add(new SegmentHeader.BlockEntry(dateRuns, parentIndex, entries));
     }
 
     /** The parent is the identifier with the most values among those that change from row to row, such as a product. */

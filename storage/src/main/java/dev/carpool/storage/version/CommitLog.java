@@ -40,18 +40,18 @@ final class CommitLog implements AutoCloseable {
     /** Taken before this object's monitor, which guards the other fields. */
     private final ReentrantLock syncLock = new ReentrantLock();
 
-    private @Nullable Segment segment;
+    private @Nullable LogFile segment;
     private volatile long syncedVersion;
     private volatile @Nullable CarpoolException failure;
 
-    private static final class Segment {
+    private static final class LogFile {
         private final Path path;
         private final RandomAccessFile file;
         private int length;
         private int syncedLength;
         private long lastVersion;
 
-        Segment(Path path) throws IOException {
+        LogFile(Path path) throws IOException {
             this.path = path;
             DurableFiles.syncParentDirectory(Files.write(path, new byte[0]));
             this.file = new RandomAccessFile(path.toFile(), "rw");
@@ -79,7 +79,7 @@ final class CommitLog implements AutoCloseable {
         try {
             if (segment == null) {
                 segment =
-                        new Segment(directory.resolve(String.format(Locale.ROOT, "%019d", commit.version()) + SUFFIX));
+                        new LogFile(directory.resolve(String.format(Locale.ROOT, "%019d", commit.version()) + SUFFIX));
             }
             byte[] payload = Json.MAPPER.writeValueAsBytes(commit);
             ByteBuffer record = ByteBuffer.allocate(HEADER_BYTES + payload.length);
@@ -144,7 +144,7 @@ final class CommitLog implements AutoCloseable {
     }
 
     private void syncSegment() throws IOException {
-        Segment current;
+        LogFile current;
         int length;
         long version;
         synchronized (this) {

@@ -18,8 +18,8 @@ public final class LinkProtocol {
     public static final long MAX_PAYLOAD_BYTES = 1 << 30;
 
     /** Hub to site, before any request. It fails while the site is fenced or unavailable. */
-    public static final RpcMethod<Handshake, SiteState> HANDSHAKE =
-            new RpcMethod<>(MethodId.LINK_HANDSHAKE, Handshake.class, SiteState.class, Priority.CONTROL);
+    public static final RpcMethod<Handshake, HighWaterMark> HANDSHAKE =
+            new RpcMethod<>(MethodId.LINK_HANDSHAKE, Handshake.class, HighWaterMark.class, Priority.CONTROL);
 
     /** Hub to site: the packet's number on its connection, from 0, and requests encoded by {@link RequestCodec}. */
     public static final RpcMethod<byte[], Empty> REQUESTS =
@@ -59,10 +59,10 @@ public final class LinkProtocol {
      * @param closedVersion the highest version that any site has confirmed to this hub, or 0
      */
     public record Handshake(
-            int protocolVersion, SiteState highWaterMark, List<SiteState> peerMarks, long closedVersion) {}
+            int protocolVersion, HighWaterMark highWaterMark, List<HighWaterMark> peerMarks, long closedVersion) {}
 
     /** A history of a site, and its last commit. */
-    public record SiteState(long incarnation, long latestCommitVersion) {}
+    public record HighWaterMark(long incarnation, long latestCommitVersion) {}
 
     /** One segment of the payload that a {@link SiteReply.Spooled} announced. */
     public record SegmentRequest(long requestId, long attemptId, int index) {}

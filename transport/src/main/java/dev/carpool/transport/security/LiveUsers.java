@@ -42,7 +42,7 @@ public final class LiveUsers {
         listeners.add(listener);
     }
 
-    /** Adopts the users if they are newer. {@link #get} returns them only once they are in force. */
+    /** Switches to the users if they are newer. {@link #get} returns them only once they are in force. */
     public synchronized void update(UserList received) {
         if (received.version() <= current.version()) {
             return;

@@ -14,7 +14,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An offer of the current users, from a coordinator to a hub or a peer, or from a hub to a site.
+ * Sends the current users, from a coordinator to a hub or a peer, or from a hub to a site.
  *
  * @param update null to ask for the node's version only
  */
@@ -33,7 +33,7 @@ public record PublishUsers(@Nullable UserList update) {
     }
 
     /** Asks for a node's version, and sends it the users only if that is below {@code version}. */
-    public static CompletableFuture<Reply> offer(Caller caller, long version, Supplier<UserList> users) {
+    public static CompletableFuture<Reply> send(Caller caller, long version, Supplier<UserList> users) {
         return caller.call(METHOD, new PublishUsers(null), TIMEOUT)
                 .thenCompose(reply -> reply.version() >= version
                         ? CompletableFuture.completedFuture(reply)

@@ -18,9 +18,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param catalog null unless the callee has replied with an older version
  */
-public record CatalogOffer(CatalogSnapshot.Id id, @Nullable CatalogSnapshot catalog) {
-    private static final RpcMethod<CatalogOffer, Reply> METHOD =
-            new RpcMethod<>(MethodId.OFFER_CATALOG, CatalogOffer.class, Reply.class, Priority.CONTROL);
+public record PublishCatalog(
+        CatalogSnapshot.Id id, @Nullable CatalogSnapshot catalog) {
+    private static final RpcMethod<PublishCatalog, Reply> METHOD =
+            new RpcMethod<>(MethodId.PUBLISH_CATALOG, PublishCatalog.class, Reply.class, Priority.CONTROL);
 
     /** The callee's catalog version. */
     public record Reply(long version) {}
@@ -28,23 +29,23 @@ public record CatalogOffer(CatalogSnapshot.Id id, @Nullable CatalogSnapshot cata
     /** Completes once the peer has {@code catalog} or a descendant. Fails if the peer's catalog is unrelated. */
     public static CompletableFuture<Reply> send(RpcCaller peer, CatalogSnapshot catalog, Duration timeout) {
         CatalogSnapshot.Id id = catalog.computeId();
-        return peer.call(METHOD, new CatalogOffer(id, null), timeout)
+        return peer.call(METHOD, new PublishCatalog(id, null), timeout)
                 .thenCompose(reply -> reply.version() >= id.version()
                         ? CompletableFuture.completedFuture(reply)
-                        : peer.call(METHOD, new CatalogOffer(id, catalog), timeout));
+                        : peer.call(METHOD, new PublishCatalog(id, catalog), timeout));
     }
 
-    /** Makes a node check and adopt the catalogs that it is offered. */
+    /** Makes a node check the catalogs that it receives, and switch to a newer one. */
     public static void register(RpcHandlers handlers, Catalog nodeCatalog) {
         LiveCatalog live = LiveCatalog.from(nodeCatalog);
-        handlers.register(METHOD, (offer, call) -> {
+        handlers.register(METHOD, (request, call) -> {
             CatalogSnapshot own = live.getSnapshot();
-            long version = offer.id().version();
+            long version = request.id().version();
             if (own.version() >= version) {
-                live.checkRelated(own.descendsFrom(offer.id()), call.getPeerName(), version);
-            } else if (offer.catalog() != null) {
-                live.checkRelated(offer.catalog().descendsFrom(own.computeId()), call.getPeerName(), version);
-                live.update(offer.catalog());
+                live.checkRelated(own.descendsFrom(request.id()), call.getPeerName(), version);
+            } else if (request.catalog() != null) {
+                live.checkRelated(request.catalog().descendsFrom(own.computeId()), call.getPeerName(), version);
+                live.update(request.catalog());
                 return new Reply(version);
             }
             return new Reply(own.version());

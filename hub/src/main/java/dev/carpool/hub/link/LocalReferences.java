@@ -1,0 +1,200 @@
+package dev.carpool.hub.link;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.CatalogSnapshot;
+import dev.carpool.core.catalog.ColumnStates;
+import dev.carpool.core.config.ClusterSettings;
+import dev.carpool.core.config.NodeConfig;
+import dev.carpool.storage.Database;
+import dev.carpool.storage.replica.HistorySchema;
+import dev.carpool.transport.protocol.ChangeReport;
+import dev.carpool.transport.protocol.ReferenceLayout;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The {@link ReferenceCopy} that a hub holds, its files, and the versions that site 0 has confirmed. It calls no other
+ * node, and is thread-safe.
+ */
+final class LocalReferences {
+    private static final Logger LOG = LoggerFactory.getLogger(LocalReferences.class);
+    private static final long PRUNE_INTERVAL_MICROS = TimeUnit.HOURS.toMicros(1);
+    private static final int MAX_CONFIRMATION_COUNT = 10_000;
+
+    /** The age reported for a version that site 0 did not confirm, and that omits a change. */
+    private static final Duration UNCONFIRMED_AGE = Duration.ofDays(1);
+
+    private final Catalog catalog;
+    private final Database database;
+    private final HistorySchema schema;
+    private final long historyMicros;
+    private final ReferenceFiles files;
+    private final ConcurrentNavigableMap<Long, Freshness> confirmations = new ConcurrentSkipListMap<>();
+    private volatile @Nullable ReferenceCopy copy;
+    private volatile boolean hasTables;
+    private @Nullable ReferenceCopy lastCreatedCopy;
+
+    LocalReferences(NodeConfig config, Database database) {
+        this.catalog = config.catalog();
+        this.database = database;
+        this.schema = new HistorySchema(database);
+        this.historyMicros = TimeUnit.MICROSECONDS.convert(config.settings().get(ClusterSettings.REFERENCE_RETENTION));
+        this.files = new ReferenceFiles(config.dataDirectory().resolve("reference"));
+        catalog.subscribe(this::applyCatalog);
+    }
+
+    /** Loads the copy of an earlier process, unless the catalog or site 0's incarnation has changed since. */
+    synchronized void restoreCopy(long latestIncarnation) {
+        CatalogSnapshot snapshot = catalog.getSnapshot();
+        List<ReferenceFiles.Part> parts = files.readParts();
+        if (!hasTables || parts.isEmpty()) {
+            return;
+        }
+        ReferenceFiles.Part first = parts.getFirst();
+        ReferenceLayout layout = Objects.requireNonNull(first.report().layout());
+        if (first.incarnation() >= latestIncarnation
+                && layout.columnsDigest() == ReferenceLayout.computeDigest(snapshot)) {
+            ReferenceCopy restored = new ReferenceCopy(
+                    database,
+                    schema,
+                    snapshot,
+                    layout,
+                    first.incarnation(),
+                    first.report().baseVersion());
+            restored.restoreBaseChangeVersions(first.baseChangeVersions());
+            parts.forEach(part -> restored.applyReport(part.report(), part.toVersion()));
+            copy = restored;
+            lastCreatedCopy = restored;
+            LOG.info(
+                    "Restored the reference tables: incarnation={}, version={}",
+                    first.incarnation(),
+                    restored.getToVersion());
+        }
+    }
+
+    void storeCopy() {
+        ReferenceCopy current = copy;
+        try {
+            if (current != null && hasTables) {
+                files.storeCopy(current);
+            }
+        } catch (IOException | CarpoolException e) {
+            LOG.warn("Cannot store the reference tables: {}", e.toString());
+        }
+    }
+
+    @Nullable
+    ReferenceCopy findCopy() {
+        return copy;
+    }
+
+    long getToVersion() {
+        ReferenceCopy current = copy;
+        return current == null ? 0 : current.getToVersion();
+    }
+
+    boolean isConfirmed(long version) {
+        ReferenceCopy current = copy;
+        return current != null
+                && current.getToVersion() >= version
+                && (version < current.getBaseVersion()
+                        || findFreshness(current, version).isPresent());
+    }
+
+    /** A confirmation holds for every version that has the same reference rows. */
+    Optional<Freshness> findFreshness(ReferenceCopy current, long version) {
+        if (!hasTables) {
+            return Optional.of(new Freshness(System.nanoTime(), 0, IntRanges.EMPTY));
+        }
+        return Optional.ofNullable(confirmations.lowerEntry(current.getNextChangeVersion(version)))
+                .filter(entry -> entry.getKey() >= version)
+                .map(Map.Entry::getValue);
+    }
+
+    synchronized void updateCopy(long incarnation, ChangeReport report, long toVersion) {
+        ReferenceCopy current = copy;
+        if (current != null
+                && current.getIncarnation() == incarnation
+                && report.baseVersion() == 0
+                && current.getLayout().equals(report.layout())) {
+            current.applyReport(report, toVersion);
+            if (current.getToVersion() - current.getBaseVersion() > historyMicros + PRUNE_INTERVAL_MICROS) {
+                current.pruneHistory(current.getToVersion() - historyMicros);
+            }
+            return;
+        }
+        boolean isNewer = current == null
+                || incarnation > current.getIncarnation()
+                || (incarnation == current.getIncarnation() && toVersion > current.getToVersion());
+        CatalogSnapshot snapshot = catalog.getSnapshot();
+        ReferenceLayout layout = Objects.requireNonNull(report.layout());
+        if (report.baseVersion() == 0
+                || !isNewer
+                || layout.columnsDigest() != ReferenceLayout.computeDigest(snapshot)) {
+            return;
+        }
+        // Cells that were computed from another incarnation must appear changed, and cannot be corrected by a diff.
+        ReferenceCopy previous = lastCreatedCopy;
+        long baseVersion = Math.max(
+                report.baseVersion(),
+                previous == null
+                        ? 0
+                        : previous.getIncarnation() == incarnation
+                                ? previous.getBaseVersion()
+                                : previous.getToVersion() + 1);
+        ReferenceCopy created = new ReferenceCopy(database, schema, snapshot, layout, incarnation, baseVersion);
+        created.applyReport(report, toVersion);
+        confirmations.clear();
+        copy = created;
+        lastCreatedCopy = created;
+        LOG.info("Copied the reference tables: incarnation={}, version={}", incarnation, toVersion);
+        if (previous != null) {
+            previous.getTables().forEach(schema::retireTable);
+        }
+    }
+
+    void addConfirmation(long version, long completeAtNanos, ChangeReport report) {
+        confirmations.put(version, new Freshness(completeAtNanos, report.latestCommitVersion(), IntRanges.EMPTY));
+        if (confirmations.size() > MAX_CONFIRMATION_COUNT) {
+            confirmations.pollFirstEntry();
+        }
+    }
+
+    boolean hasTables() {
+        return hasTables;
+    }
+
+    /** Returns a bound on a version's age even if site 0 has not confirmed it. */
+    Freshness getFreshnessBound(ReferenceCopy current, long version) {
+        // An earlier version omits at least as much, so its confirmation is a bound.
+        return findFreshness(current, version)
+                .or(() -> Optional.ofNullable(confirmations.floorEntry(version)).map(Map.Entry::getValue))
+                .orElse(new Freshness(System.nanoTime() - UNCONFIRMED_AGE.toNanos(), 0, IntRanges.EMPTY));
+    }
+
+    /** Discards a copy with other columns. The next one has the same history, so what was derived from it stays valid. */
+    private synchronized void applyCatalog(CatalogSnapshot snapshot) {
+        ReferenceLayout layout = ReferenceLayout.of(snapshot, ColumnStates.EMPTY);
+        ReferenceCopy current = copy;
+        hasTables = !ReferenceLayout.getColumns(snapshot).isEmpty();
+        if (!hasTables) {
+            ReferenceCopy emptyCopy = new ReferenceCopy(database, schema, snapshot, layout, 0, 0);
+            emptyCopy.applyReport(new ChangeReport(0, 0, 0, layout, List.of()), Long.MAX_VALUE);
+            copy = emptyCopy;
+        } else if (current != null && current.getLayout().columnsDigest() != layout.columnsDigest()) {
+            copy = null;
+        }
+    }
+}
