@@ -9,7 +9,7 @@ statement, and every patch, merge and standby copy was a statement. With one sto
 ids, the warm workload at 250,000 queries an hour fell behind on shared cores, at 162 ms of CPU a fragment.
 
 All runs are on 8 cores of a 32-core machine, shared with other clusters, at load averages of 40 to 220. CPU time is the
-measure, and the same scan varied by up to 40% between runs. docs/internals/retention.md has the commands.
+measure, and the same scan varied by up to 40% between runs. The page on retention at commit 0ee5987 has the commands.
 
 ## Options
 

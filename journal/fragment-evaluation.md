@@ -71,3 +71,16 @@ panels, whose combinations of keys and filters are mostly unique, and for shared
 - A distinct count of customers returns every (group, customer) pair. Compressed sets would shrink that and its residual query.
 - Building a narrow view from a wider one instead of from the rows.
 - Results of the SQL path are not cached.
+
+## Result
+
+| Phase | Fragments | CPU seconds | Median wait | p99 wait |
+| --- | --- | --- | --- | --- |
+| First burst, with a new JVM and empty caches | 2,232 | 138 | | |
+| Between the second and third burst, two fragments at a time | 5,286 | 372 | 0.012 s | 0.30 s |
+| Third burst | 2,245 | 61 | 1.8 s | 4.8 s |
+| Third burst again, with empty caches | 2,245 | 111 | 2.3 s | 12.0 s |
+
+This is one run on an AMD EPYC machine whose 32 threads were shared with other work, at a load average of 60. The load was
+over 200 during the first burst, so its waits are omitted. Distinct customers and cross-site joins return nearly all of the
+third burst's 95 million cells, and take about half of its CPU time.

@@ -18,3 +18,5 @@ rows and the smaller tables took 5.2 GB of heap.
 **The sort order.** Runs and distinct counts need a receipt's lines together. We first wanted to find that column from the
 data alone. By calculation, with only the receipt, the product and an amount, sorting a large store by product saves as many
 bits as sorting it by receipt. So the writer takes the start of the primary key, and searches only without it.
+
+In the final format, the generated `sales` takes 5.3 bytes a row without `line_number`.
