@@ -10,7 +10,6 @@ import dev.carpool.coordinator.log.QueryRecord;
 import dev.carpool.coordinator.log.QueryTable;
 import dev.carpool.coordinator.log.Submission;
 import dev.carpool.coordinator.schedule.QueryScheduler;
-import dev.carpool.coordinator.schedule.ResultHandle;
 import dev.carpool.coordinator.schedule.ResultReader;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
@@ -31,7 +30,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -47,14 +45,12 @@ public final class QueryService implements AutoCloseable {
     private static final Duration BACKLOG_POLL_INTERVAL = Duration.ofMillis(250);
     private static final Set<ErrorCode> OUTDATED_VIEW_ERRORS =
             Set.of(ErrorCode.UNDEFINED_TABLE, ErrorCode.UNDEFINED_COLUMN, ErrorCode.SERIALIZATION_FAILURE);
-    private static final Duration PAGE_RETRY_PERIOD = Duration.ofSeconds(5);
-    private static final Duration PAGE_RETRY_INTERVAL = Duration.ofMillis(100);
 
     private final ScheduledExecutorService backlogPoller = Executors.newSingleThreadScheduledExecutor(
             Thread.ofVirtual().name("backlog-poller").factory());
     private final QueryLog log;
     private final Namespaces namespaces;
-    private final ResultReader resultReader;
+    private final PageReader pageReader;
     private final InstantSource clock;
     private final CompilerPool compiler;
     private final QueryRunner runner;
@@ -76,7 +72,7 @@ public final class QueryService implements AutoCloseable {
         Settings settings = config.settings();
         this.log = log;
         namespaces = new Namespaces(config.catalog(), log);
-        this.resultReader = resultReader;
+        pageReader = new PageReader(resultReader);
         this.clock = clock;
         maxClockSkew = settings.get(ClusterSettings.QUERY_MAX_CLOCK_SKEW);
         maxRetainedCount = settings.get(ClusterSettings.QUERY_MAX_RETAINED);
@@ -198,19 +194,7 @@ public final class QueryService implements AutoCloseable {
 
     /** Returns one page in PostgreSQL's text format, or throws OBJECT_NOT_IN_PREREQUISITE_STATE if it is gone. */
     public List<List<@Nullable String>> readPage(Outcome.Succeeded outcome, int pageIndex) {
-        try {
-            long deadlineNanos = System.nanoTime() + PAGE_RETRY_PERIOD.toNanos();
-            return CarpoolException.joinOrThrow(
-                    readPageWithRetries(outcome.answer().result(), pageIndex, deadlineNanos));
-        } catch (CarpoolException e) {
-            if (e.getCode() != ErrorCode.UNDEFINED_OBJECT) {
-                throw e;
-            }
-            throw new CarpoolException(
-                    ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                    "The query succeeded, but no hub holds its rows any more: " + e.getMessage(),
-                    e);
-        }
+        return pageReader.readPage(outcome.answer().result(), pageIndex);
     }
 
     /** Throws INSUFFICIENT_PRIVILEGE unless the user's role may run queries. */
@@ -227,20 +211,6 @@ public final class QueryService implements AutoCloseable {
         backlogPoller.shutdownNow();
         runner.close();
         compiler.close();
-    }
-
-    /** Retries while no hub is connected, because a PostgreSQL client cannot ask for a page again. */
-    private CompletableFuture<List<List<@Nullable String>>> readPageWithRetries(
-            ResultHandle result, int pageIndex, long deadlineNanos) {
-        return resultReader.readPage(result, pageIndex).exceptionallyCompose(error -> {
-            if (CarpoolException.from(error).getCode() != ErrorCode.CONNECTION_FAILURE
-                    || System.nanoTime() - deadlineNanos > 0) {
-                return CompletableFuture.failedFuture(error);
-            }
-            return new CompletableFuture<Boolean>()
-                    .completeOnTimeout(true, PAGE_RETRY_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)
-                    .thenComposeAsync(_ -> readPageWithRetries(result, pageIndex, deadlineNanos));
-        });
     }
 
     /**

@@ -2,12 +2,9 @@ package dev.carpool.coordinator.schedule;
 
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
-import dev.carpool.core.SourceHealth;
-import dev.carpool.core.aggregate.HeldColumns;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.Topology;
-import dev.carpool.core.statistics.TableStatistics;
 import dev.carpool.planner.ClusterView;
 import dev.carpool.planner.Placement;
 import dev.carpool.protocol.Failure;
@@ -18,7 +15,6 @@ import dev.carpool.protocol.ProbeSite;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,15 +31,10 @@ final class HubMonitor {
     private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(200);
     private static final Duration INVENTORY_INTERVAL = Duration.ofMillis(500);
     private static final Duration INVENTORY_TIMEOUT = Duration.ofSeconds(30);
-    private static final int RESULT_COPY_COUNT = 2;
 
-    private static final Duration MAX_RETURN_DELAY = Duration.ofSeconds(60);
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(30);
     /** How long a new leader waits for the slowest hub's inventory before it plans with the others. */
     private static final Duration STARTUP_WAIT = Duration.ofMillis(750);
-
-    /** Without a site's statistics a plan can transfer far too much, so windows wait this long for them, once. */
-    private static final Duration STATISTICS_WAIT = Duration.ofSeconds(2);
 
     private final EventLoop loop;
     private final HubCalls calls;
@@ -52,17 +43,14 @@ final class HubMonitor {
     private final Duration hubTimeout;
 
     private final SlowHubDetector slowHubs;
+    private final HubSelector selector;
+    private final SiteStatistics statistics;
     private final Listener listener;
     private final Map<String, HubState> hubs = new LinkedHashMap<>();
     private final TrafficMonitor traffic = new TrafficMonitor();
-    private Map<Integer, Map<String, TableStatistics>> statistics = Map.of();
     private final RetainedSlices retained = new RetainedSlices(this::isLive);
     private boolean hasStartupWaitEnded;
 
-    /** The sites that have statistics, or that have been waited for. */
-    private IntRanges describedSites = IntRanges.EMPTY;
-
-    private boolean isStatisticsTimerSet;
     private volatile ClusterStatus status;
 
     /** The scheduler's side of the polling. */
@@ -83,6 +71,8 @@ final class HubMonitor {
         hubTimeout = options.hubTimeout();
 
         slowHubs = new SlowHubDetector();
+        selector = new HubSelector(loop, slowHubs, listener::isBurstRunning);
+        statistics = new SiteStatistics(loop, this::getConnectedSites);
         this.listener = listener;
         topology.hubs().forEach(address -> hubs.put(address.name(), new HubState(address.name())));
         status = createStatus();
@@ -121,15 +111,7 @@ final class HubMonitor {
 
     /** Returns whether a window should wait for the statistics of a connected site, and starts that wait. */
     boolean awaitStatistics() {
-        IntRanges missingSites = getConnectedSites().subtract(describedSites);
-        if (!missingSites.isEmpty() && !isStatisticsTimerSet) {
-            isStatisticsTimerSet = true;
-            loop.schedule(STATISTICS_WAIT, () -> {
-                isStatisticsTimerSet = false;
-                describedSites = describedSites.union(getConnectedSites());
-            });
-        }
-        return !missingSites.isEmpty() && missingSites.intersects(topology.getSiteIds());
+        return statistics.awaitMissingSites().intersects(topology.getSiteIds());
     }
 
     /** Returns the sites that each live hub would read without some hubs; empty if no hub is left. */
@@ -180,7 +162,7 @@ final class HubMonitor {
         return new ClusterView(
                 topology,
                 connectedSites,
-                statistics,
+                statistics.getAll(),
                 streamLiveHubs().flatMap(hub -> hub.heldColumns.stream()).toList());
     }
 
@@ -258,24 +240,20 @@ final class HubMonitor {
 
     /**
      * A query needs its hubs to reach each other, so the live hubs are a fully connected subset of the responsive ones.
-     * Hubs with fewer broken links are kept first, then those that are live already, then those that their peers reach.
      */
     private void updateLiveHubs() {
         List<HubState> responsive =
                 hubs.values().stream().filter(hub -> hub.isResponsive).toList();
-        Comparator<HubState> preference = Comparator.<HubState>comparingLong(
-                        hub -> responsive.stream().filter(hub::isCutOffFrom).count())
-                .thenComparing(hub -> !hub.isLive)
-                .thenComparing(hub -> responsive.stream().anyMatch(peer -> peer.unreachableHubs.contains(hub.name)));
+
         List<HubState> connected = new ArrayList<>();
-        for (HubState hub : responsive.stream().sorted(preference).toList()) {
+        for (HubState hub : HubSelector.sortByPreference(responsive)) {
             if (connected.stream().noneMatch(hub::isCutOffFrom)) {
                 connected.add(hub);
             } else if (hub.isLive) {
                 markFailed(hub, "disconnected from other hubs");
             }
         }
-        List<HubState> excluded = removeAvoidedHubs(connected);
+        List<HubState> excluded = selector.removeAvoidedHubs(connected);
         hubs.values().forEach(hub -> hub.isExcluded = excluded.contains(hub));
         for (HubState hub : connected) {
             if (!hub.isLive) {
@@ -287,35 +265,6 @@ final class HubMonitor {
             }
         }
         excluded.stream().filter(hub -> hub.isLive).forEach(hub -> markFailed(hub, "slower than the other hubs"));
-    }
-
-    /**
-     * Removes and returns the slow and the returning hubs whose work can move: other hubs reach all their sites, and enough remain to
-     * store each result twice.
-     */
-    private List<HubState> removeAvoidedHubs(List<HubState> candidates) {
-        List<HubState> removed = new ArrayList<>();
-        for (HubState hub : List.copyOf(candidates)) {
-            if ((slowHubs.isSlow(hub.name, loop.getNanos()) || isReturningInBurst(hub))
-                    && candidates.size() > RESULT_COPY_COUNT
-                    && candidates.stream()
-                            .filter(other -> !other.equals(hub))
-                            .map(other -> other.reportedSites)
-                            .reduce(IntRanges.EMPTY, IntRanges::union)
-                            .containsAll(hub.reportedSites)) {
-                candidates.remove(hub);
-                removed.add(hub);
-            }
-        }
-        return removed;
-    }
-
-    /** Such a hub would fetch again what is in flight to its sites' standbys, and its caches are cold. */
-    private boolean isReturningInBurst(HubState hub) {
-        return hub.hasFailed
-                && !hub.isLive
-                && loop.getNanos() - hub.responsiveSinceNanos < MAX_RETURN_DELAY.toNanos()
-                && listener.isBurstRunning();
     }
 
     /**
@@ -378,14 +327,7 @@ final class HubMonitor {
             retained.applyReport(hub.name, reply.retained());
         }
         if (reply.statistics() != null) {
-            // An offline site keeps its last statistics. The planner caches estimates while the instance is the same.
-            Map<Integer, Map<String, TableStatistics>> merged = new HashMap<>(statistics);
-            merged.putAll(reply.statistics());
-            if (!merged.equals(statistics)) {
-                statistics = merged;
-                describedSites = describedSites.union(
-                        IntRanges.from(merged.keySet().stream().mapToInt(Integer::intValue)));
-            }
+            statistics.addReport(reply.statistics());
         }
     }
 
@@ -402,36 +344,5 @@ final class HubMonitor {
                                 hub.confirmationAgesMs,
                                 hub.sourceHealth))
                         .toList());
-    }
-
-    private static final class HubState {
-        final String name;
-        boolean isResponsive;
-        long responsiveSinceNanos;
-        boolean isLive;
-        boolean isExcluded;
-        boolean hasFailed;
-        boolean isRemoved;
-        long reachedVersion;
-        List<String> unreachableHubs = List.of();
-        IntRanges connectedSites = IntRanges.EMPTY;
-        IntRanges probedSites = IntRanges.EMPTY;
-        /** The sites in the last heartbeat, also while the hub is not live. */
-        IntRanges reportedSites = IntRanges.EMPTY;
-
-        long statisticsTag;
-        long retainedTag;
-
-        Map<Integer, Long> confirmationAgesMs = Map.of();
-        Map<Integer, SourceHealth> sourceHealth = Map.of();
-        List<HeldColumns> heldColumns = List.of();
-
-        HubState(String name) {
-            this.name = name;
-        }
-
-        boolean isCutOffFrom(HubState peer) {
-            return unreachableHubs.contains(peer.name) || peer.unreachableHubs.contains(name);
-        }
     }
 }
