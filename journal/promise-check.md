@@ -47,7 +47,9 @@ collection it had 160 MB, mostly summaries and code maps, which `hub.pool_mib` b
 - The first restart of all hubs in `aggregates` cost 19% of a cold start. I blamed the order in which hubs return. The logs
   showed instead that the overloaded machine had both hubs of two sites excluded as slow, one after the other, and those
   two sites sent the extra bytes. That remains possible. The case now restarts the hubs during the burst, one of them first.
-- The last case of `disk_faults.py` no longer read the corrupt `site.duckdb`: its query succeeded. It now runs with `sharing=none`.
+- The last case of `disk_faults.py` no longer read the corrupt `site.duckdb`: its query succeeded. It still does with `sharing=none`,
+  probably since the site caches its small table at startup. In a separate run those answers were unchanged, and the site
+  refused its next start with a checksum error. The documented XX001 is not exercised.
 - The `hub` scenario compares bytes with one control run, and controls now differ ninefold. The likely cause is the time at
   which the policy copies columns. The limit was left as it is.
 
