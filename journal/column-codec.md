@@ -83,7 +83,7 @@ Costs do not add: date and product take 1.3 bits, date and receipt about 0.5, an
 
 ## Speed
 
-The aim was 300 ns a row to read and encode, and 200 ns to decode. Both were missed by a factor of about four; docs/internals/transfers.md has the figures. The wrong guess was 10 ns for a decision. On this machine a random read in 8 MB took 146 ns, and the profile is flat: models 50%, assignments 18%, reading inputs and states 11%, sorting 10%.
+The aim was 300 ns a row to read and encode, and 200 ns to decode. Both were missed by a factor of about four; the last section has the figures. The wrong guess was 10 ns for a decision. On this machine a random read in 8 MB took 146 ns, and the profile is flat: models 50%, assignments 18%, reading inputs and states 11%, sorting 10%.
 
 | Change | Result, single runs under load |
 | --- | --- |
@@ -93,3 +93,19 @@ The aim was 300 ns a row to read and encode, and 200 ns to decode. Both were mis
 | Huge pages and a larger initial heap | No gain |
 
 Coding all columns of one key in one pass would share the sort, the lookup and the state. It was not built.
+
+## Result
+
+`bench/links/ColumnBenchmark.java` measured these. For store 1 of `carpool generate --stores 8 --days 430 --products 40000 --lines-per-day 25000`:
+
+| Columns | Bits a row |
+| --- | --- |
+| `sales`: date, product, promotion, quantity and the three amounts | 4.43 |
+| Then receipt, time, customer and channel | 10.91 |
+| Both steps at once (the generator's entropy is 14.3) | 15.34 |
+| Then `line_number` | 2.78 |
+| All of `stock_daily`; of `deliveries`; of `stock` | 2.5; 9.1; 16.5 |
+
+Both steps at once take 1.2 to 1.3 us of CPU a row to read and encode, and 1.5 to 1.6 us to decode and write as segments. The first
+measurement of a table's costs takes 2.3 s. These are three runs in a new JVM with a site's options, compilation included, on a
+32-core AMD EPYC at a load of 55 to 90.

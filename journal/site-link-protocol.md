@@ -87,3 +87,16 @@ and the machine's load was 116 to 195 on 32 cores, which also delays the shaper.
 At 200 Mbit/s and 80 ms this payload is 2.7 bandwidth-delay products, so the hub's request alone limits it to 73%. The
 rising figures suggest that BBR's rate estimate explains the rest; that was not confirmed. Sending while encoding was not
 built. It could save at most the times above, in queries that took 20 to 32 s under this load.
+
+## Result
+
+Socket bytes on loopback. `mvn -pl hub -am test -Dtest='TransferTest,ReferenceStoreTest'` checks upper bounds for the
+batch and reference rows, and compares the ledger with a counting proxy.
+
+| Exchange | Bytes, both directions |
+| --- | --- |
+| Advance without changes | 117 |
+| Advance with one updated row of 2 columns | 124, of which TLS takes 76 |
+| A known definition with an empty diff, in a batch of 2,000 | at most 11 |
+| A new definition that differs in one constant, in the same batch | at most 31 |
+| An idle site with two connections, per hour | 12,200 (extrapolated from 184 s on a cluster) |
