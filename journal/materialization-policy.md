@@ -40,3 +40,20 @@ sooner, and `retention.materialization=always` does that.
   as a broken bound. A larger overhead for each part, the first guess, did not help. The parts of a range are now estimated together.
 - **Row counts from the statistics' span of dates.** One outlying date would have put a whole table into a range that was
   estimated as small. Rejected on paper: a hub asks each site for its row count by date, about 800 bytes.
+
+## A more cautious budget, rejected
+
+On the hotel schema the first hour cost more than `none` (19.0 MB), since the copy repays only in the second hour. The
+alternative made a part take K / (predicted misses per byte) times its size from the budget. One hour at 5 times real
+speed, each run alone on 8 cores, with 3 stores (37.5 million rows); MB in both directions, single runs, answers not checked.
+
+| Workload | Chosen (K = 0) | K = 4 | K = 8 | K = 16 | `none` |
+| --- | --- | --- | --- | --- | --- |
+| Mixed | 95.4, converged after 20 minutes | 103.1, after 45 | 105.6, after 55 | 113.6, not converged | |
+| Drift | 87.8 | | 77.8 | 71.9 | 116.2 |
+| Hotels | 24.6 | | 14.6 | 13.4 | |
+| Low overlap | | | 18.9 | | 18.4 |
+
+Caution wins the first hour where demand is light, and loses for good on the main workload, where it also keeps the sites
+in the queries twice as long. Over four hours the hotels converge at 32.2 MB with K = 0. The change was five lines in
+`fundPredictedParts`, and was not committed.
