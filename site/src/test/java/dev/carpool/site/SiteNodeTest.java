@@ -14,6 +14,7 @@ import dev.carpool.core.config.TlsFiles;
 import dev.carpool.core.config.Topology;
 import dev.carpool.core.config.User;
 import dev.carpool.core.config.User.UserRole;
+import dev.carpool.site.source.EmbeddedSource;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.schema.SchemaParser;
 import dev.carpool.storage.version.StoreOptions;
@@ -41,6 +42,7 @@ import org.junit.jupiter.api.io.TempDir;
 class SiteNodeTest {
     private static final Catalog CATALOG = SchemaParser.parse("""
             CREATE TABLE products (product_id int PRIMARY KEY);
+            CREATE TABLE waste (product_id int);
             CREATE TABLE stock (site_id int, product_id int, on_hand numeric(6,2) NOT NULL, PRIMARY KEY (site_id, product_id));
             """, Set.of("products"), Settings.EMPTY);
     private static final List<User> USERS = List.of(
@@ -179,6 +181,25 @@ class SiteNodeTest {
                 .isEqualTo(200);
         assertThat(post("/v1/transactions", "till", body).status()).isEqualTo(200);
         assertThat(readStock()).containsExactly("1=5.00", "2=1.01");
+    }
+
+    @Test
+    void listsTableWithoutFileAsAbsentUntilItIsWritten() throws Exception {
+        assertThat(readAbsentTables()).containsExactly("waste");
+        node = SiteNode.start(config);
+        String body = "{'changes': [{'table': 'waste', 'operation': 'upsert', 'row': {'product_id': 1}}]}";
+        assertThat(post("/v1/transactions", "till", body).status()).isEqualTo(200);
+        assertThat(readAbsentTables()).isEmpty();
+    }
+
+    /** Stops the node and opens its source. */
+    private List<String> readAbsentTables() {
+        node.close();
+        try (Database database = Database.open(
+                        new Database.Options(config.dataDirectory().resolve("site.duckdb"), 1, 128, null));
+                EmbeddedSource source = EmbeddedSource.open(config, database)) {
+            return source.getAbsentTables();
+        }
     }
 
     /** Stops the node and reads its store. */

@@ -27,6 +27,7 @@ class PostgresSourceIT {
             CREATE TABLE pos.others PARTITION OF pos.sales FOR VALUES IN ('sale');
             CREATE TABLE pos.log (kinds pos.kind[], tags text[], body jsonb, image bytea); ALTER TABLE pos.log REPLICA IDENTITY FULL;
             CREATE TABLE pos.coupons (id serial PRIMARY KEY);
+            CREATE UNLOGGED TABLE pos.scratch (id int, twice int GENERATED ALWAYS AS (2 * id) STORED);
             CREATE VIEW pos.entries AS TABLE pos.log;
             CREATE RULE twice AS ON DELETE TO pos.entries DO INSTEAD (DELETE FROM pos.log; DELETE FROM pos.log);
             CREATE PROCEDURE pos.clear() BEGIN ATOMIC DELETE FROM pos.log; DELETE FROM pos.log; END""";
@@ -36,7 +37,7 @@ class PostgresSourceIT {
 
     @Test
     void followsDumpedSchemaAndReportsStall(@TempDir Path directory) throws Exception {
-        try (TestingPostgres server = TestingPostgres.start("wal_level=logical");
+        try (TestingPostgres server = TestingPostgres.start("wal_level=logical", "max_slot_wal_keep_size=10GB");
                 Connection store = server.connect();
                 TestingCluster testing = new TestingCluster(directory)) {
             String url = "postgresql://%s@127.0.0.1:%d/postgres".formatted(TestingPostgres.USER, server.getPort());
@@ -61,7 +62,7 @@ class PostgresSourceIT {
                     testing.clusterDirectory, cluster.readClusterFile().nodes(), messages::add);
             slots.recordNewSlots();
             cluster.start();
-            assertThat(messages).anyMatch(message -> message.contains("max_slot_wal_keep_size"));
+            assertThat(messages).anyMatch(message -> message.contains("table \"scratch\" is unlogged"));
 
             try (Connection carpool = testing.connect()) {
                 Database.execute(store, INSERTS + "; UPDATE pos.log SET kinds = '{sale}'; DROP TABLE pos.refunds");

@@ -67,7 +67,7 @@ class SchemaChangeIT {
 
     @BeforeEach
     void startCluster() throws Exception {
-        server = TestingPostgres.start("wal_level=logical");
+        server = TestingPostgres.start("wal_level=logical", "max_slot_wal_keep_size=10GB");
         execute(
                 0,
                 "CREATE SCHEMA site_0;" + PRODUCTS

@@ -1,6 +1,8 @@
 package dev.carpool.site.postgres;
 
 import dev.carpool.storage.version.Change;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,12 +18,13 @@ final class ChangeDecoder {
     /** The last relation that was described since the previous change. The next row is stored in it. */
     private PgOutput.@Nullable Relation leaf;
 
-    ChangeDecoder(SourceCatalog catalog, Repair repair, ColumnBackfill backfill, int siteId) {
+    ChangeDecoder(SourceCatalog catalog, Repair repair, ColumnBackfill backfill, int siteId, Connection connection) {
         this.repair = repair;
         catalog.tables()
                 .forEach(table -> decoders.put(
                         table.relation().oid(),
-                        new TableDecoder(table, column -> backfill.isPending(table.schema(), column), siteId)));
+                        new TableDecoder(
+                                table, column -> backfill.isPending(table.schema(), column), siteId, connection)));
     }
 
     /** The repair's snapshot must not be consulted for ever, since transaction ids wrap around. */
@@ -50,7 +53,7 @@ final class ChangeDecoder {
     }
 
     /** Throws {@link CopyRequiredException} or {@link SessionRestartException} if the row contradicts the catalog. */
-    List<Change> decodeRow(PgOutput.Row row, int xid) {
+    List<Change> decodeRow(PgOutput.Row row, int xid) throws SQLException {
         PgOutput.Relation newLeaf = leaf;
         leaf = null;
         TableDecoder decoder = decoders.get(row.oid());

@@ -136,11 +136,7 @@ final class ColumnBackfill {
                 source,
                 "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; LOCK TABLE %s IN ACCESS SHARE MODE"
                         .formatted(table.getSqlName()));
-        SourceCatalog.read(
-                        source,
-                        catalog.tables().stream().map(SourceTable::schema).toList(),
-                        publication)
-                .requireSameAs(catalog);
+        catalog.readUnchanged(source, publication);
         awaitVersion();
 
         TableSchema projection = new TableSchema(

@@ -3,6 +3,9 @@ package dev.carpool.site.postgres;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.SqlText;
+import dev.carpool.core.catalog.ColumnSchema;
+import dev.carpool.core.catalog.ColumnStates;
+import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.version.StagingTable;
 import dev.carpool.storage.version.StoreOptions;
@@ -11,6 +14,7 @@ import dev.carpool.storage.version.VersionedStore;
 import dev.carpool.storage.version.VersionedTable;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -25,10 +29,17 @@ final class InitialCopy implements TableLoader {
 
     private final Connection source;
     private final SourceCatalog catalog;
+    private final VersionedStore store;
     private final StoreOptions options;
     private final Consumer<String> progress;
 
-    InitialCopy(Connection source, SourceCatalog catalog, StoreOptions options, Consumer<String> progress) {
+    InitialCopy(
+            Connection source,
+            SourceCatalog catalog,
+            VersionedStore store,
+            StoreOptions options,
+            Consumer<String> progress) {
+        this.store = store;
         this.source = source;
         this.catalog = catalog;
         this.options = options;
@@ -36,7 +47,7 @@ final class InitialCopy implements TableLoader {
     }
 
     /** Replaces the slot and the rows of a fenced store. */
-    void run(Connection replicationConnection, Connection monitor, ReplicationSlot slot, VersionedStore store)
+    void run(Connection replicationConnection, Connection monitor, ReplicationSlot slot)
             throws SQLException, InterruptedException {
         slot.dropIfExists(source);
         progress.accept("creating the replication slot, which waits for open transactions");
@@ -62,6 +73,19 @@ final class InitialCopy implements TableLoader {
             }
             throw e;
         }
+    }
+
+    /** After an earlier copy, only a column that had its default keeps it. {@link ColumnBackfill} decides on the others. */
+    @Override
+    public List<ColumnSchema> getMissingColumns(TableSchema table) {
+        return catalog.findTable(candidate -> candidate.schema().equals(table)).stream()
+                .flatMap(found -> found.getMissingColumns().stream())
+                .filter(column -> store.getIncarnation() == 0
+                        || store.getColumnStates()
+                                        .getState(table.name(), column.name())
+                                        .status()
+                                == ColumnStates.Status.DEFAULTED)
+                .toList();
     }
 
     @Override

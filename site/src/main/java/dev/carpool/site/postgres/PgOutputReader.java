@@ -84,8 +84,7 @@ final class PgOutputReader {
             String name = readName();
             followedIndexes.set(
                     columnNames.size(),
-                    table.flatMap(found -> found.schema().findDeclaredColumn(name))
-                            .isPresent());
+                    table.filter(found -> found.isFollowed(name)).isPresent());
             columnNames.add(name);
             if (isIdentity) {
                 identityColumns.add(name);

@@ -79,7 +79,7 @@ public final class PostgresSource implements SiteSource {
         SourceAddress address = new SourceAddress(url, options.siteId());
         if (!Files.exists(options.markerFile())) {
             try (Connection connection = address.connect()) {
-                Preflight.prepare(connection, options.getTables(), address.getSlotName(), _ -> false);
+                Preflight.prepareFirstStart(connection, options.getTables(), address.getSlotName());
             } catch (SQLException | CarpoolException e) {
                 throw new CarpoolException(
                         ErrorCode.CONFIG_FILE_ERROR,

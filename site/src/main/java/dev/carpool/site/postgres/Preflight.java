@@ -46,6 +46,22 @@ final class Preflight {
     static SourceCatalog prepare(
             Connection connection, List<TableSchema> schemas, String slotName, Predicate<TableSchema> isRequired)
             throws SQLException {
+        return prepare(connection, schemas, slotName, isRequired, false);
+    }
+
+    /** Also requires a WAL limit. A site that has a slot already only warns, since stopping would retain more WAL. */
+    static void prepareFirstStart(Connection connection, List<TableSchema> schemas, String slotName)
+            throws SQLException {
+        prepare(connection, schemas, slotName, _ -> false, true);
+    }
+
+    private static SourceCatalog prepare(
+            Connection connection,
+            List<TableSchema> schemas,
+            String slotName,
+            Predicate<TableSchema> isRequired,
+            boolean requiresWalLimit)
+            throws SQLException {
         int majorVersion = connection.getMetaData().getDatabaseMajorVersion();
         if (majorVersion < MIN_MAJOR_VERSION) {
             throw createError(List.of(
@@ -54,6 +70,9 @@ final class Preflight {
         List<String> defects =
                 new ArrayList<>(Database.query(connection, SERVER_SQL, row -> row.getString(1), slotName));
         SourceCatalog catalog = SourceCatalog.read(connection, schemas, slotName);
+        if (requiresWalLimit && !catalog.hasWalLimit()) {
+            defects.add(SourceState.WAL_WARNING);
+        }
         for (SourceTable table : catalog.tables()) {
             defects.addAll(table.findDefects());
             table.getMissingColumns().stream()
@@ -72,7 +91,7 @@ final class Preflight {
         schemas.stream()
                 .filter(schema -> !catalog.hasTable(schema) && isRequired.test(schema))
                 .forEach(schema -> defects.add(
-                        "table \"%s\" was dropped or renamed; create it again, or delete the site's data directory to continue without it"
+                        "table \"%s\" was dropped or renamed, or is unlogged; restore it, or delete the site's data directory to continue without it"
                                 .formatted(schema.declaredName())));
         if (!defects.isEmpty()) {
             throw createError(defects);

@@ -56,12 +56,8 @@ record Repair(TransactionSnapshot snapshot, List<TableRepair> tables) {
                                 changedTables.stream()
                                         .map(SourceTable::getSqlName)
                                         .collect(Collectors.joining(", "))));
-        TransactionSnapshot snapshot = SourceCatalog.read(
-                        source,
-                        catalog.tables().stream().map(SourceTable::schema).toList(),
-                        publication)
-                .requireSameAs(catalog)
-                .snapshot();
+        TransactionSnapshot snapshot =
+                catalog.readUnchanged(source, publication).snapshot();
         RepairPlanner planner = new RepairPlanner(source, position, snapshot, backfill);
         List<TableRepair> repairs = new ArrayList<>();
         for (SourceTable table : changedTables) {

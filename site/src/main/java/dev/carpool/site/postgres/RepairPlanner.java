@@ -39,10 +39,11 @@ final class RepairPlanner {
     /**
      * Returns the table's repair, or empty if the stream carries all its changes.
      *
-     * @param hasUnknownPartition whether the stream has rows of a partition that no fingerprint lists
+     * @param hasUndecodableRows whether the stream has rows of a partition that no fingerprint lists, or rows whose
+     *     generated columns cannot be computed
      * @throws CopyRequiredException if only a new copy helps
      */
-    Optional<TableRepair> planRepair(SourceTable table, boolean hasUnknownPartition) throws SQLException {
+    Optional<TableRepair> planRepair(SourceTable table, boolean hasUndecodableRows) throws SQLException {
         TableFingerprint earlier = position.tables().get(SourcePosition.getKey(table.schema()));
         TableRepair completeRepair = new TableRepair(table, null, List.of("true"));
         if (earlier == null) {
@@ -77,10 +78,12 @@ final class RepairPlanner {
                         || (table.findColumn(column).isPresent()
                                 && (earlier.columns().containsKey(column.declaredName())
                                         || !backfill.isPending(table.schema(), column))));
-        if (hasChangedValues || backfill.needsCompleteRepair(table)) {
+        boolean hasGeneratedColumn =
+                table.relation().columns().values().stream().anyMatch(column -> column.generation() != null);
+        if (hasChangedValues || (hasUndecodableRows && hasGeneratedColumn) || backfill.needsCompleteRepair(table)) {
             return Optional.of(completeRepair);
         }
-        if (!hasUnknownPartition
+        if (!hasUndecodableRows
                 && continuousOids.equals(current.leaves().keySet())
                 && continuousOids.equals(earlier.leaves().keySet())) {
             return Optional.empty();

@@ -79,9 +79,10 @@ final class ReplicationSession {
             heartbeat.setNetworkTimeout(Runnable::run, CONTROL_TIMEOUT_MILLIS);
             isCopying = true;
             if (isFenced) {
-                new InitialCopy(control, catalog, options, this::reportProgress)
-                        .run(replication, heartbeat, slot, store);
+                new InitialCopy(control, catalog, store, options, this::reportProgress)
+                        .run(replication, heartbeat, slot);
             }
+            updateTableStatuses(catalog);
             try (TransactionBuffer buffer = new TransactionBuffer(dataDirectory.resolve("transaction.spill"));
                     TransactionBuffer repairBuffer = new TransactionBuffer(dataDirectory.resolve("repair.spill"))) {
                 followStream(new Connections(control, heartbeat, replication), catalog, buffer, repairBuffer);
@@ -138,8 +139,13 @@ final class ReplicationSession {
             catalog = Preflight.prepare(control, schemas, slot.name(), isFollowed);
             state.additionError = e.getMessage();
         }
-        for (TableSchema table : isFenced ? List.<TableSchema>of() : options.getTables()) {
-            if (!schemas.contains(table)) {
+        return catalog;
+    }
+
+    /** Makes the queries of the tables that the session does not follow fail. It runs before any version can be closed. */
+    private void updateTableStatuses(SourceCatalog catalog) {
+        for (TableSchema table : options.getTables()) {
+            if (!schemas.contains(table) || catalog.isUnlogged(table)) {
                 store.createColumnFiller().setStatus(table.name(), ColumnStates.ROWS, ColumnStates.Status.MISSING);
             } else if (store.getColumnStates()
                             .getState(table.name(), ColumnStates.ROWS)
@@ -148,7 +154,6 @@ final class ReplicationSession {
                 store.createColumnFiller().setStatus(table.name(), ColumnStates.ROWS, ColumnStates.Status.PENDING);
             }
         }
-        return catalog;
     }
 
     /** Runs beside the stream: backfills the added columns, then ends the session once the left-out tables can be read. */
@@ -216,8 +221,7 @@ final class ReplicationSession {
         repair.readRows(new TableReader(source.control, options.siteId(), this::reportProgress), buffer);
         // The repair's locks are held until its end is verified, so frequent truncations cannot starve it.
         long heartbeatNanos = heartbeats.writeHeartbeat(source.heartbeat);
-        SourceCatalog verified =
-                SourceCatalog.read(source.heartbeat, schemas, slot.name()).requireSameAs(catalog);
+        SourceCatalog verified = catalog.readUnchanged(source.heartbeat, slot.name());
         source.control.setAutoCommit(true);
         source.control.setNetworkTimeout(Runnable::run, CONTROL_TIMEOUT_MILLIS);
         isCopying = false;
@@ -233,7 +237,7 @@ final class ReplicationSession {
         }
         CommitGate gate = new CommitGate(store, heartbeats, createGateSource(source.control, stream), verified);
         TransactionAssembler assembler = new TransactionAssembler(
-                new ChangeDecoder(verified, repair, backfill, options.siteId()),
+                new ChangeDecoder(verified, repair, backfill, options.siteId(), source.control),
                 gate,
                 heartbeats,
                 buffer,

@@ -13,7 +13,7 @@ final class SessionRestartException extends RuntimeException {
         this(reason, null);
     }
 
-    /** {@code tableToRepair} names a table whose partitions changed, even if its fingerprint has not. */
+    /** {@code tableToRepair} names a table whose rows cannot be decoded, even if its fingerprint has not changed. */
     SessionRestartException(String reason, @Nullable String tableToRepair) {
         super(reason);
         this.tableToRepair = tableToRepair;

@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -24,11 +26,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * What PostgreSQL says about the site's tables, in one snapshot. A table that the source lacks is not listed.
  *
+ * @param unloggedNames the declared names of the tables that PostgreSQL cannot replicate, which are not listed either
  * @param isStandbyCandidate whether {@code synchronous_standby_names} may match the site's replication connection
  * @param hasWalLimit whether {@code max_slot_wal_keep_size} is set
  */
 record SourceCatalog(
-        List<SourceTable> tables, TransactionSnapshot snapshot, boolean isStandbyCandidate, boolean hasWalLimit) {
+        List<TableSchema> schemas,
+        List<SourceTable> tables,
+        Set<String> unloggedNames,
+        TransactionSnapshot snapshot,
+        boolean isStandbyCandidate,
+        boolean hasWalLimit) {
     private static final String SQL = readSql();
 
     record Declaration(String name, @Nullable String namespace, List<String> columnNames) {}
@@ -60,9 +68,13 @@ record SourceCatalog(
             Reply reply = Json.MAPPER.readValue(json, Reply.class);
             List<SourceTable> tables = schemas.stream()
                     .flatMap(schema -> Stream.ofNullable(reply.tables.get(schema.declaredName()))
+                            .filter(relation -> !relation.isUnlogged())
                             .map(relation -> new SourceTable(schema, relation)))
                     .toList();
-            return new SourceCatalog(tables, reply.snapshot, reply.isStandbyCandidate, reply.hasWalLimit);
+            Set<String> unloggedNames = new TreeSet<>(reply.tables.keySet());
+            tables.forEach(table -> unloggedNames.remove(table.schema().declaredName()));
+            return new SourceCatalog(
+                    schemas, tables, unloggedNames, reply.snapshot, reply.isStandbyCandidate, reply.hasWalLimit);
         } catch (JsonProcessingException e) {
             throw new UncheckedIOException(e);
         }
@@ -76,6 +88,10 @@ record SourceCatalog(
         return findTable(table -> table.schema().name().equals(schema.name())).isPresent();
     }
 
+    boolean isUnlogged(TableSchema schema) {
+        return unloggedNames.contains(schema.declaredName());
+    }
+
     /** Returns each table's fingerprint, by {@link SourcePosition#getKey}. */
     Map<String, TableFingerprint> getFingerprints() {
         return tables.stream()
@@ -85,6 +101,7 @@ record SourceCatalog(
     /** Returns this catalog if a session that started with {@code earlier} can continue, and otherwise throws. */
     SourceCatalog requireSameAs(SourceCatalog earlier) {
         if (!getFingerprints().equals(earlier.getFingerprints())
+                || !unloggedNames.equals(earlier.unloggedNames)
                 || isStandbyCandidate != earlier.isStandbyCandidate
                 || hasWalLimit != earlier.hasWalLimit
                 || findTable(table -> !table.relation().isPublished()
@@ -93,6 +110,11 @@ record SourceCatalog(
             throw new SessionRestartException("PostgreSQL's catalog or settings changed");
         }
         return this;
+    }
+
+    /** Reads the catalog again, and throws unless the session can continue with it. */
+    SourceCatalog readUnchanged(Connection connection, String publication) throws SQLException {
+        return read(connection, schemas, publication).requireSameAs(this);
     }
 
     private static String readSql() {

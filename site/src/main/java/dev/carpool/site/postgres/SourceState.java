@@ -1,6 +1,7 @@
 package dev.carpool.site.postgres;
 
 import dev.carpool.core.catalog.TableSchema;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -11,9 +12,9 @@ import org.slf4j.LoggerFactory;
 /** What one {@link ReplicationSession} leaves for the next, and for the site's health report. */
 final class SourceState {
     private static final Logger LOGGER = LoggerFactory.getLogger(SourceState.class);
-    private static final String WAL_WARNING =
+    static final String WAL_WARNING =
             "max_slot_wal_keep_size is -1, so the replication slot can fill PostgreSQL's disk while the site is down:"
-                    + " ALTER SYSTEM SET max_slot_wal_keep_size = '10GB'; SELECT pg_reload_conf()";
+                    + " run ALTER SYSTEM SET max_slot_wal_keep_size = '10GB', then SELECT pg_reload_conf()";
 
     final Heartbeats heartbeats = new Heartbeats();
     /** The tables of which the stream has shown a partition that the catalog lacks. Only the source's thread uses it. */
@@ -28,12 +29,16 @@ final class SourceState {
 
     void setCatalog(SourceCatalog catalog, List<TableSchema> schemas) {
         absentTables = schemas.stream()
-                .filter(schema -> !catalog.hasTable(schema))
+                .filter(schema -> !catalog.hasTable(schema) && !catalog.isUnlogged(schema))
                 .map(TableSchema::declaredName)
                 .toList();
-        if (!catalog.hasWalLimit() && warnings.isEmpty()) {
-            LOGGER.warn(WAL_WARNING);
+        List<String> newWarnings = new ArrayList<>(catalog.hasWalLimit() ? List.of() : List.of(WAL_WARNING));
+        for (String name : catalog.unloggedNames()) {
+            newWarnings.add(
+                    "table \"%s\" is unlogged, so PostgreSQL does not replicate it until ALTER TABLE ... SET LOGGED"
+                            .formatted(name));
         }
-        warnings = catalog.hasWalLimit() ? List.of() : List.of(WAL_WARNING);
+        newWarnings.stream().filter(warning -> !warnings.contains(warning)).forEach(LOGGER::warn);
+        warnings = List.copyOf(newWarnings);
     }
 }

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** A declared table, and the relation at the source that it names. */
 record SourceTable(TableSchema schema, Relation relation) {
@@ -18,7 +19,7 @@ record SourceTable(TableSchema schema, Relation relation) {
      *
      * @param sqlName the name, quoted for PostgreSQL
      * @param replicaIdentity {@code pg_class.relreplident}
-     * @param columns the declared columns that the stream can carry, by declared name
+     * @param columns the declared columns that the site can follow, by declared name
      * @param leaves the relations that hold the rows, by oid: the partitions, or the table itself
      */
     record Relation(
@@ -27,6 +28,7 @@ record SourceTable(TableSchema schema, Relation relation) {
             String sqlNamespace,
             long rowEstimate,
             boolean isPartitioned,
+            boolean isUnlogged,
             char replicaIdentity,
             boolean hasUsage,
             boolean isReadable,
@@ -37,7 +39,8 @@ record SourceTable(TableSchema schema, Relation relation) {
             Map<Long, Leaf> leaves) {}
 
     /** {@code category} is {@code pg_type.typcategory}, and {@code baseType} is the type's name below any domains. */
-    record Column(char category, String baseType, TableFingerprint.Column fingerprint) {
+    record Column(
+            char category, String baseType, @Nullable Generation generation, TableFingerprint.Column fingerprint) {
         boolean isEnum() {
             return category == 'E';
         }
@@ -46,6 +49,9 @@ record SourceTable(TableSchema schema, Relation relation) {
             return category == 'S' || isEnum();
         }
     }
+
+    /** A generated column's expression. {@code inputCasts} has the SQL that types a literal of each column that it reads. */
+    record Generation(String expressionSql, Map<String, String> inputCasts) {}
 
     /**
      * A relation that holds rows.
@@ -66,6 +72,14 @@ record SourceTable(TableSchema schema, Relation relation) {
 
     Optional<Column> findColumn(ColumnSchema column) {
         return Optional.ofNullable(relation.columns.get(column.declaredName()));
+    }
+
+    /** Returns whether a column of the source is declared, or is an input of a declared generated column. */
+    boolean isFollowed(String columnName) {
+        return schema.findDeclaredColumn(columnName).isPresent()
+                || relation.columns.values().stream()
+                        .anyMatch(column ->
+                                column.generation != null && column.generation.inputCasts.containsKey(columnName));
     }
 
     /** Returns the declared columns that the source lacks, apart from the site column, which the site supplies. */

@@ -7,6 +7,8 @@ import dev.carpool.core.Json;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.storage.version.Change;
 import dev.carpool.storage.version.Change.Operation;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -32,6 +34,7 @@ final class TableDecoder {
     private final boolean isKeyless;
     private final List<ColumnSchema> columns;
     private final RowConverter converter;
+    private final GeneratedColumns generatedColumns;
     private final Predicate<ColumnSchema> isPending;
     /** The columns that identify a row at the source: its primary key, or all of them. */
     private final List<Integer> identityIndexes;
@@ -56,7 +59,8 @@ final class TableDecoder {
             String message, @Nullable List<@Nullable String> storedKey, List<Integer> storedIndexes) {}
 
     /** The stream may still have rows from before the source got a column that {@code isPending}. */
-    TableDecoder(SourceTable table, Predicate<ColumnSchema> isPending, int siteId) {
+    TableDecoder(SourceTable table, Predicate<ColumnSchema> isPending, int siteId, Connection connection) {
+        this.generatedColumns = new GeneratedColumns(table, connection);
         this.isPending = isPending;
         this.table = table;
         this.name = table.schema().name();
@@ -84,7 +88,8 @@ final class TableDecoder {
         return table;
     }
 
-    void setTupleColumns(List<String> columnNames) {
+    void setTupleColumns(List<String> streamedNames) {
+        List<String> columnNames = generatedColumns.setStreamedNames(streamedNames);
         tupleIndexes = columns.stream()
                 .map(column -> table.findColumn(column).isPresent() ? columnNames.indexOf(column.declaredName()) : -1)
                 .toList();
@@ -105,6 +110,8 @@ final class TableDecoder {
         return identityColumns.isEmpty()
                 || identityIndexes.stream()
                         .allMatch(index -> omittedIndexes.contains(index)
+                                || generatedColumns.isGenerated(
+                                        columns.get(index).declaredName())
                                 || identityColumns.contains(columns.get(index).declaredName()));
     }
 
@@ -122,10 +129,11 @@ final class TableDecoder {
     }
 
     /** An update of the identity becomes a delete and an upsert. An invalid row yields no upsert until it is corrected. */
-    List<Change> decodeRow(PgOutput.Row row) {
+    List<Change> decodeRow(PgOutput.Row streamedRow) throws SQLException {
         if (!hasAllColumns) {
             throw new CopyRequiredException("The stream lacks a column of %s.".formatted(table.getSqlName()));
         }
+        PgOutput.Row row = generatedColumns.completeRow(streamedRow);
         PgOutput.Tuple newTuple = row.newTuple();
         PgOutput.Tuple oldTuple = row.oldTuple();
         List<@Nullable String> oldTexts = selectColumns(oldTuple == null ? Objects.requireNonNull(newTuple) : oldTuple);

@@ -86,7 +86,7 @@ final class TransactionAssembler {
         }
     }
 
-    private void addRow(PgOutput.Row row) {
+    private void addRow(PgOutput.Row row) throws SQLException {
         if (contradiction == null) {
             try {
                 getBuffer().add(decoder.decodeRow(row, xid));

@@ -3,6 +3,7 @@ package dev.carpool.site.source;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.CatalogSnapshot;
+import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.load.CsvOptions;
@@ -17,6 +18,7 @@ import dev.carpool.transport.http.HttpResponse;
 import dev.carpool.transport.http.Routes;
 import io.micrometer.core.instrument.Metrics;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -58,6 +60,9 @@ public final class EmbeddedSource implements SiteSource {
             new SynchronousQueue<>(),
             Thread.ofPlatform().name("commit-", 0).daemon().factory());
 
+    /** The tables to which the import gave no rows. */
+    private volatile List<TableSchema> emptyTables;
+
     record CommitResponse(long commitVersion) {}
 
     record RecoveryRequest(@Nullable String mode) {}
@@ -68,6 +73,7 @@ public final class EmbeddedSource implements SiteSource {
         this.store = store;
         this.loader = loader;
         this.siteId = siteId;
+        this.emptyTables = store.findEmptyTables();
     }
 
     /** Opens the store, and imports the site's files into it if it is new. */
@@ -91,10 +97,19 @@ public final class EmbeddedSource implements SiteSource {
     }
 
     @Override
+    public List<String> getAbsentTables() {
+        return emptyTables.stream()
+                .filter(table -> !store.hasCommits(table.name()))
+                .map(TableSchema::declaredName)
+                .toList();
+    }
+
+    @Override
     public void changeCatalog(CatalogSnapshot catalog) {
         catalogLock.writeLock().lock();
         try {
             store.changeCatalog(catalog);
+            emptyTables = store.findEmptyTables();
         } finally {
             catalogLock.writeLock().unlock();
         }
@@ -138,6 +153,7 @@ public final class EmbeddedSource implements SiteSource {
                 throw new CarpoolException(
                         ErrorCode.INVALID_PARAMETER_VALUE, "mode=%s is not import or accept".formatted(mode));
         }
+        emptyTables = store.findEmptyTables();
         return new RecoveryResponse(store.getIncarnation());
     }
 

@@ -12,7 +12,7 @@ WITH publication AS (
                           ELSE lower(entry[1]) END AS namespace
     FROM regexp_matches(current_setting('search_path'), '(("[^"]*")+|[^,\s]+)', 'g') WITH ORDINALITY AS m (entry, position)
 ), found AS (
-    SELECT DISTINCT ON (d.name) d.name, d.column_names, c.oid, c.relkind, c.relreplident, c.reltuples, c.relnamespace, n.nspname
+    SELECT DISTINCT ON (d.name) d.name, d.column_names, c.oid, c.relkind, c.relpersistence, c.relreplident, c.reltuples, c.relnamespace, n.nspname
     FROM json_to_recordset(?::json) AS d (name text, namespace text, column_names text[])
     JOIN pg_class c ON c.relname = d.name::name AND c.relkind NOT IN ('i', 'I', 'c')
     JOIN pg_namespace n ON n.oid = c.relnamespace
@@ -23,6 +23,7 @@ WITH publication AS (
     SELECT t.name, t.oid::bigint, t.oid::regclass::text AS sql_name, quote_ident(t.nspname) AS sql_namespace,
            greatest(t.reltuples, 0)::bigint AS row_estimate,
            t.relkind = 'p' AS is_partitioned,
+           t.relpersistence = 'u' AS is_unlogged,
            t.relreplident AS replica_identity,
            has_schema_privilege(t.relnamespace, 'USAGE') AS has_usage,
            has_table_privilege(t.oid, 'SELECT') AND NOT row_security_active(t.oid) AS is_readable,
@@ -42,12 +43,13 @@ WITH publication AS (
     FROM found t
     LEFT JOIN pg_constraint k ON conrelid = t.oid AND contype = 'p' AND NOT condeferrable,
     LATERAL (
-        SELECT array_agg(attname::text) AS names,
+        SELECT array_agg(attname::text) FILTER (WHERE attgenerated = '') AS names,
                json_object_agg(attname, json_build_object(
                    'category', (SELECT typcategory FROM pg_type WHERE oid = atttypid),
                    'base_type', types.base_type,
+                   'generation', generation.definition,
                    'fingerprint', json_build_object(
-                       'identity', attnum || '/' || types.identity, 'version', a.xmin,
+                       'identity', concat_ws('/', md5(generation.definition::text), attnum, types.identity), 'version', a.xmin,
                        'enum_labels', coalesce(types.enum_labels, '{}')))) AS by_name
         FROM pg_attribute a, LATERAL (
             -- Every type that the column's values are made of: through domains, arrays, ranges and composite types.
@@ -64,7 +66,19 @@ WITH publication AS (
                    (SELECT json_object_agg(e.oid || '/' || e.xmin, enumlabel)
                     FROM pg_enum e WHERE enumtypid = ANY (ARRAY(SELECT oid FROM parts))) AS enum_labels
             FROM parts) types
-        WHERE attrelid = t.oid AND attname = ANY (t.column_names) AND attnum > 0 AND attgenerated = '') columns,
+        LEFT JOIN LATERAL (
+            SELECT jsonb_build_object(
+                'expression_sql', format('(%s)::%s', pg_get_expr(adbin, adrelid), format_type(a.atttypid, a.atttypmod)),
+                'input_casts', (
+                    SELECT coalesce(jsonb_object_agg(i.attname, concat(
+                        '::', format_type(i.atttypid, i.atttypmod), ' COLLATE ' || nullif(i.attcollation, 0)::regcollation)), '{}')
+                    FROM pg_depend JOIN pg_attribute i ON i.attrelid = refobjid AND i.attnum = refobjsubid
+                    WHERE classid = 'pg_attrdef'::regclass AND objid = d.oid AND refclassid = 'pg_class'::regclass
+                      AND refobjid = t.oid AND refobjsubid <> a.attnum)) AS definition
+            FROM pg_attrdef d WHERE adrelid = t.oid AND adnum = a.attnum AND a.attgenerated <> '') generation ON true
+        -- A delete carries only the key, from which a generated key column cannot be computed.
+        WHERE attrelid = t.oid AND attname = ANY (t.column_names) AND attnum > 0
+          AND (attgenerated = '' OR attnum <> ALL (coalesce(k.conkey, '{}')))) columns,
     LATERAL (
         WITH RECURSIVE tree (oid, attachment, is_default) AS (
             SELECT t.oid, '', false

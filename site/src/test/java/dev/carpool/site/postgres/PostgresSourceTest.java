@@ -259,7 +259,8 @@ class PostgresSourceTest extends TestingSourceBase {
         try (TestingPostgres otherServer = TestingPostgres.start("max_replication_slots=0");
                 TestingReplica otherSite = new TestingReplica(otherServer, directory, "store", SCHEMA)) {
             assertThatThrownBy(otherSite::start)
-                    .hasMessageContainingAll("wal_level = logical", "max_replication_slots");
+                    .hasMessageContainingAll(
+                            "wal_level = logical", "max_replication_slots", "ALTER SYSTEM SET max_slot_wal_keep_size");
         }
     }
 

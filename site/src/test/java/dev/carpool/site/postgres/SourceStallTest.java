@@ -85,10 +85,19 @@ class SourceStallTest extends TestingSourceBase {
         createSite("", SOURCE, SCHEMA);
         site.urlOptions = "max_wal_mib=1";
         site.startAndAwait();
-        assertThat(site.source.getWarnings()).singleElement().asString().contains("max_slot_wal_keep_size");
-        site.execute(stallSql + "; CREATE TABLE filler AS SELECT generate_series(1, 50000)");
-        assertThatThrownBy(site.source::awaitCommitVersion).hasMessageContaining("not up to date");
-        waitUntilSlotIsDropped();
+        site.execute("ALTER SYSTEM SET max_slot_wal_keep_size = -1");
+        try {
+            site.execute("SELECT pg_reload_conf()");
+            site.close();
+            site.startAndAwait();
+            assertThat(site.source.getWarnings()).singleElement().asString().contains("max_slot_wal_keep_size");
+            site.execute(stallSql + "; CREATE TABLE filler AS SELECT generate_series(1, 50000)");
+            assertThatThrownBy(site.source::awaitCommitVersion).hasMessageContaining("not up to date");
+            waitUntilSlotIsDropped();
+        } finally {
+            site.execute("ALTER SYSTEM RESET max_slot_wal_keep_size");
+            site.execute("SELECT pg_reload_conf()");
+        }
 
         site.execute(correctionSql);
         site.assertEqualToSource(ROWS, "t");

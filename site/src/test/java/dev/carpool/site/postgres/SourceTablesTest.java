@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.micrometer.core.instrument.Metrics;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
@@ -46,6 +47,71 @@ class SourceTablesTest extends TestingSourceBase {
         site.execute("GRANT USAGE ON SCHEMA inv TO reader");
         site.start("reader");
         assertThat(site.querySite(IDS, "stock", site.awaitVersion())).containsExactly(List.of("1"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ADD PRIMARY KEY (id)", "REPLICA IDENTITY FULL"})
+    void followsGeneratedColumns(String identitySql) throws SQLException {
+        String schemaSql = """
+                CREATE TABLE t (id int, price numeric(6,2), note text, %s
+                    total numeric(8,1) GENERATED ALWAYS AS (price * quantity / 3) STORED,
+                    digest text GENERATED ALWAYS AS (md5(note)) STORED,
+                    has_tag boolean GENERATED ALWAYS AS (tags ? 'a') STORED);
+                ALTER TABLE t %s""";
+        createSite(
+                "",
+                schemaSql.formatted("quantity int, tags jsonb,", identitySql),
+                schemaSql.formatted("", identitySql));
+        site.execute("INSERT INTO t VALUES (1, 1.25, %s, 2, '[]')".formatted(TOASTED_TEXT));
+        long incarnation = site.startAndAwait();
+        double copiedRowCount = Metrics.counter("carpool.site.copied_rows").count();
+        for (String sql : List.of(
+                "INSERT INTO t VALUES (2, -7.77, 'it''s \\ {fn ?}', 5, '[\"a\"]'), (3, NULL, NULL, 1, NULL)",
+                "UPDATE t SET quantity = quantity + 1",
+                "UPDATE t SET id = id + 10; DELETE FROM t WHERE id = 12")) {
+            site.execute(sql);
+            site.assertEqualToSource("SELECT id, total, digest, CAST(has_tag AS text) FROM %s ORDER BY id", "t");
+        }
+        assertThat(Metrics.counter("carpool.site.copied_rows").count()).isEqualTo(copiedRowCount);
+
+        // This column reads a changed value and a long unchanged one, which only REPLICA IDENTITY FULL sends.
+        String addition = "; ALTER TABLE t ADD size int GENERATED ALWAYS AS (length(note) + quantity) STORED";
+        site.execute(addition);
+        site.changeSchema(schemaSql.formatted("", identitySql) + addition);
+        site.execute("UPDATE t SET quantity = 9");
+        site.assertEqualToSource("SELECT id, total, size FROM %s ORDER BY id", "t");
+        assertThat(site.getIncarnation()).isEqualTo(incarnation);
+    }
+
+    @Test
+    void refusesOnlyTheQueriesOfAnUnloggedTable() throws SQLException {
+        createSite("CREATE TABLE sales (id int PRIMARY KEY); CREATE UNLOGGED TABLE carts (id int PRIMARY KEY)");
+        site.execute("INSERT INTO sales VALUES (1); INSERT INTO carts VALUES (2)");
+        site.start();
+        site.awaitVersion();
+        site.execute("TRUNCATE sales; INSERT INTO sales VALUES (3)");
+        site.assertEqualToSource(IDS, "sales");
+        assertThat(site.source.getAbsentTables()).isEmpty();
+        assertThat(site.source.findUnavailableReason()).isEmpty();
+        assertThatThrownBy(() -> site.source.getStore().checkReadable(Map.of("carts", List.of()), site.awaitVersion()))
+                .hasMessageContaining("site 7 cannot read table carts");
+
+        site.execute("ALTER TABLE carts SET LOGGED");
+        site.awaitBackfill();
+        site.source.getStore().checkReadable(Map.of("carts", List.of()), site.awaitVersion());
+        site.assertEqualToSource(IDS, "carts");
+    }
+
+    @Test
+    void servesDefaultOfColumnThatTheFirstCopyLacks() throws SQLException {
+        createSite(
+                "",
+                "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)",
+                "CREATE TABLE t (id int PRIMARY KEY, channel int NOT NULL DEFAULT 4)");
+        site.startAndAwait();
+        site.source.getStore().checkReadable(Map.of("t", List.of("channel")), site.awaitVersion());
+        assertThat(site.querySite("SELECT channel FROM %s", "t", site.awaitVersion()))
+                .containsExactly(List.of("4"));
     }
 
     @Test

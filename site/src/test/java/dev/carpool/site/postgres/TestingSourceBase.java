@@ -22,7 +22,7 @@ abstract class TestingSourceBase {
 
     @BeforeAll
     static void startServer() {
-        server = TestingPostgres.start("wal_level=logical", "max_replication_slots=100");
+        server = TestingPostgres.start("wal_level=logical", "max_slot_wal_keep_size=10GB", "max_replication_slots=100");
     }
 
     @AfterAll

@@ -7,6 +7,7 @@ import dev.carpool.core.DurableFiles;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.catalog.ColumnStates;
+import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.statistics.TableStatistics;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.version.StoreState.Incarnation;
@@ -285,6 +286,23 @@ public final class VersionedStore implements AutoCloseable {
         try (StoreReader reader = openReader(Long.MAX_VALUE)) {
             return statistics.getStatistics(reader.getIncarnation());
         }
+    }
+
+    /** Returns whether an applied commit of this incarnation has named the table. */
+    public boolean hasCommits(String table) {
+        return tables.getState().getLastChangeVersion(table) > IMPORT_VERSION;
+    }
+
+    /** Returns the tables that have neither imported rows nor commits, or none while unavailable. */
+    public List<TableSchema> findEmptyTables() {
+        return findUnavailableReason().isPresent()
+                ? List.of()
+                : tables.getTables().stream()
+                        .filter(table -> !hasCommits(table.getSchema().name())
+                                && database.query("SELECT 1 FROM %s LIMIT 1".formatted(table.getLiveSql()), _ -> true)
+                                        .isEmpty())
+                        .map(VersionedTable::getSchema)
+                        .toList();
     }
 
     /** Returns why the store serves no reads or writes, and how to recover. */
