@@ -106,10 +106,12 @@ public final class SiteNode implements Node {
         routes.add("GET", "/v1/schema_status", Access.OPERATOR, _ -> HttpResponse.json(200, SchemaStatus.of(store)));
         HubLinks links = components.push(HubLinks.start(config, database, store));
         links.addRoutes(routes);
-        links.reportSourceHealth(() -> new SourceHealth(
+        Supplier<SourceHealth> healthSupplier = () -> new SourceHealth(
                 source.findUnavailableReason().or(links::findSchemaMismatch).orElse(null),
                 source.getAbsentTables(),
-                source.getWarnings()));
+                source.getWarnings());
+        links.reportSourceHealth(healthSupplier);
+        routes.add("GET", "/v1/source_health", Access.OPERATOR, _ -> HttpResponse.json(200, healthSupplier.get()));
         failureCheck = () -> database.findStorageFailure()
                 .filter(error -> !isCorruption(error))
                 .map(CarpoolException::getMessage)

@@ -5,6 +5,7 @@ import dev.carpool.coordinator.membership.MembershipStatus;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Json;
+import dev.carpool.core.SourceHealth;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.config.Role;
@@ -22,6 +23,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -89,14 +91,15 @@ final class ClusterClient implements AutoCloseable {
         return reason;
     }
 
-    List<String> getSourceWarnings() throws IOException, InterruptedException {
-        return callCoordinator("/v1/status", HttpRequest.newBuilder(), JsonNode.class)
-                .path("sites")
-                .valueStream()
-                .flatMap(site -> site.path("source_warnings")
-                        .valueStream()
-                        .map(warning -> "Warning: site %s: %s".formatted(site.path("site_id"), warning.asText())))
-                .toList();
+    /** Asks the sites themselves, since their reports may not have reached the leader yet. */
+    List<String> getSourceWarnings() throws InterruptedException {
+        List<String> warnings = new ArrayList<>();
+        for (ClusterFile.Node site : cluster.getNodes(Role.SITE)) {
+            findResource(site, "/v1/source_health", SourceHealth.class).stream()
+                    .flatMap(health -> health.warnings().stream())
+                    .forEach(warning -> warnings.add("Warning: %s: %s".formatted(site.name(), warning)));
+        }
+        return warnings;
     }
 
     MembershipStatus getMembership() throws IOException, InterruptedException {

@@ -146,8 +146,8 @@ public final class ClusterSchema {
             return Optional.of(new Pending(site.name(), "reading " + String.join(", ", status.pending()), true));
         }
         if (!status.missingColumns().isEmpty()) {
-            progress.accept(
-                    "The database of %s lacks %s.".formatted(site.name(), String.join(", ", status.missingColumns())));
+            progress.accept("%s cannot read %s from its database."
+                    .formatted(site.name(), String.join(", ", status.missingColumns())));
         }
         return Optional.empty();
     }

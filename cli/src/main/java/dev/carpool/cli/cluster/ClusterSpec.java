@@ -132,7 +132,10 @@ public record ClusterSpec(
         void checkTables(Catalog catalog) {
             Objects.requireNonNullElse(tables, Map.<String, Set<String>>of()).forEach((tableName, columnNames) -> {
                 Optional<TableSchema> table = catalog.findDeclaredTable(tableName);
-                require(table.isPresent(), "user %s: the schema has no table %s".formatted(name, tableName));
+                require(
+                        table.isPresent(),
+                        "user %s: the schema has no table %s; change the user before a schema change drops what it may read"
+                                .formatted(name, tableName));
                 require(
                         columnNames != null && !columnNames.isEmpty(),
                         "user %s: table %s needs columns, or [\"*\"]".formatted(name, tableName));
@@ -141,7 +144,8 @@ public record ClusterSpec(
                                 || table.orElseThrow()
                                         .findDeclaredColumn(column)
                                         .isPresent(),
-                        "user %s: table %s has no column %s".formatted(name, tableName, column)));
+                        "user %s: table %s has no column %s; change the user before a schema change drops what it may read"
+                                .formatted(name, tableName, column)));
             });
         }
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +27,8 @@ final class Processes {
                 Path.of(System.getProperty("carpool.home"), "bin", "carpool").toString());
         command.addAll(arguments);
         Path logDirectory = Files.createDirectories(Objects.requireNonNull(logFile.getParent()));
+        // A log can quote rows and queries.
+        Files.setPosixFilePermissions(logDirectory, PosixFilePermissions.fromString("rwx------"));
         ProcessBuilder builder = new ProcessBuilder(command)
                 .directory(logDirectory.toFile())
                 .redirectInput(Path.of("/dev/null").toFile())

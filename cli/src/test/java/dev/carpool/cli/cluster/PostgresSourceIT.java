@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.carpool.core.testing.TestingPostgres;
 import dev.carpool.storage.Database;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Instant;
@@ -85,6 +87,9 @@ class PostgresSourceIT {
                     .at("/sites/1");
             assertThat(site.path("stall_cause").asText()).contains("column \"day\"");
             assertThat(site.path("absent_tables")).map(JsonNode::asText).containsExactly("coupons");
+
+            assertThat(Files.getPosixFilePermissions(testing.clusterDirectory.resolve("logs")))
+                    .isEqualTo(PosixFilePermissions.fromString("rwx------"));
 
             cluster.stop();
             assertThat(messages.getLast()).contains("pg_drop_replication_slot('carpool_site_1')");

@@ -7,6 +7,7 @@ import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.storage.value.RowParser;
 import dev.carpool.storage.value.ValueParser;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
@@ -29,12 +30,18 @@ final class RowConverter {
     /** The text columns whose values must not be normalized: 8 and 008 are different keys, and trailing spaces count. */
     private final int[] verbatimIndexes;
 
+    /** The shortest text of a real, such as 0.1, denotes another value as a double. */
+    private final int[] widenedRealIndexes;
+
     RowConverter(SourceTable table, int siteId) {
         this.table = table;
         this.columns = table.schema().columns();
         this.parser = new RowParser(table.schema(), siteId);
         this.verbatimIndexes = IntStream.range(0, columns.size())
                 .filter(index -> isVerbatim(columns.get(index)))
+                .toArray();
+        this.widenedRealIndexes = IntStream.range(0, columns.size())
+                .filter(index -> table.isWidenedReal(columns.get(index)))
                 .toArray();
     }
 
@@ -54,7 +61,7 @@ final class RowConverter {
                                     .formatted(MAX_VALUE_BYTES));
                 }
             }
-            List<@Nullable String> values = parser.parseRow(texts, omittedIndexes);
+            List<@Nullable String> values = parser.parseRow(widenReals(texts), omittedIndexes);
             for (int index : verbatimIndexes) {
                 String text = texts.get(index);
                 if (text != null
@@ -73,6 +80,17 @@ final class RowConverter {
         } catch (CarpoolException e) {
             throw redactError(e, texts);
         }
+    }
+
+    private List<@Nullable String> widenReals(List<@Nullable String> texts) {
+        List<@Nullable String> widened = widenedRealIndexes.length == 0 ? texts : new ArrayList<>(texts);
+        for (int index : widenedRealIndexes) {
+            String text = texts.get(index);
+            if (text != null) {
+                widened.set(index, Double.toString(Float.parseFloat(text)));
+            }
+        }
+        return widened;
     }
 
     private boolean isVerbatim(ColumnSchema column) {

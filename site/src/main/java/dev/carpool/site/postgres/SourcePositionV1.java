@@ -39,6 +39,10 @@ record SourcePositionV1(long lsn, long commitMicros, Fingerprint fingerprint) {
                             SourcePosition.getKey(candidate.schema()).equals(name))
                     .orElse(null);
             if (table != null) {
+                if (table.schema().columns().stream().anyMatch(table::isWidenedReal)) {
+                    throw new CopyRequiredException(
+                            "Format 1 stored the real values of %s inexactly.".formatted(table.getSqlName()));
+                }
                 String[] columnNames = table.relation().columns().keySet().toArray(String[]::new);
                 inputs.addAll(Database.query(
                         source,

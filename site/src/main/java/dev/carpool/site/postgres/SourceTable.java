@@ -1,6 +1,7 @@
 package dev.carpool.site.postgres;
 
 import dev.carpool.core.catalog.ColumnSchema;
+import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.TableSchema;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,9 +39,22 @@ record SourceTable(TableSchema schema, Relation relation) {
             Map<String, Column> columns,
             Map<Long, Leaf> leaves) {}
 
-    /** {@code category} is {@code pg_type.typcategory}, and {@code baseType} is the type's name below any domains. */
+    /**
+     * {@code category} is {@code pg_type.typcategory}, and {@code baseType} is the type's name below any domains. Only
+     * dropping an earlier column lowers a column's index in the stream's tuples, so that index lies within the two bounds.
+     */
     record Column(
-            char category, String baseType, @Nullable Generation generation, TableFingerprint.Column fingerprint) {
+            char category,
+            String baseType,
+            @Nullable Generation generation,
+            int minTupleIndex,
+            int maxTupleIndex,
+            TableFingerprint.Column fingerprint) {
+        /** Returns false for -1, and for the index of another column that had this one's name for a time. */
+        boolean mayHaveTupleIndex(int index) {
+            return generation != null || (index >= minTupleIndex && index <= maxTupleIndex);
+        }
+
         boolean isEnum() {
             return category == 'E';
         }
@@ -80,6 +94,14 @@ record SourceTable(TableSchema schema, Relation relation) {
                 || relation.columns.values().stream()
                         .anyMatch(column ->
                                 column.generation != null && column.generation.inputCasts.containsKey(columnName));
+    }
+
+    /** Returns whether the column is declared double precision, and is real at the source. */
+    boolean isWidenedReal(ColumnSchema column) {
+        return column.type().equals(SqlType.DOUBLE)
+                && findColumn(column)
+                        .filter(found -> found.baseType.equals("float4"))
+                        .isPresent();
     }
 
     /** Returns the declared columns that the source lacks, apart from the site column, which the site supplies. */

@@ -98,11 +98,13 @@ final class TableDecoder {
                 .boxed()
                 .toList();
         hasAllColumns = table.getFingerprint().columns().keySet().stream()
-                .allMatch(name -> columnNames.contains(name)
-                        || table.schema()
-                                .findDeclaredColumn(name)
-                                .filter(isPending)
-                                .isPresent());
+                .allMatch(name ->
+                        Objects.requireNonNull(table.relation().columns().get(name))
+                                        .mayHaveTupleIndex(columnNames.indexOf(name))
+                                || table.schema()
+                                        .findDeclaredColumn(name)
+                                        .filter(isPending)
+                                        .isPresent());
     }
 
     /** A relation without a replica identity has only inserts, since PostgreSQL refuses its other changes. */

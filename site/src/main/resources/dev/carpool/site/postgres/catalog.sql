@@ -48,6 +48,9 @@ WITH publication AS (
                    'category', (SELECT typcategory FROM pg_type WHERE oid = atttypid),
                    'base_type', types.base_type,
                    'generation', generation.definition,
+                   'min_tuple_index', (SELECT count(*) FROM pg_attribute e WHERE e.attrelid = t.oid
+                                       AND e.attnum BETWEEN 1 AND a.attnum - 1 AND NOT e.attisdropped AND e.attgenerated = ''),
+                   'max_tuple_index', attnum - 1,
                    'fingerprint', json_build_object(
                        'identity', concat_ws('/', md5(generation.definition::text), attnum, types.identity), 'version', a.xmin,
                        'enum_labels', coalesce(types.enum_labels, '{}')))) AS by_name

@@ -158,6 +158,7 @@ class SourceDdlTest extends TestingSourceBase {
         DELETE FROM t a USING t b WHERE a.id = b.id AND a.ctid > b.ctid; ALTER TABLE t ADD PRIMARY KEY (id)""",
                 "ALTER TABLE t SET UNLOGGED; INSERT INTO t SELECT generate_series(6, 1005); ALTER TABLE t SET LOGGED",
                 "ALTER TYPE state RENAME VALUE 'open' TO 'opened'",
+                "ALTER TABLE t RENAME state TO x; ALTER TABLE t ADD state state; UPDATE t SET id = id; ALTER TABLE t DROP state; ALTER TABLE t RENAME x TO state",
                 "ALTER TYPE state ADD VALUE 'new'; COMMIT; UPDATE t SET state = 'new'; ALTER TYPE state RENAME VALUE 'new' TO 'newer'"
             })
     void followsChangeThatTheStreamOmits(String sql) throws SQLException {

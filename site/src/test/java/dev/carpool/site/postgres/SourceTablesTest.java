@@ -115,6 +115,16 @@ class SourceTablesTest extends TestingSourceBase {
     }
 
     @Test
+    void widensRealOfStoreThatHasNotRetypedItsColumn() throws SQLException {
+        createSite("CREATE TABLE t (weight real); ALTER TABLE t REPLICA IDENTITY FULL");
+        site.execute("INSERT INTO t VALUES (0.1), (0.7)");
+        site.startAndAwait();
+        site.changeSchema("CREATE TABLE t (weight double precision)");
+        site.execute("INSERT INTO t VALUES (0.1); DELETE FROM t WHERE weight > 0.5");
+        site.assertEqualToSource("SELECT CAST(weight AS float8), count(*) FROM %s GROUP BY 1", "t");
+    }
+
+    @Test
     void leavesForeignPublicationUntouched() throws SQLException {
         createSite("CREATE TABLE sales (id int PRIMARY KEY)");
         site.execute("CREATE TABLE other (); CREATE PUBLICATION %s FOR TABLE sales WHERE (id > 1), other"

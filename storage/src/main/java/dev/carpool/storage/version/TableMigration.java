@@ -121,7 +121,7 @@ final class TableMigration {
                             .formatted(
                                     quoteIdentifier(column.name()),
                                     column.type().getDuckDbType(),
-                                    getConversionSql(oldSql, old.type(), column.type())));
+                                    getConversionSql(oldSql, column.type())));
             executeOnBoth("ALTER", table, "DROP COLUMN " + oldSql);
         } else if (!old.name().equals(column.name())) {
             executeOnBoth("ALTER", table, "RENAME COLUMN %s TO %s".formatted(oldSql, quoteIdentifier(column.name())));
@@ -133,14 +133,12 @@ final class TableMigration {
         return hasOtherDefault ? new State(state.table(), state.column(), Status.PENDING, state.firstVersion()) : state;
     }
 
-    /** A replica receives a real as text, so 0.1 must become the double 0.1, as in the rows that are still to come. */
-    private String getConversionSql(String valueSql, SqlType from, SqlType to) {
-        String textSql = "CAST(" + valueSql + " AS VARCHAR)";
+    private static String getConversionSql(String valueSql, SqlType to) {
         if (to.scale() == SqlType.VARIABLE_SCALE) {
             // DuckDB omits the leading zero of a decimal without integer digits.
-            return "regexp_replace(%s, '^(-?)\\.', '\\10.')".formatted(textSql);
+            return "regexp_replace(CAST(%s AS VARCHAR), '^(-?)\\.', '\\10.')".formatted(valueSql);
         }
-        return isReplica && from.kind() == SqlType.Kind.REAL ? textSql : valueSql;
+        return valueSql;
     }
 
     /** Runs a statement on the live table and on its history. */
