@@ -1,5 +1,7 @@
 package dev.carpool.site.postgres;
 
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
 import dev.carpool.core.SqlText;
 import dev.carpool.storage.Database;
 import java.sql.Connection;
@@ -117,6 +119,13 @@ final class GeneratedColumns {
         } catch (SQLException e) {
             if (source.isClosed()) {
                 throw e;
+            }
+            if (ErrorCode.INSUFFICIENT_PRIVILEGE.getSqlState().equals(e.getSQLState())) {
+                throw new CarpoolException(
+                        ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "the user cannot compute the generated columns of %s: %s"
+                                .formatted(table.getSqlName(), e.getMessage()),
+                        e);
             }
             // The row may be older than the expression. The server's message may quote its values.
             throw createRepairRequest("an expression failed with SQLSTATE " + e.getSQLState());

@@ -84,6 +84,23 @@ class SourceTablesTest extends TestingSourceBase {
     }
 
     @Test
+    void stallsUntilTheUserMayComputeGeneratedColumn() throws SQLException {
+        createSite("""
+                CREATE SCHEMA util; CREATE FUNCTION util.twice(int) RETURNS int IMMUTABLE RETURN 2 * $1;
+                CREATE TABLE t (id int PRIMARY KEY, twice int GENERATED ALWAYS AS (util.twice(id)) STORED)""");
+        site.execute(
+                "CREATE ROLE follower LOGIN REPLICATION; GRANT SELECT ON t TO follower; CREATE PUBLICATION %s FOR TABLE t"
+                        .formatted(site.name));
+        site.start("follower");
+        site.awaitVersion();
+        site.execute("INSERT INTO t VALUES (1)");
+        site.awaitUnavailableReason("permission denied for schema util");
+
+        site.execute("GRANT USAGE ON SCHEMA util TO follower");
+        site.assertEqualToSource("SELECT id, twice FROM %s", "t");
+    }
+
+    @Test
     void refusesOnlyTheQueriesOfAnUnloggedTable() throws SQLException {
         createSite("CREATE TABLE sales (id int PRIMARY KEY); CREATE UNLOGGED TABLE carts (id int PRIMARY KEY)");
         site.execute("INSERT INTO sales VALUES (1); INSERT INTO carts VALUES (2)");
@@ -121,7 +138,7 @@ class SourceTablesTest extends TestingSourceBase {
         site.startAndAwait();
         site.changeSchema("CREATE TABLE t (weight double precision)");
         site.execute("INSERT INTO t VALUES (0.1); DELETE FROM t WHERE weight > 0.5");
-        site.assertEqualToSource("SELECT CAST(weight AS float8), count(*) FROM %s GROUP BY 1", "t");
+        site.assertEqualToSource("SELECT CAST(weight AS float8), count(*) FROM %s AS s (weight) GROUP BY 1", "t");
     }
 
     @Test
