@@ -1,5 +1,6 @@
 package dev.carpool.hub.store.policy;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,14 +17,14 @@ import java.util.stream.Collectors;
  * Decides when a hub copies one site's columns: the break-even algorithm for the ski-rental problem, with a prediction
  * whose cost is bounded. It is thread-safe, and its unit is the encoded byte on the site's link.
  *
- * <p>A <em>miss</em> is an aggregate transfer. Its bytes fund the column parts that would have avoided it, and a part
- * is materialized once it is fully funded. A part is materialized earlier if its recent misses predict break-even, and
- * the rest of its cost then comes from a budget of twice the bytes that sharing has saved. If queries overlap, it
- * may also come from the funds of other parts.
+ * <p>A <em>miss</em> is an aggregate transfer. Its bytes are credited to the column parts that would have avoided it,
+ * as in amortized analysis, and a part is materialized once its credit equals its cost. A part is materialized earlier
+ * if its recent misses predict break-even, and the rest of its cost then comes from a budget of twice the bytes that
+ * sharing has saved. If queries overlap, it may also come from the credit of other parts.
  *
  * <p>Let N be the bytes without sharing, A those of the misses, M those of the materialized parts, and C those of all
- * parts that were ever missed. No part is funded beyond its cost, so A is at most C, and A + M at most 2C. All funds
- * come from misses or the budget, so M is at most A + 2(N - A), and A + M at most 2N.
+ * parts that were ever missed. No part is credited beyond its cost, so A is at most C, and A + M at most 2C. All
+ * credit comes from misses or the budget, so M is at most A + 2(N - A), and A + M at most 2N.
  */
 public final class MaterializationPolicy {
     /** The largest factor that keeps the total within twice the bytes without sharing. */
@@ -78,14 +79,15 @@ public final class MaterializationPolicy {
             List<PartHistory> parts) {}
 
     /** The misses of one part. */
-    public record PartHistory(ColumnPart part, long fundedBytes, long missedBytes, long penaltyBytes) {}
+    public record PartHistory(
+            ColumnPart part, @JsonProperty("funded_bytes") long creditedBytes, long missedBytes, long penaltyBytes) {}
 
     /** The last range of a table grows and is divided, so only the first date identifies a part. */
     private record Key(String table, String column, int firstDate) {}
 
     private static final class Entry {
         private ColumnPart part;
-        private double fundedBytes;
+        private double creditedBytes;
         private final RecentCost missedBytes = new RecentCost();
         private final RecentCost penaltyBytes = new RecentCost();
 
@@ -93,12 +95,12 @@ public final class MaterializationPolicy {
             this.part = part;
         }
 
-        double getUnfundedBytes() {
-            return Math.max(0, part.byteCount() - fundedBytes);
+        double getUncreditedBytes() {
+            return Math.max(0, part.byteCount() - creditedBytes);
         }
 
-        boolean isFunded() {
-            return getUnfundedBytes() < 1;
+        boolean isFullyCredited() {
+            return getUncreditedBytes() < 1;
         }
     }
 
@@ -112,10 +114,10 @@ public final class MaterializationPolicy {
     public synchronized void recordMiss(List<ColumnPart> missingParts, long byteCount, long version) {
         List<Entry> missed = getEntries(missingParts);
         overlapBytes -= MIN_OVERLAP_SHARE * (double) byteCount;
-        double fundedShare = Math.min(1, byteCount / Math.max(1, sumUnfundedBytes(missed)));
+        double creditedShare = Math.min(1, byteCount / Math.max(1, sumUncreditedBytes(missed)));
         double totalBytes = (double) ColumnPart.sumBytes(missingParts);
         for (Entry entry : missed) {
-            entry.fundedBytes += fundedShare * entry.getUnfundedBytes();
+            entry.creditedBytes += creditedShare * entry.getUncreditedBytes();
             double partBytes = (double) entry.part.byteCount();
             entry.missedBytes.addCost(
                     version, (double) byteCount * partBytes / totalBytes, partBytes / getPredictionFactor());
@@ -129,16 +131,16 @@ public final class MaterializationPolicy {
      * are to be transferred in its place, and otherwise records the miss.
      */
     public synchronized boolean replaceOrRecordMiss(List<ColumnPart> missingParts, long byteCount, long version) {
-        if (fundReplacement(missingParts, byteCount, byteCount)) {
+        if (creditReplacement(missingParts, byteCount, byteCount)) {
             return true;
         }
         recordMiss(missingParts, byteCount, version);
         return false;
     }
 
-    /** The same before the site has computed the aggregate. An estimate funds nothing, since it may be wrong. */
+    /** The same before the site has computed the aggregate. An estimate gives no credit, since it may be wrong. */
     public synchronized boolean replaceEstimatedMiss(List<ColumnPart> missingParts, long estimatedBytes) {
-        return fundReplacement(missingParts, estimatedBytes, 0);
+        return creditReplacement(missingParts, estimatedBytes, 0);
     }
 
     /** Forgets the parts that the hub no longer lacks, and returns the others. */
@@ -150,10 +152,10 @@ public final class MaterializationPolicy {
     /** Takes over new estimates of parts, and returns those to transfer in the background now. */
     public synchronized List<ColumnPart> selectDueParts(List<ColumnPart> estimatedParts) {
         var _ = getEntries(estimatedParts);
-        fundPredictedParts(entry -> entry.missedBytes.getCost(), 1);
-        fundPredictedParts(entry -> entry.penaltyBytes.getCost(), BUDGET_PER_SAVED_BYTE / PENALTY_BUDGET_SHARE);
+        creditPredictedParts(entry -> entry.missedBytes.getCost(), 1);
+        creditPredictedParts(entry -> entry.penaltyBytes.getCost(), BUDGET_PER_SAVED_BYTE / PENALTY_BUDGET_SHARE);
         return entries.values().stream()
-                .filter(Entry::isFunded)
+                .filter(Entry::isFullyCredited)
                 .map(entry -> entry.part)
                 .toList();
     }
@@ -188,7 +190,7 @@ public final class MaterializationPolicy {
                 entries.values().stream()
                         .map(entry -> new PartHistory(
                                 entry.part,
-                                Math.round(entry.fundedBytes),
+                                Math.round(entry.creditedBytes),
                                 Math.round(entry.missedBytes.getCost()),
                                 Math.round(entry.penaltyBytes.getCost())))
                         .toList());
@@ -202,7 +204,7 @@ public final class MaterializationPolicy {
         entries.clear();
         for (PartHistory stored : history.parts()) {
             Entry entry = new Entry(stored.part());
-            entry.fundedBytes = (double) stored.fundedBytes();
+            entry.creditedBytes = (double) stored.creditedBytes();
             entry.missedBytes.setCost((double) stored.missedBytes());
             entry.penaltyBytes.setCost((double) stored.penaltyBytes());
             entries.put(toKey(stored.part()), entry);
@@ -210,27 +212,27 @@ public final class MaterializationPolicy {
     }
 
     @GuardedBy("this")
-    private boolean fundReplacement(List<ColumnPart> parts, long aggregateBytes, long avoidedBytes) {
+    private boolean creditReplacement(List<ColumnPart> parts, long aggregateBytes, long avoidedBytes) {
         if (parts.isEmpty() || ColumnPart.sumBytes(parts) > MAX_FOREGROUND_RATIO * aggregateBytes) {
             return false;
         }
         List<Entry> missed = getEntries(parts);
-        double requiredBytes = sumUnfundedBytes(missed) - (double) avoidedBytes;
+        double requiredBytes = sumUncreditedBytes(missed) - (double) avoidedBytes;
         if (requiredBytes > Math.max(0, budgetBytes + sumMovableBytes(entries.values()) - sumMovableBytes(missed))) {
             return false;
         }
-        fundEntries(missed, Math.max(0, requiredBytes));
+        creditEntries(missed, Math.max(0, requiredBytes));
         return true;
     }
 
     /**
-     * Funds the ranges with the most predicted misses, each with all of its predicted columns. While the budget is
+     * Credits the ranges with the most predicted misses, each with all of its predicted columns. While the budget is
      * short, the transfers grow geometrically, so that there are few of them.
      *
      * @param weight the bytes of the budget that each byte of a part takes
      */
     @GuardedBy("this")
-    private void fundPredictedParts(ToDoubleFunction<Entry> getRecentCost, double weight) {
+    private void creditPredictedParts(ToDoubleFunction<Entry> getRecentCost, double weight) {
         double predictionFactor = getPredictionFactor();
         ToDoubleFunction<List<Entry>> getPredictedRatio = group -> predictionFactor
                 * group.stream().mapToDouble(getRecentCost).sum()
@@ -238,7 +240,8 @@ public final class MaterializationPolicy {
                         .mapToDouble(entry -> (double) entry.part.byteCount())
                         .sum();
         List<List<Entry>> ranges = new ArrayList<>(entries.values().stream()
-                .filter(entry -> !entry.isFunded() && getPredictedRatio.applyAsDouble(List.of(entry)) >= JOINING_SHARE)
+                .filter(entry ->
+                        !entry.isFullyCredited() && getPredictedRatio.applyAsDouble(List.of(entry)) >= JOINING_SHARE)
                 .collect(Collectors.groupingBy(entry -> Map.entry(entry.part.table(), entry.part.dates())))
                 .values());
         ranges.sort(Comparator.comparingDouble(getPredictedRatio).reversed());
@@ -250,16 +253,16 @@ public final class MaterializationPolicy {
         double movableBytes = sumMovableBytes(entries.values());
         for (List<Entry> range : ranges) {
             movableBytes -= sumMovableBytes(range);
-            if (requiredBytes + sumUnfundedBytes(range) > (budgetBytes + movableBytes) / weight) {
+            if (requiredBytes + sumUncreditedBytes(range) > (budgetBytes + movableBytes) / weight) {
                 if (requiredBytes < (double) materializedBytes / 8 / weight) {
                     return;
                 }
                 break;
             }
-            requiredBytes += sumUnfundedBytes(range);
+            requiredBytes += sumUncreditedBytes(range);
             selected.addAll(range);
         }
-        fundEntries(selected, weight * requiredBytes);
+        creditEntries(selected, weight * requiredBytes);
     }
 
     /** Returns the predicted bytes of future misses for each byte of recent ones. */
@@ -273,22 +276,22 @@ public final class MaterializationPolicy {
         return overlapBytes <= 0
                 ? 0
                 : sources.stream()
-                        .filter(entry -> !entry.isFunded())
-                        .mapToDouble(entry -> entry.fundedBytes)
+                        .filter(entry -> !entry.isFullyCredited())
+                        .mapToDouble(entry -> entry.creditedBytes)
                         .sum();
     }
 
-    /** Takes requiredBytes from the budget, and what that lacks from the funds of the other parts. */
+    /** Takes requiredBytes from the budget, and what that lacks from the credit of the other parts. */
     @GuardedBy("this")
-    private void fundEntries(List<Entry> funded, double requiredBytes) {
+    private void creditEntries(List<Entry> credited, double requiredBytes) {
         // A later, higher estimate of a part does not take the decision back.
-        funded.forEach(entry -> entry.fundedBytes = Double.MAX_VALUE);
+        credited.forEach(entry -> entry.creditedBytes = Double.MAX_VALUE);
         double movableBytes = sumMovableBytes(entries.values());
         double movedBytes = Math.clamp(requiredBytes - budgetBytes, 0, movableBytes);
         budgetBytes -= requiredBytes - movedBytes;
         entries.values().stream()
-                .filter(entry -> movedBytes > 0 && !entry.isFunded())
-                .forEach(entry -> entry.fundedBytes *= 1 - movedBytes / movableBytes);
+                .filter(entry -> movedBytes > 0 && !entry.isFullyCredited())
+                .forEach(entry -> entry.creditedBytes *= 1 - movedBytes / movableBytes);
     }
 
     @GuardedBy("this")
@@ -302,8 +305,8 @@ public final class MaterializationPolicy {
         return result;
     }
 
-    private static double sumUnfundedBytes(List<Entry> entries) {
-        return entries.stream().mapToDouble(Entry::getUnfundedBytes).sum();
+    private static double sumUncreditedBytes(List<Entry> entries) {
+        return entries.stream().mapToDouble(Entry::getUncreditedBytes).sum();
     }
 
     private static Key toKey(ColumnPart part) {
