@@ -8,7 +8,9 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.duckdb.DuckDBDataChunkWriter;
@@ -126,8 +128,16 @@ final class ChunkScanFunction
                 }
             }
             case ColumnVector.Texts texts -> {
-                for (int row = 0; row < count; row++) {
-                    writeText(vector, layout, offset + row, texts.get(cursor.row + row));
+                // The driver makes a native call for each text, so a repeated one copies the entry of its first row.
+                Map<String, Integer> firstRows = new HashMap<>();
+                for (int row = offset; row < offset + count; row++) {
+                    String text = texts.get(cursor.row + row - offset);
+                    Integer firstRow = text == null || !layout.isText() ? null : firstRows.putIfAbsent(text, row);
+                    if (firstRow == null) {
+                        writeText(vector, layout, row, text);
+                    } else {
+                        VectorLayout.copyText(data, firstRow, row);
+                    }
                 }
             }
         }

@@ -60,6 +60,12 @@ record VectorLayout(SqlType type, DuckDBColumnType vectorType, int width) {
         return ((ByteBuffer) WRITABLE_DATA.get(vector)).order(ByteOrder.nativeOrder());
     }
 
+    /** Copies a duckdb_string_t, whose 16 bytes hold a short text, or point to memory that the same vector owns. */
+    static void copyText(ByteBuffer data, int sourceRow, int targetRow) {
+        data.putLong(targetRow * WIDE, data.getLong(sourceRow * WIDE))
+                .putLong(targetRow * WIDE + Long.BYTES, data.getLong(sourceRow * WIDE + Long.BYTES));
+    }
+
     /** The driver starts every row as NULL. */
     static void markAllValid(DuckDBWritableVector vector) {
         ByteBuffer validity = (ByteBuffer) WRITABLE_VALIDITY.get(vector);

@@ -99,6 +99,22 @@ class ChunkIoTest {
     }
 
     @Test
+    void scanRepeatsShortAndLongTextsAcrossChunks() throws SQLException {
+        String sql = "SELECT i, nullif(repeat('é', i %% 11), 'é') FROM range(%d, %d) r(i)";
+        List<byte[]> chunks = new ArrayList<>();
+        for (int start = 0; start < 9000; start += 1500) {
+            chunks.addAll(ChunkIo.export(
+                    connection, sql.formatted(start, start + 1500), List.of(SqlType.BIGINT, SqlType.TEXT)));
+        }
+        List<Column> columns = List.of(new Column("i", SqlType.BIGINT), new Column("t", SqlType.TEXT));
+        try (ChunkScan scan = ChunkScan.open(columns, chunks)) {
+            assertThat(database.queryLong("SELECT count(*) FROM (%s INTERSECT FROM %s)"
+                            .formatted(sql.formatted(0, 9000), scan.getRelationSql())))
+                    .isEqualTo(9000);
+        }
+    }
+
+    @Test
     void emptyResultHasNoChunks() throws SQLException {
         assertThat(ChunkIo.export(connection, "FROM range(0)", List.of(SqlType.BIGINT)))
                 .isEmpty();
