@@ -19,8 +19,16 @@ public record Part(
         int fragmentIndex,
         IntRanges sites,
         @Nullable Partition partition) {
-    /** The cells whose values in the columns {@code keyIndexes} hash to {@code index}, of {@code count} partitions. */
-    public record Partition(List<Integer> keyIndexes, int index, int count) {}
+    /**
+     * The cells whose values in the columns {@code keyIndexes} hash to {@code index}, of {@code count} partitions.
+     *
+     * @param readIndexes the columns that must keep their values
+     */
+    public record Partition(List<Integer> keyIndexes, List<Integer> readIndexes, int index, int count) {
+        public Partition withIndex(int newIndex) {
+            return new Partition(keyIndexes, readIndexes, newIndex, count);
+        }
+    }
 
     public Part withPartition(@Nullable Partition newPartition) {
         return new Part(hub, fragmentIndex, sites, newPartition);

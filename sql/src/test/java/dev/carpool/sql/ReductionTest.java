@@ -232,6 +232,16 @@ class ReductionTest {
             1 | SELECT n, count(*) FROM (SELECT code, count(*) AS n FROM sales GROUP BY 1) t GROUP BY 1
             1 | SELECT code, avg(amount) FROM sales GROUP BY 1 HAVING count(*) > 3 ORDER BY max(amount), 1 LIMIT 4 OFFSET 2
             2 | SELECT (SELECT count(DISTINCT code) FROM sales), (SELECT count(DISTINCT code) FROM orders)
+            1 | SELECT destination, count(*) FROM orders o WHERE NOT EXISTS (SELECT FROM sales s WHERE s.item_id = o.item_id AND s.day > o.day) GROUP BY 1
+            1 | SELECT count(*) FROM orders o WHERE quantity < 9 OR EXISTS (SELECT FROM sales s WHERE s.code = o.code AND bonus = 2)
+            1 | SELECT count(*) FROM orders o WHERE destination NOT IN (SELECT bonus FROM sales s WHERE s.code = o.code)
+            1 | SELECT sum(quantity) FROM orders WHERE item_id IN (SELECT item_id FROM sales WHERE bonus = 2)
+            1 | SELECT count(*), count(o.day), sum(amount) FROM orders o FULL JOIN sales s ON s.code = o.code AND s.day = o.day
+            0 | SELECT count(*) FROM orders WHERE item_id NOT IN (SELECT item_id FROM sales)
+            0 | SELECT code IN (SELECT code FROM sales WHERE bonus = 2), count(*) FROM orders GROUP BY 1
+            0 | SELECT count(DISTINCT s.code) FROM sales s FULL JOIN items i USING (item_id)
+            0 | SELECT count(DISTINCT code) >= 0 FROM sales JOIN (SELECT family FROM items LIMIT 3) i ON bonus < family
+            0 | SELECT count(DISTINCT code) >= 0 FROM sales JOIN (SELECT family FROM items WHERE random() < 0.1) i ON bonus < family
             0 | SELECT day, sum(amount) FROM sales GROUP BY 1
             0 | SELECT count(DISTINCT weight) FROM sales
             0 | SELECT count(DISTINCT o.destination) FROM orders o JOIN sales s USING (code)

@@ -17,6 +17,7 @@ public record PartitionedResidual(List<Step> steps, String finalSql, List<Intege
      * One fragment of the query.
      *
      * @param keyIndexes the columns whose equal values must be in one partition; empty if any partitioning is valid
+     * @param readIndexes the columns that the step reads
      */
-    public record Input(int fragmentIndex, List<Integer> keyIndexes) {}
+    public record Input(int fragmentIndex, List<Integer> keyIndexes, List<Integer> readIndexes) {}
 }

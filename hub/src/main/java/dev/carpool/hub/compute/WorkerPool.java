@@ -1,72 +1,111 @@
 package dev.carpool.hub.compute;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.PriorityBlockingQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a hub's CPU-bound work on a bounded pool, cheap work first. A task is ordered by its submission time plus
- * a delay that grows with its cost, so expensive work cannot starve. Each queued task has a blocked caller, so
- * admission bounds the queue.
+ * Runs a hub's CPU-bound work on a bounded number of threads, cheap work first. A task is ordered by the arrival of its
+ * query plus a bounded delay that grows with its cost, so expensive work cannot starve. Each queued task has a blocked
+ * caller, so admission bounds the queues.
+ *
+ * <p>An interactive task never waits for a bulk task: it starts on a further thread, and bulk tasks then start only as
+ * the total allows. Bulk tasks keep a quarter of the workers, since interactive queries can depend on shared bulk work.
  */
 public final class WorkerPool implements AutoCloseable {
-    private static final long DELAY_NANOS_PER_ROW = 500;
-    private static final long MAX_DELAY_NANOS = Duration.ofSeconds(60).toNanos();
+    private static final long MAX_DELAY_NANOS = Duration.ofSeconds(20).toNanos();
 
-    private static final long PRIORITY_LEAD_NANOS = Duration.ofSeconds(30).toNanos();
+    /** Work on this many rows, which takes about a second, has half of the maximum delay. */
+    private static final double HALF_DELAY_ROW_COUNT = 4e6;
+
     private static final Duration LONG_TASK_DURATION = Duration.ofSeconds(1);
     private static final int MAX_GROWTH_FACTOR = 4;
 
     /** It is inherited, because a read submits its work from the virtual threads that it starts. */
-    private static final ThreadLocal<Boolean> HAS_PRIORITY = new InheritableThreadLocal<>();
+    private static final ThreadLocal<@Nullable Priority> PRIORITY = new InheritableThreadLocal<>();
 
     private final int workerCount;
-    private int longTaskCount;
     private final long startNanos = System.nanoTime();
-    private final ThreadPoolExecutor executor;
+    private final ExecutorService threads = Executors.newCachedThreadPool(Thread.ofPlatform()
+            .name("hub-worker-", 0)
+            .inheritInheritableThreadLocals(false)
+            .daemon()
+            .factory());
+
+    @GuardedBy("this")
+    private final TaskQueue interactive = new TaskQueue();
+
+    @GuardedBy("this")
+    private final TaskQueue bulk = new TaskQueue();
+
+    @GuardedBy("this")
+    private int longTaskCount;
+
+    /**
+     * The order of the tasks of one query or fragment. Tasks without one are bulk work that has just arrived.
+     *
+     * @param arrivalNanos a value of {@link System#nanoTime}
+     * @param baseRowCount a cost that is added to each task's own
+     */
+    public record Priority(boolean isInteractive, long arrivalNanos, long baseRowCount) {}
+
+    private static final class TaskQueue {
+        final Queue<Task<?>> waiting = new PriorityQueue<>(Comparator.comparingLong(Task::rank));
+        int runningCount;
+
+        int countTasks() {
+            return runningCount + waiting.size();
+        }
+    }
+
+    private record Task<T>(TaskQueue queue, long rank, Supplier<T> work, CompletableFuture<T> result) {
+        void run() {
+            try {
+                result.complete(work.get());
+            } catch (RuntimeException | Error e) {
+                result.completeExceptionally(e);
+            }
+        }
+    }
 
     public WorkerPool(int workerCount) {
         this.workerCount = workerCount;
-        executor = new ThreadPoolExecutor(
-                workerCount,
-                MAX_GROWTH_FACTOR * workerCount,
-                0,
-                TimeUnit.SECONDS,
-                new PriorityBlockingQueue<>(workerCount, Comparator.comparingLong(task -> ((QueuedWork<?>) task).rank)),
-                Thread.ofPlatform()
-                        .name("hub-worker-", 0)
-                        .inheritInheritableThreadLocals(false)
-                        .daemon()
-                        .factory());
     }
 
-    /** Runs {@code body}. With {@code hasPriority}, the work that it and the threads that it starts submit overtakes a burst's. */
-    public static <T> T callWithPriority(boolean hasPriority, Supplier<T> body) {
-        Boolean previous = HAS_PRIORITY.get();
-        HAS_PRIORITY.set(hasPriority);
+    /** Runs {@code body}. The work that it and the threads that it starts submit has the given priority. */
+    public static <T> T callWithPriority(Priority priority, Supplier<T> body) {
+        Priority previous = PRIORITY.get();
+        PRIORITY.set(priority);
         try {
             return body.get();
         } finally {
-            HAS_PRIORITY.set(previous);
+            PRIORITY.set(previous);
         }
     }
 
     public <T> CompletableFuture<T> submit(long inputRowCount, Supplier<T> work) {
-        long delayNanos = Math.min(inputRowCount * DELAY_NANOS_PER_ROW, MAX_DELAY_NANOS)
-                - (Objects.equals(HAS_PRIORITY.get(), true) ? PRIORITY_LEAD_NANOS : 0);
-        QueuedWork<T> task = new QueuedWork<>(System.nanoTime() - startNanos + delayNanos, work);
-        executor.execute(task);
-        return task.result;
+        long nowNanos = System.nanoTime();
+        Priority priority = Objects.requireNonNullElse(PRIORITY.get(), new Priority(false, nowNanos, 0));
+        // The age is bounded, because a background thread can keep the priority of the query that started it.
+        long ageNanos = Math.min(nowNanos - priority.arrivalNanos(), MAX_DELAY_NANOS);
+        double rowCount = (double) priority.baseRowCount() + (double) inputRowCount;
+        long delayNanos = (long) ((double) MAX_DELAY_NANOS * rowCount / (rowCount + HALF_DELAY_ROW_COUNT));
+        return addTask(nowNanos - startNanos - ageNanos + delayNanos, work);
     }
 
     /** Blocks the calling thread until the work has run. */
@@ -90,41 +129,27 @@ public final class WorkerPool implements AutoCloseable {
         });
     }
 
-    private synchronized void addLongTasks(int count) {
-        if (count != 0) {
-            longTaskCount += count;
-            executor.setCorePoolSize(Math.min(workerCount + longTaskCount, executor.getMaximumPoolSize()));
-        }
-    }
-
-    /**
-     * Runs work for each input ahead of everything that is queued, on at most maxWorkerCount workers. It blocks until
-     * all calls have ended, even if one fails.
-     */
+    /** Runs work for each input ahead of the other tasks in its queue, on at most maxWorkerCount workers. All calls end, even if one fails. */
     public <T, R> List<R> callEach(List<T> inputs, int maxWorkerCount, Function<T, R> work) {
         Semaphore permits = new Semaphore(Math.max(1, maxWorkerCount));
         List<CompletableFuture<R>> results = new ArrayList<>();
         for (T input : inputs) {
             permits.acquireUninterruptibly();
-            QueuedWork<R> task = new QueuedWork<>(0, () -> work.apply(input));
-            executor.execute(task);
-            results.add(task.result.whenComplete((_, _) -> permits.release()));
+            long rank = Long.MIN_VALUE + (System.nanoTime() - startNanos);
+            results.add(addTask(rank, () -> work.apply(input)).whenComplete((_, _) -> permits.release()));
         }
         await(CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new)));
         return results.stream().map(CompletableFuture::join).toList();
     }
 
-    public int getWorkerCount() {
-        return executor.getCorePoolSize();
+    public synchronized int getWorkerCount() {
+        return Math.min(workerCount + longTaskCount, MAX_GROWTH_FACTOR * workerCount);
     }
 
-    /** Returns how many more tasks would start at once. */
-    public int getIdleCount() {
-        return Math.max(
-                0,
-                executor.getCorePoolSize()
-                        - executor.getActiveCount()
-                        - executor.getQueue().size());
+    /** Returns how many more tasks of the calling thread would start at once. */
+    public synchronized int getIdleCount() {
+        int bulkCount = getCallerQueue() == bulk ? bulk.countTasks() : 0;
+        return Math.max(0, getWorkerCount() - interactive.countTasks() - bulkCount);
     }
 
     /** Waits for a future, and rethrows its failure without the wrapper. */
@@ -138,26 +163,67 @@ public final class WorkerPool implements AutoCloseable {
 
     @Override
     public void close() {
-        executor.shutdownNow().forEach(task -> ((QueuedWork<?>) task).result.cancel(false));
-    }
-
-    private static final class QueuedWork<T> implements Runnable {
-        private final long rank;
-        private final Supplier<T> work;
-        private final CompletableFuture<T> result = new CompletableFuture<>();
-
-        QueuedWork(long rank, Supplier<T> work) {
-            this.rank = rank;
-            this.work = work;
-        }
-
-        @Override
-        public void run() {
-            try {
-                result.complete(work.get());
-            } catch (RuntimeException | Error e) {
-                result.completeExceptionally(e);
+        List<Task<?>> abandoned = new ArrayList<>();
+        synchronized (this) {
+            threads.shutdownNow();
+            for (TaskQueue queue : List.of(interactive, bulk)) {
+                abandoned.addAll(queue.waiting);
+                queue.waiting.clear();
             }
         }
+        abandoned.forEach(task -> task.result().cancel(false));
+    }
+
+    private synchronized void addLongTasks(int count) {
+        longTaskCount += count;
+        startWorkers();
+    }
+
+    private synchronized <T> CompletableFuture<T> addTask(long rank, Supplier<T> work) {
+        if (threads.isShutdown()) {
+            throw new RejectedExecutionException("The worker pool is closed");
+        }
+        Task<T> task = new Task<>(getCallerQueue(), rank, work, new CompletableFuture<>());
+        task.queue().waiting.add(task);
+        startWorkers();
+        return task.result();
+    }
+
+    @GuardedBy("this")
+    private TaskQueue getCallerQueue() {
+        Priority priority = PRIORITY.get();
+        return priority != null && priority.isInteractive() ? interactive : bulk;
+    }
+
+    @GuardedBy("this")
+    private void startWorkers() {
+        for (Task<?> next = pollTask(); next != null; next = pollTask()) {
+            Task<?> first = next;
+            threads.execute(() -> {
+                for (Task<?> task = first; task != null; task = finishTask(task)) {
+                    task.run();
+                }
+            });
+        }
+    }
+
+    /** Returns the next task for the same thread. */
+    private synchronized @Nullable Task<?> finishTask(Task<?> task) {
+        task.queue().runningCount--;
+        return pollTask();
+    }
+
+    /** Removes a task that may start, and counts it as running. */
+    @GuardedBy("this")
+    private @Nullable Task<?> pollTask() {
+        int limit = getWorkerCount();
+        Task<?> task = interactive.runningCount < limit ? interactive.waiting.poll() : null;
+        if (task == null && bulk.runningCount < Math.max(limit - interactive.runningCount, Math.ceilDiv(limit, 4))) {
+            task = bulk.waiting.poll();
+        }
+        if (task != null) {
+            task.queue().runningCount++;
+        }
+        return task;
     }
 }

@@ -81,7 +81,7 @@ final class FilterEvaluator {
         }
         // A window's queries all wait for its filters, so these overtake a burst.
         return WorkerPool.callWithPriority(
-                true,
+                new WorkerPool.Priority(true, System.nanoTime(), 0),
                 () -> resources.workers().submit(0, () -> {
                     Selection selection = new Selection(
                             FilterQuery.evaluate(

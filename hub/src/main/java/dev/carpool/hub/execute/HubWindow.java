@@ -71,7 +71,7 @@ final class HubWindow {
             task.result.completeExceptionally(Replies.createReleasedError());
         }
         var _ = task.result.completeAsync(
-                () -> WorkerPool.callWithPriority(!request.isBurst(), body), Thread::startVirtualThread);
+                () -> WorkerPool.callWithPriority(reader.getPriority(0), body), Thread::startVirtualThread);
     }
 
     void addExecution(String resultId, QueryExecution execution) {

@@ -25,6 +25,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,10 +33,14 @@ import org.slf4j.LoggerFactory;
 final class PartReader {
     private static final Logger LOG = LoggerFactory.getLogger(PartReader.class);
 
+    /** Converts the planner's estimate of a transfer to the cells that the hub must merge. */
+    private static final int TRANSFER_BYTES_PER_CELL = 4;
+
     private final OpenWindow window;
     private final OpenWindow.Plan plan;
     private final HubWindow.Services services;
     private final PartCache cache;
+    private final long arrivalNanos = System.nanoTime();
 
     @GuardedBy("this")
     private final Map<Integer, AggregateStore.CoverLease> leases = new HashMap<>();
@@ -51,6 +56,10 @@ final class PartReader {
         acquireLeases(window.siteAssignment().getOrDefault(services.hubName(), IntRanges.EMPTY));
     }
 
+    WorkerPool.Priority getPriority(long baseRowCount) {
+        return new WorkerPool.Priority(!window.isBurst(), arrivalNanos, baseRowCount);
+    }
+
     CompletableFuture<PartCells> readPart(Part part) {
         Part.Partition partition = part.partition();
         if (partition == null) {
@@ -58,13 +67,12 @@ final class PartReader {
                     .thenApply(List::getFirst);
         }
         // The cells are divided once, and all partitions are cached under the first.
-        Part first = part.withPartition(new Part.Partition(partition.keyIndexes(), 0, partition.count()));
+        Part first = part.withPartition(partition.withIndex(0));
         return cache.getCells(
                         first,
                         () -> readPart(part.withPartition(null))
-                                .thenCompose(whole -> services.resources()
-                                        .workers()
-                                        .submit(whole.profile().cellCount(), () -> partitionCells(whole, partition))))
+                                .thenCompose(whole -> WorkerPool.callWithPriority(
+                                        getPriority(0), () -> partitionCells(whole, partition))))
                 .thenApply(partitions -> partitions.get(partition.index()));
     }
 
@@ -131,7 +139,9 @@ final class PartReader {
                 Math.max(1, plan.covers().get(fragment.coverIndex()).queryIds().size());
         AggregateStore.CoverLease lease = getLease(fragment.coverIndex(), part.sites());
         return WorkerPool.callWithPriority(
-                        !window.isBurst(),
+                        getPriority(fragment.unsharedBytesPerSite()
+                                / TRANSFER_BYTES_PER_CELL
+                                * part.sites().getSize()),
                         () -> lease.read(fragment.withSlice(restrictSites(fragment.slice(), part.sites()))))
                 .handle((cells, error) -> {
                     if (error != null) {
@@ -156,19 +166,29 @@ final class PartReader {
         return new Replies.FailureException(reported);
     }
 
-    private static List<PartCells> partitionCells(PartCells whole, Part.Partition partition) {
-        List<PartCells> partitions = new ArrayList<>();
-        for (List<byte[]> chunks :
-                ChunkPartitioner.partitionChunks(whole.chunks(), partition.keyIndexes(), partition.count())) {
-            Part part = whole.part()
-                    .withPartition(new Part.Partition(partition.keyIndexes(), partitions.size(), partition.count()));
-            partitions.add(PartCells.create(
-                    part,
-                    chunks,
-                    whole.freshness(),
-                    new RunQuery.InputProfile(ChunkCodec.getRowCount(chunks), 0, 0, 0)));
-        }
-        return partitions;
+    private CompletableFuture<List<PartCells>> partitionCells(PartCells whole, Part.Partition partition) {
+        WorkerPool workers = services.resources().workers();
+        return Replies.collectAll(ChunkPartitioner.groupChunks(whole.chunks(), partition.count()).stream()
+                        .map(chunks -> workers.submit(
+                                whole.profile().cellCount(),
+                                () -> ChunkPartitioner.partitionChunks(
+                                        chunks, partition.keyIndexes(), partition.readIndexes(), partition.count())))
+                        .toList())
+                .thenApply(groups -> IntStream.range(0, partition.count())
+                        .mapToObj(index -> collectPartition(whole, partition.withIndex(index), groups))
+                        .toList());
+    }
+
+    private static PartCells collectPartition(
+            PartCells whole, Part.Partition partition, List<List<List<byte[]>>> groups) {
+        List<byte[]> chunks = groups.stream()
+                .flatMap(group -> group.get(partition.index()).stream())
+                .toList();
+        return PartCells.create(
+                whole.part().withPartition(partition),
+                chunks,
+                whole.freshness(),
+                new RunQuery.InputProfile(ChunkCodec.getRowCount(chunks), 0, 0, 0));
     }
 
     private static Slice restrictSites(Slice slice, IntRanges sites) {

@@ -9,12 +9,19 @@ import dev.carpool.protocol.RunPartition;
 import dev.carpool.protocol.RunQuery;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * Both ends of running a step of a {@link PartitionedResidual}. Each hub that holds cells of the step pulls one
- * partition of them from all the others, so no hub receives or hashes more than its share.
+ * Both ends of running a step of a {@link PartitionedResidual}. Each hub that holds cells of the step pulls some
+ * partitions of them from all the others, so no hub receives or hashes more than its share.
  */
 final class PartitionedMerge {
+    /** A partition of this size runs on one thread for about 0.1 s. */
+    private static final long PARTITION_CELLS = 1_000_000;
+
+    private static final int MAX_PARTITIONS_PER_HUB = 8;
+
     private final String hubName;
     private final HubCaller peers;
     private final ReferenceStore references;
@@ -48,15 +55,20 @@ final class PartitionedMerge {
                 .toList();
         // An aggregate without keys returns a row even if it has no input.
         List<String> hubs = sourceHubs.isEmpty() ? List.of(hubName) : sourceHubs;
-        return Replies.concatenateAll(hubs.stream()
-                .map(hub -> {
+        long cellCount = countPartitionedCells(step, announced);
+        int partitionCount = hubs.size()
+                * Math.clamp(Math.ceilDiv(cellCount, hubs.size() * PARTITION_CELLS), 1, MAX_PARTITIONS_PER_HUB);
+        return Replies.concatenateAll(IntStream.range(0, partitionCount)
+                .mapToObj(index -> {
                     List<List<Part>> parts = step.inputs().stream()
-                            .map(input ->
-                                    selectParts(announced.get(input.fragmentIndex()), input.keyIndexes(), hub, hubs))
+                            .map(input -> selectParts(
+                                    announced.get(input.fragmentIndex()),
+                                    new Part.Partition(input.keyIndexes(), input.readIndexes(), index, partitionCount),
+                                    hubs))
                             .toList();
                     return callPartition(
                             window,
-                            hub,
+                            hubs.get(index % hubs.size()),
                             new RunPartition(
                                     request.term(),
                                     request.windowId(),
@@ -92,15 +104,21 @@ final class PartitionedMerge {
         return task.result;
     }
 
-    /** Cells that may be in any partition stay at their hub. */
-    private static List<Part> selectParts(
-            List<PartCells> input, List<Integer> keyIndexes, String hub, List<String> hubs) {
-        Part.Partition partition =
-                keyIndexes.isEmpty() ? null : new Part.Partition(keyIndexes, hubs.indexOf(hub), hubs.size());
-        return input.stream()
-                .map(cells -> cells.part().withPartition(partition))
-                .filter(part -> partition != null || part.hub().equals(hub))
-                .toList();
+    static long countPartitionedCells(PartitionedResidual.Step step, List<List<PartCells>> announced) {
+        return step.inputs().stream()
+                .filter(input -> !input.keyIndexes().isEmpty())
+                .flatMap(input -> announced.get(input.fragmentIndex()).stream())
+                .mapToLong(cells -> cells.profile().cellCount())
+                .sum();
+    }
+
+    /** Cells that may be in any partition are in the first one of their own hub. */
+    private static List<Part> selectParts(List<PartCells> input, Part.Partition partition, List<String> hubs) {
+        Stream<Part> parts = input.stream().map(PartCells::part);
+        return partition.keyIndexes().isEmpty()
+                ? parts.filter(part -> hubs.indexOf(part.hub()) == partition.index())
+                        .toList()
+                : parts.map(part -> part.withPartition(partition)).toList();
     }
 
     /** The request names its parts, so this hub can run it in the place of a failed one. */

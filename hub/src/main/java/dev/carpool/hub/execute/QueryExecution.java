@@ -173,7 +173,7 @@ final class QueryExecution {
             List<RunQuery.InputProfile> profiles) {
         RunQuery.Partitioning partitioning = request.partitioning();
         if (partitioning == null
-                || countPartitionedCells(partitioning.residual(), profiles) < partitioning.minCellCount()) {
+                || countPartitionedCells(partitioning.residual(), inputs) < partitioning.minCellCount()) {
             return runResidual(request, inputs, List.of(), references);
         }
         Metrics.counter("carpool.hub.partitioned_residuals").increment();
@@ -213,11 +213,9 @@ final class QueryExecution {
                         task.result));
     }
 
-    private static long countPartitionedCells(PartitionedResidual residual, List<RunQuery.InputProfile> profiles) {
+    private static long countPartitionedCells(PartitionedResidual residual, List<List<PartCells>> inputs) {
         return residual.steps().stream()
-                .flatMap(step -> step.inputs().stream())
-                .filter(input -> !input.keyIndexes().isEmpty())
-                .mapToLong(input -> profiles.get(input.fragmentIndex()).cellCount())
+                .mapToLong(step -> PartitionedMerge.countPartitionedCells(step, inputs))
                 .sum();
     }
 }

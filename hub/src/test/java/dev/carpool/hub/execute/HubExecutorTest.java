@@ -28,7 +28,9 @@ import dev.carpool.core.expression.Expression.Lookup;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.core.query.FragmentFilter;
 import dev.carpool.core.query.FragmentFilter.Domain;
+import dev.carpool.core.query.PartitionedResidual;
 import dev.carpool.core.query.WindowPlan;
+import dev.carpool.hub.compute.WorkerPool;
 import dev.carpool.protocol.AwaitRun;
 import dev.carpool.protocol.Failure;
 import dev.carpool.protocol.Heartbeat;
@@ -54,16 +56,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Two hubs over TLS. hub-1 reads sites 1 and 2 and merges; hub-2 reads site 3. */
 @Timeout(60)
@@ -91,7 +98,9 @@ class HubExecutorTest {
 
     private final Deque<AutoCloseable> resources = new ArrayDeque<>();
     private final Map<String, TestingHub> hubs = new TreeMap<>();
+    private final Map<String, HubCaller> peers = new ConcurrentHashMap<>();
     private HubCaller coordinator;
+    private RunQuery.Partitioning partitioning;
     private int resultCount;
 
     @TempDir
@@ -99,12 +108,7 @@ class HubExecutorTest {
 
     @BeforeEach
     void startHubs() {
-        for (String name : List.of("hub-2", "hub-1")) {
-            TestingHub hub = new TestingHub(createConfig(name, List.of("hub-1", "hub-2")), connect(name));
-            resources.push(hub);
-            hubs.put(name, hub);
-        }
-        coordinator = connect("coordinator-1");
+        addHubs("hub-1", "hub-2");
         openWindow(1, IntRanges.of(3));
     }
 
@@ -245,6 +249,43 @@ class HubExecutorTest {
         assertThat(hubs.get("hub-1").readCount).hasValue(2);
     }
 
+    /** hub-2 announces its cells, and then its only worker is blocked, so every partition waits for it. */
+    @ParameterizedTest
+    @CsvSource({"hub-1, 3, 3", "hub-4, 3, 3", "hub-4, " + TestingHub.LARGE_SITE_ID + ", 1000002"})
+    void failsOverToTheStandbyInsideAPartitionedMerge(String standby, int siteId, long cellCount)
+            throws InterruptedException {
+        addHubs("hub-4");
+        openWindow(2, IntRanges.of(siteId));
+        PartitionedResidual.Step step = new PartitionedResidual.Step(
+                List.of(
+                        new PartitionedResidual.Input(0, List.of(0), List.of(0)),
+                        new PartitionedResidual.Input(0, List.of(), List.of(0))),
+                "SELECT count(DISTINCT row_count), (SELECT count(*) FROM \"$fragment1\") FROM \"$fragment0\"",
+                List.of(new Column("c0", SqlType.BIGINT), new Column("c1", SqlType.BIGINT)));
+        String finalSql = "SELECT sum(c0) || ' ' || sum(c1) FROM \"$fragment1\"";
+        partitioning = new RunQuery.Partitioning(new PartitionedResidual(List.of(step), finalSql, List.of(1)), 0);
+        TestingHub failedHub = hubs.get("hub-2");
+        CompletableFuture<Boolean> gate = new CompletableFuture<>();
+        resources.push(() -> gate.complete(true));
+        var _ = WorkerPool.callWithPriority(
+                new WorkerPool.Priority(true, System.nanoTime(), 0), () -> failedHub.workers.submit(0, gate::join));
+        CountDownLatch partitionStarted = new CountDownLatch(1);
+        HubCaller connections = peers.get("hub-2");
+        peers.put("hub-2", createCaller(() -> {
+            partitionStarted.countDown();
+            return connections;
+        }));
+
+        CompletableFuture<RunQuery.Reply> reply = startQuery(2, SUM_SQL, null);
+        partitionStarted.await();
+        assertThat(reply).isNotDone();
+        ReassignSites reassignment = new ReassignSites(TERM, 2, Map.of("hub-2", Map.of(standby, IntRanges.of(siteId))));
+        List.of("hub-4", "hub-1").forEach(hub -> call(hub, HubMethods.REASSIGN_SITES, reassignment));
+
+        assertThat(readRows(reply.join())).containsExactly(List.of(cellCount + " " + cellCount));
+        assertThat(hubs.get(standby).readCount).hasValueGreaterThan(standby.equals("hub-1") ? 1 : 0);
+    }
+
     @Test
     void runsQueriesThatExceedTheMemoryInTurn() throws InterruptedException {
         openWindow(2, IntRanges.of(TestingHub.LARGE_SITE_ID));
@@ -317,6 +358,17 @@ class HubExecutorTest {
                 .isEqualTo(new ResolveFilters.Selection(IntRanges.EMPTY, null));
     }
 
+    private void addHubs(String... names) {
+        for (String name : names) {
+            TestingHub hub = new TestingHub(
+                    createConfig(name, List.of("hub-1", "hub-2", "hub-4")), createCaller(() -> peers.get(name)));
+            resources.push(hub);
+            hubs.put(name, hub);
+        }
+        hubs.keySet().forEach(name -> peers.put(name, connect(name)));
+        coordinator = connect("coordinator-1");
+    }
+
     private void openWindow(long windowId, IntRanges secondHubSites) {
         Slice slice = new Slice(COUNT, IntRanges.of(1, 2).union(secondHubSites), IntRanges.ALL);
         OpenWindow.Plan plan = new OpenWindow.Plan(
@@ -343,7 +395,7 @@ class HubExecutorTest {
                 Map.of("stores", List.of("id")),
                 List.of("hub-3", "hub-2"),
                 limit,
-                null,
+                partitioning,
                 new RunQuery.Handover(1, List.of(42L), TimeUnit.MINUTES.toNanos(10), IntRanges.EMPTY));
         return coordinator.call("hub-1", HubMethods.RUN_QUERY, request, Duration.ofMinutes(1));
     }
@@ -369,6 +421,15 @@ class HubExecutorTest {
 
     private <Q, R> R call(String hub, RpcMethod<Q, R> method, Q request) {
         return coordinator.call(hub, method, request, Duration.ofMinutes(1)).join();
+    }
+
+    private static HubCaller createCaller(Supplier<HubCaller> delegate) {
+        return new HubCaller() {
+            @Override
+            public <Q, R> CompletableFuture<R> call(String hub, RpcMethod<Q, R> method, Q request, Duration timeout) {
+                return delegate.get().call(hub, method, request, timeout);
+            }
+        };
     }
 
     /** Connects to the hubs that have started. */

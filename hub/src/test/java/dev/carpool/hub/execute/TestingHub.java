@@ -62,7 +62,7 @@ final class TestingHub implements AggregateStore, ReferenceStore, SiteGateway, A
     /** Reads complete once this does. */
     volatile CompletableFuture<?> readGate = CompletableFuture.completedFuture(null);
 
-    private final WorkerPool workers = new WorkerPool(1);
+    final WorkerPool workers = new WorkerPool(1);
 
     private final Database database = Database.openInMemory();
     private final HubExecutor executor;

@@ -8,6 +8,7 @@ import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.core.query.PartitionedResidual;
 import dev.carpool.sql.function.Casts;
+import dev.carpool.sql.function.ExpressionFactory;
 import dev.carpool.sql.function.Literals;
 import dev.carpool.sql.plan.Relation;
 import dev.carpool.sql.plan.Relation.Aggregate;
@@ -25,8 +26,10 @@ import dev.carpool.sql.plan.Relation.SetOperation;
 import dev.carpool.sql.plan.Relation.Sort;
 import dev.carpool.sql.rewrite.CaseBranch;
 import dev.carpool.sql.rewrite.ColumnAllocator;
+import dev.carpool.sql.rewrite.ColumnPruner;
 import dev.carpool.sql.rewrite.Predicates;
 import dev.carpool.sql.rewrite.Relations;
+import dev.carpool.sql.rewrite.SelectBlock;
 import dev.carpool.sql.rewrite.Substitution;
 import dev.carpool.sql.write.RelationWriter;
 import java.util.ArrayList;
@@ -162,13 +165,26 @@ public final class ResidualPartitioner {
                 .mapToObj(index -> new Column("c" + index, output.get(index).type()))
                 .toList();
         String name = CompiledQuery.getFragmentName(fragments.size() + steps.size());
-        steps.add(new PartitionedResidual.Step(
-                scans.stream()
-                        .map(scan -> new PartitionedResidual.Input(
-                                fragmentNames.indexOf(scan.name()), Objects.requireNonNull(keys.get(scan))))
-                        .toList(),
-                new RelationWriter(catalog).toQuerySql(renameScans(partial, scans), List.copyOf(output), List.of()),
-                columns));
+        Relation pruned = ColumnPruner.pruneTo(renameScans(partial, scans), output);
+        String sql = new RelationWriter(catalog).toQuerySql(pruned, List.copyOf(output), List.of());
+        if (CompiledQuery.isVolatile(sql)) {
+            return Optional.empty();
+        }
+        List<PartitionedResidual.Input> inputs = new ArrayList<>();
+        for (Scan scan : scans) {
+            String inputName = CompiledQuery.getFragmentName(inputs.size());
+            List<Integer> readIndexes = Relations.streamNodes(pruned)
+                    .flatMap(node -> node instanceof Scan read && read.name().equals(inputName)
+                            ? read.columns().stream()
+                            : Stream.empty())
+                    .map(column -> getStoredIndex(scan, column))
+                    .distinct()
+                    .sorted()
+                    .toList();
+            inputs.add(new PartitionedResidual.Input(
+                    fragmentNames.indexOf(scan.name()), Objects.requireNonNull(keys.get(scan)), readIndexes));
+        }
+        steps.add(new PartitionedResidual.Step(inputs, sql, columns));
         return Optional.of(new Scan(
                 name,
                 IntStream.range(0, output.size())
@@ -197,6 +213,12 @@ public final class ResidualPartitioner {
         }
         return switch (relation) {
             case Scan scan -> findScanKeys(scan, values, ignoresNull);
+            // The filter treats NULL as false, so the values in other partitions cannot affect an IN.
+            case Filter(Relation.Apply apply, Expression predicate)
+            when Predicates.splitConjuncts(predicate).contains(apply.output()) ->
+                findSubqueryKeys(
+                        apply, Stream.ofNullable(apply.comparison()).toList(), simplifyValues(values, ignoresNull));
+            case Relation.Apply apply -> findSubqueryKeys(apply, List.of(), simplifyValues(values, ignoresNull));
             case Filter filter -> findKeys(filter.input(), values, ignoresNull);
             case Project project ->
                 findKeys(project.input(), Substitution.of(project.assignments()).applyAll(values), ignoresNull);
@@ -211,9 +233,7 @@ public final class ResidualPartitioner {
                         .reduce(Optional.of(Map.of()), ResidualPartitioner::mergeKeys);
             case Aggregate aggregate
             when Relations.isPlainGroupBy(aggregate) -> findGroupKeys(aggregate, simplifyValues(values, ignoresNull));
-            case Join join
-            when !join.isLateral() && join.kind() != JoinKind.FULL ->
-                findJoinKeys(join, simplifyValues(values, ignoresNull));
+            case Join join when !join.isLateral() -> findJoinKeys(join, simplifyValues(values, ignoresNull));
             default -> Optional.empty();
         };
     }
@@ -234,20 +254,21 @@ public final class ResidualPartitioner {
                         .allMatch(value -> scan.getOutput().contains(value) && KeyQueries.isKeyType(value.type()))) {
             return Optional.empty();
         }
-        List<String> storedNames =
-                Cells.getColumns(fragments
-                                .get(fragmentNames.indexOf(scan.name()))
-                                .definition())
-                        .stream()
-                        .map(Column::name)
-                        .toList();
         return Optional.of(Map.of(
                 scan,
                 values.stream()
-                        .map(value -> storedNames.indexOf(scan.columns()
-                                .get(scan.getOutput().indexOf(value))
-                                .storedName()))
+                        .map(value -> getStoredIndex(
+                                scan, scan.columns().get(scan.getOutput().indexOf(value))))
                         .toList()));
+    }
+
+    private int getStoredIndex(Scan scan, ScanColumn column) {
+        return Cells.getColumns(
+                        fragments.get(fragmentNames.indexOf(scan.name())).definition())
+                .stream()
+                .map(Column::name)
+                .toList()
+                .indexOf(column.storedName());
     }
 
     private Optional<Map<Scan, List<Integer>>> findGroupKeys(Aggregate aggregate, List<Expression> values) {
@@ -263,13 +284,36 @@ public final class ResidualPartitioner {
                 : findKeys(aggregate.input(), keys, false);
     }
 
+    /** Like a left join, a subquery needs each input row in the partition of all the rows that match it. */
+    private Optional<Map<Scan, List<Integer>>> findSubqueryKeys(
+            Relation.Apply apply, List<Expression> comparisons, List<Expression> values) {
+        SelectBlock block = SelectBlock.of(apply.subquery());
+        Expression condition = ExpressionFactory.and(
+                Predicates.concat(block.conjuncts(), block.getInlining().applyAll(comparisons)));
+        return findJoinKeys(new Join(JoinKind.LEFT, apply.input(), block.base(), condition, false), values);
+    }
+
+    /** Returns whether every hub computes the same rows from the reference tables, in whichever order it stores them. */
+    private static boolean isRepeatable(Relation relation) {
+        return Relations.streamNodes(relation).allMatch(node -> switch (node) {
+            case Sort _, Relation.Window _ -> false;
+            case Aggregate aggregate -> aggregate.calls().stream().allMatch(SiteLocality::isDeterministic);
+            default -> true;
+        });
+    }
+
     private Optional<Map<Scan, List<Integer>>> findJoinKeys(Join join, List<Expression> values) {
+        boolean isFull = join.kind() == JoinKind.FULL;
         if (streamFragmentScans(join.right()).findAny().isEmpty()) {
-            return findKeys(join.left(), values, false);
+            return !isFull && isRepeatable(join.right()) ? findKeys(join.left(), values, false) : Optional.empty();
         }
         boolean isInner = join.kind() == JoinKind.INNER;
         if (streamFragmentScans(join.left()).findAny().isEmpty()) {
-            return isInner ? findKeys(join.right(), values, false) : Optional.empty();
+            return isInner && isRepeatable(join.left()) ? findKeys(join.right(), values, false) : Optional.empty();
+        }
+        // After a full join, the keys of either input are NULL in some rows of every partition.
+        if (isFull && !values.isEmpty()) {
+            return Optional.empty();
         }
         List<Predicates.Equality> equalities =
                 Predicates.findEqualities(Predicates.splitConjuncts(join.condition())).stream()

@@ -4,31 +4,61 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 
 /** Divides the rows of chunks by a hash of some columns. Every process gives equal values the same partition. */
 public final class ChunkPartitioner {
     private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
+    /** A smaller chunk costs more to set up than to encode. */
+    private static final int MIN_OUTPUT_ROWS = 4096;
+
     private ChunkPartitioner() {}
 
-    /** Returns the chunks of each partition, with {@link Compression#FAST} and the rows in their order. */
-    public static List<List<byte[]>> partitionChunks(
-            List<byte[]> chunks, List<Integer> keyIndexes, int partitionCount) {
-        List<List<byte[]>> partitions = Stream.<List<byte[]>>generate(ArrayList::new)
-                .limit(partitionCount)
-                .toList();
+    /** Divides chunks into the arguments of {@link #partitionChunks}, each with enough rows for a chunk in every partition. */
+    public static List<List<byte[]>> groupChunks(List<byte[]> chunks, int partitionCount) {
+        List<List<byte[]>> groups = new ArrayList<>();
+        long missingRowCount = 0;
         for (byte[] chunk : chunks) {
-            ColumnBatch batch = ChunkCodec.decode(chunk);
-            int[][] rowsByPartition = groupRows(computeHashes(batch, keyIndexes), partitionCount);
-            for (int partition = 0; partition < partitionCount; partition++) {
-                int[] rows = rowsByPartition[partition];
-                if (rows.length > 0) {
-                    partitions.get(partition).add(ChunkCodec.encode(batch.selectRows(rows), Compression.FAST));
-                }
+            if (missingRowCount <= 0) {
+                groups.add(new ArrayList<>());
+                missingRowCount = (long) MIN_OUTPUT_ROWS * partitionCount;
             }
+            groups.getLast().add(chunk);
+            missingRowCount -= ChunkCodec.getRowCount(chunk);
         }
-        return partitions;
+        return groups;
+    }
+
+    /**
+     * Returns at most one chunk for each partition, with {@link Compression#FAST}.
+     *
+     * @param chunks at least one
+     * @param readIndexes the columns that keep their values; the other fixed-width ones become 0, which takes no space
+     */
+    public static List<List<byte[]>> partitionChunks(
+            List<byte[]> chunks, List<Integer> keyIndexes, List<Integer> readIndexes, int partitionCount) {
+        ColumnBatch batch = ColumnBatch.concatenate(ChunkCodec.decodeAll(chunks));
+        return Arrays.stream(groupRows(orderRows(batch, keyIndexes), computeHashes(batch, keyIndexes), partitionCount))
+                .map(rows -> rows.length == 0 ? List.<byte[]>of() : List.of(encodeRows(batch, rows, readIndexes)))
+                .toList();
+    }
+
+    private static byte[] encodeRows(ColumnBatch batch, int[] rows, List<Integer> readIndexes) {
+        List<ColumnVector> columns = new ArrayList<>();
+        for (ColumnVector column : batch.columns()) {
+            boolean isDropped = column instanceof ColumnVector.Longs && !readIndexes.contains(columns.size());
+            columns.add(isDropped ? ColumnVector.Longs.of(new long[rows.length]) : column.selectRows(rows));
+        }
+        return ChunkCodec.encode(new ColumnBatch(rows.length, columns), Compression.FAST);
+    }
+
+    /** A sorted key is encoded as small differences. Rows with a composite key tend to be in the order of its parts already. */
+    private static int[] orderRows(ColumnBatch batch, List<Integer> keyIndexes) {
+        if (keyIndexes.size() == 1 && batch.columns().get(keyIndexes.getFirst()) instanceof ColumnVector.Longs key) {
+            return CellOrder.sortRows(new ColumnBatch(batch.rowCount(), List.of(key)), 1, _ -> false);
+        }
+        return IntStream.range(0, batch.rowCount()).toArray();
     }
 
     /** NULL hashes as 0, in either representation. */
@@ -48,13 +78,14 @@ public final class ChunkPartitioner {
         return hashes;
     }
 
-    private static int[][] groupRows(long[] hashes, int partitionCount) {
+    private static int[][] groupRows(int[] orderedRows, long[] hashes, int partitionCount) {
         int[] rowCounts = new int[partitionCount];
         for (long hash : hashes) {
             rowCounts[toPartition(hash, partitionCount)]++;
         }
         int[][] rows = Arrays.stream(rowCounts).mapToObj(int[]::new).toArray(int[][]::new);
-        for (int row = hashes.length - 1; row >= 0; row--) {
+        for (int index = orderedRows.length - 1; index >= 0; index--) {
+            int row = orderedRows[index];
             int partition = toPartition(hashes[row], partitionCount);
             rows[partition][--rowCounts[partition]] = row;
         }

@@ -28,7 +28,7 @@ class ChunkPartitionerTest {
                         List.of(new ColumnVector.Texts(new ArrayList<>(labels)), new ColumnVector.Longs(keys, nulls))),
                 Compression.FAST);
 
-        List<List<byte[]>> partitions = ChunkPartitioner.partitionChunks(List.of(chunk), List.of(1), 20);
+        List<List<byte[]>> partitions = ChunkPartitioner.partitionChunks(List.of(chunk), List.of(1), List.of(0, 1), 20);
 
         List<String> actualLabels = new ArrayList<>();
         Map<Long, Integer> partitionsByKey = new HashMap<>();
@@ -47,5 +47,26 @@ class ChunkPartitionerTest {
         }
         assertThat(actualLabels.stream().sorted().toList())
                 .isEqualTo(labels.stream().sorted().toList());
+    }
+
+    @Test
+    void combinesSmallChunksInKeyOrderWithoutTheUnreadColumns() {
+        byte[] chunk = ChunkCodec.encode(
+                new ColumnBatch(
+                        2,
+                        List.of(
+                                ColumnVector.Longs.of(9, -4),
+                                ColumnVector.Longs.of(1, 2),
+                                ColumnVector.Longs.of(7, 8))),
+                Compression.FAST);
+
+        List<byte[]> group =
+                ChunkPartitioner.groupChunks(List.of(chunk, chunk), 1).getFirst();
+        List<byte[]> partition = ChunkPartitioner.partitionChunks(group, List.of(0), List.of(0, 2), 1)
+                .getFirst();
+
+        assertThat(ChunkCodec.decode(partition.getFirst()).columns())
+                .extracting(column -> ((ColumnVector.Longs) column).getValues())
+                .containsExactly(new long[] {-4, -4, 9, 9}, new long[4], new long[] {8, 8, 7, 7});
     }
 }
