@@ -24,17 +24,8 @@ final class ColumnarEvaluation {
     /** The engine scans about this many rows in the time that DuckDB takes for one, which is the workers' unit of cost. */
     private static final int ROWS_PER_COST_UNIT = 20;
 
-    /** A task of this size takes tens of milliseconds, which bounds the wait of a small one behind it. */
-    private static final long MAX_TASK_ROWS = 24_000_000;
-
-    private static final long MIN_TASK_ROWS = 1_500_000;
-
-    /** The groups of a partition of this size fit a core's cache. */
-    private static final int PARTITION_CELLS = 100_000;
-
-    private static final long MAX_FLUSH_BYTES = 32 << 20;
-
     private final RequestTasks tasks;
+    private final TaskSizes sizes;
     private final MemoryPool memory;
     private final long maxAggregationBytes;
     private final List<SiteScan> sites = new ArrayList<>();
@@ -46,8 +37,9 @@ final class ColumnarEvaluation {
     /** Either all tasks of a request have partial cells, or all have final chunks. */
     private record TaskResult(List<ColumnBlock> cells, List<byte[]> chunks) {}
 
-    ColumnarEvaluation(RequestTasks tasks, MemoryPool memory, long maxAggregationBytes) {
+    ColumnarEvaluation(RequestTasks tasks, TaskSizes sizes, MemoryPool memory, long maxAggregationBytes) {
         this.tasks = tasks;
+        this.sizes = sizes;
         this.memory = memory;
         this.maxAggregationBytes = maxAggregationBytes;
     }
@@ -89,7 +81,7 @@ final class ColumnarEvaluation {
                     reserveBytes(block.getByteCount(), reservation);
                     cells.add(block);
                 });
-                return (groups.size() == 1 && countCells(cells) <= PARTITION_CELLS)
+                return (groups.size() == 1 && countCells(cells) <= sizes.partitionCells())
                         ? new TaskResult(List.of(), mergeCells(cells, encoder))
                         : new TaskResult(cells, List.of());
             });
@@ -109,8 +101,10 @@ final class ColumnarEvaluation {
     private List<List<SiteScan>> groupSites(long cost) {
         int groupCount = Math.clamp(
                 Math.max(
-                        Math.ceilDiv(cost, MAX_TASK_ROWS),
-                        cost < 2 * MIN_TASK_ROWS ? 1 : Math.min(cost / MIN_TASK_ROWS, tasks.getIdleWorkerCount())),
+                        Math.ceilDiv(cost, sizes.maxTaskRows()),
+                        cost < 2 * sizes.minTaskRows()
+                                ? 1
+                                : Math.min(cost / sizes.minTaskRows(), tasks.getIdleWorkerCount())),
                 1,
                 sites.size());
         if (groupCount == 1) {
@@ -133,8 +127,11 @@ final class ColumnarEvaluation {
     }
 
     private void scanSites(List<SiteScan> group, Consumer<ColumnBlock> output) {
-        PartialCells cells =
-                new PartialCells(Math.min(MAX_FLUSH_BYTES, maxAggregationBytes / 4), tasks::throwIfStopped, output);
+        PartialCells cells = new PartialCells(
+                Math.min(sizes.maxFlushBytes(), maxAggregationBytes / 4),
+                sizes.maxSharedBytes(),
+                tasks::throwIfStopped,
+                output);
         for (SiteScan site : group) {
             if (!site.scan().scanSite(site.blocks(), cells)) {
                 skippedSiteIds.add(site.blocks().siteId);
@@ -159,7 +156,7 @@ final class ColumnarEvaluation {
 
     private List<List<ColumnBlock>> partitionCells(List<ColumnBlock> cells) {
         int keyCount = sites.getFirst().scan().fragment.keys().size();
-        int partitionCount = (int) Math.ceilDiv(countCells(cells), PARTITION_CELLS);
+        int partitionCount = (int) Math.ceilDiv(countCells(cells), sizes.partitionCells());
         if (partitionCount == 1 || keyCount == 0) {
             return List.of(cells);
         }

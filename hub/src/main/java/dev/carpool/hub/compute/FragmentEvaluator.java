@@ -45,6 +45,7 @@ public final class FragmentEvaluator implements AutoCloseable {
     private final Catalog catalog;
     private final Database database;
     private final WorkerPool workers;
+    private final TaskSizes sizes;
     private final MemoryPool memory;
     private final ComputeCaches caches;
     private final ColumnAggregator aggregator;
@@ -76,6 +77,17 @@ public final class FragmentEvaluator implements AutoCloseable {
 
     public FragmentEvaluator(
             Catalog catalog, Database database, WorkerPool workers, MemoryPool memory, Settings settings) {
+        this(catalog, database, workers, memory, settings, TaskSizes.DEFAULT);
+    }
+
+    FragmentEvaluator(
+            Catalog catalog,
+            Database database,
+            WorkerPool workers,
+            MemoryPool memory,
+            Settings settings,
+            TaskSizes sizes) {
+        this.sizes = sizes;
         this.catalog = catalog;
         this.database = database;
         this.workers = workers;
@@ -175,7 +187,7 @@ public final class FragmentEvaluator implements AutoCloseable {
     private List<byte[]> evaluateInJava(Request request, RequestTasks tasks) {
         ComputeContext context = new ComputeContext(catalog, aggregator, caches, request.references());
         AggregateDefinition fragment = request.fragment();
-        ColumnarEvaluation evaluation = new ColumnarEvaluation(tasks, memory, maxAggregationBytes);
+        ColumnarEvaluation evaluation = new ColumnarEvaluation(tasks, sizes, memory, maxAggregationBytes);
         if (!request.cells().isEmpty()) {
             ScanSource source = new ScanSource.CoverCells(context, request.cover());
             evaluation.addSites(
@@ -206,7 +218,7 @@ public final class FragmentEvaluator implements AutoCloseable {
         GroupedRows source = new GroupedRows(context, grouping.definition());
         GroupedRows.RewrittenFragment rewritten =
                 source.rewriteFragment(request.fragment(), derived.columns(), grouping);
-        ColumnarEvaluation evaluation = new ColumnarEvaluation(tasks, memory, maxAggregationBytes);
+        ColumnarEvaluation evaluation = new ColumnarEvaluation(tasks, sizes, memory, maxAggregationBytes);
         addRows(evaluation, source, rewritten.definition(), request);
         List<byte[]> chunks =
                 new ArrayList<>(evaluation.run(cells -> tasks.encodeChunk(rewritten.restoreColumnOrder(cells))));

@@ -94,7 +94,7 @@ final class FragmentScan {
         if (fragmentViews == null) {
             splits.forEach(split -> scanDirectly(split, output));
         } else if (distinctCounts.stream()
-                .allMatch(measure -> Split.isAnyColumnLocal(splits, measure.arguments(), source.date()))) {
+                .allMatch(measure -> Split.isAnyColumnLocal(splits, measure.arguments(), source.date(), false))) {
             if (scannedViews.isEmpty()) {
                 scannedViews = fragmentViews.findSharedViews();
             }

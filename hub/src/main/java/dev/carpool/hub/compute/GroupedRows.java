@@ -115,14 +115,15 @@ final class GroupedRows implements ScanSource {
     @Override
     public @Nullable List<Split> findPatchedSplits(SiteBlocks site) {
         List<Split> splits = table.findPatchedSplits(site);
-        return Split.isAnyColumnLocal(splits, grouping.keys(), table.date())
+        // A block of groups is only certain to have the summaryDates, so those are its span.
+        return Split.isAnyColumnLocal(splits, grouping.keys(), table.date(), true)
                 ? splits.stream()
                         .map(split -> new Split(
                                 new GroupsId(split.blockId(), groups.view.id, groups.getReferences()),
                                 () -> groups.getCells(split),
                                 split.dates(),
                                 split.summaryDates(),
-                                split.span()))
+                                split.summaryDates()))
                         .toList()
                 : null;
     }

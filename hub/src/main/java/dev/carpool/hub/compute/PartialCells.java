@@ -13,16 +13,16 @@ import java.util.function.Consumer;
 
 /** The running aggregations of one task, one for each plan. It passes on their cells whenever they grow large. */
 final class PartialCells {
-    /** Larger groups no longer fit a core's cache, so the next site starts without them. */
-    private static final long MAX_SHARED_BYTES = 3 << 20;
 
     private final Map<AggregationPlan, Aggregation> aggregations = new LinkedHashMap<>();
     private final long flushBytes;
+    private final long maxSharedBytes;
     private final Runnable cancellationCheck;
     private final Consumer<ColumnBlock> output;
 
-    PartialCells(long flushBytes, Runnable cancellationCheck, Consumer<ColumnBlock> output) {
+    PartialCells(long flushBytes, long maxSharedBytes, Runnable cancellationCheck, Consumer<ColumnBlock> output) {
         this.flushBytes = flushBytes;
+        this.maxSharedBytes = maxSharedBytes;
         this.cancellationCheck = cancellationCheck;
         this.output = output;
     }
@@ -39,7 +39,7 @@ final class PartialCells {
 
     void finishSite() {
         List.copyOf(aggregations.entrySet()).stream()
-                .filter(entry -> entry.getValue().getByteCount() > Math.min(flushBytes, MAX_SHARED_BYTES))
+                .filter(entry -> entry.getValue().getByteCount() > Math.min(flushBytes, maxSharedBytes))
                 .forEach(entry -> flush(entry.getKey()));
     }
 

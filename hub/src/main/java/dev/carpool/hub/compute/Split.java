@@ -34,22 +34,33 @@ record Split(Object blockId, Supplier<Block> block, IntRanges dates, IntRanges s
                 span);
     }
 
-    /** Returns whether one of the expressions is a column whose values are each known to be on one date of one split. */
-    static boolean isAnyColumnLocal(List<Split> splits, List<Expression> expressions, @Nullable Column date) {
+    /**
+     * Returns whether one of the expressions is a column whose values are each known to be on one date of one split.
+     *
+     * @param includesNull whether NULL is a value, as it is for a grouping key but not for a distinct count
+     */
+    static boolean isAnyColumnLocal(
+            List<Split> splits, List<Expression> expressions, @Nullable Column date, boolean includesNull) {
         return expressions.stream()
-                .anyMatch(expression -> expression instanceof Column column && areValuesLocal(splits, column, date));
+                .anyMatch(expression ->
+                        expression instanceof Column column && areValuesLocal(splits, column, date, includesNull));
     }
 
-    private static boolean areValuesLocal(List<Split> splits, Column column, @Nullable Column date) {
+    private static boolean areValuesLocal(
+            List<Split> splits, Column column, @Nullable Column date, boolean includesNull) {
         if (!ValueDictionary.isOrderedInteger(column.type()) || column.equals(Cells.SITE)) {
             return false;
         }
         List<ValueRanges.Range> ranges = new ArrayList<>();
+        long nullDateCount = 0;
         for (Split split : splits) {
             Block block = split.block.get();
-            (column.equals(date) ? ValueRanges.ofDates(block.getDateRuns()) : block.getValueRanges(column.name()))
-                    .collectRanges(split.dates, ranges);
+            ValueRanges values = column.equals(date)
+                    ? ValueRanges.ofDates(block.getDateRuns())
+                    : block.getValueRanges(column.name());
+            values.collectRanges(split.dates, ranges);
+            nullDateCount += includesNull ? values.countDatesWithNull(split.dates) : 0;
         }
-        return ValueRanges.areDisjoint(ranges);
+        return nullDateCount <= 1 && ValueRanges.areDisjoint(ranges);
     }
 }

@@ -36,6 +36,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
+import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -141,6 +143,7 @@ class FragmentEvaluatorTest {
     private FragmentEvaluator evaluator = createEvaluator(256 << 20, Settings.EMPTY);
     private final AggregateDefinition wideCover = compile(COVER).findFirst().orElseThrow();
     private final Map<Object, Segment> derivedSegments = new HashMap<>();
+    private BooleanSupplier cancellationCheck = () -> false;
 
     private record Read(String sql, AggregateDefinition fragment, IntRanges siteIds, IntRanges dates) {}
 
@@ -153,6 +156,76 @@ class FragmentEvaluatorTest {
 
     @Test
     void repeatedFragmentsMatchSqlWhileRowsAndReferencesChange() {
+        assertRandomReadsMatchSql(5);
+    }
+
+    /** Each site is a task, each block is flushed, and each merge is partitioned. */
+    @Test
+    void dividedRequestsMatchSqlWhileCachesAreEvicted() {
+        MemoryPool memory = new MemoryPool(256 << 20);
+        evaluator = new FragmentEvaluator(
+                sites.catalog, sites.database, workers, memory, Settings.EMPTY, new TaskSizes(1, 1, 50, 1, 1));
+        Random evictions = new Random(random.nextLong());
+        cancellationCheck = () -> {
+            if (evictions.nextInt(40) == 0) {
+                memory.account(memory.getCapacityBytes() - (1L << evictions.nextInt(16, 25)))
+                        .close();
+            }
+            return false;
+        };
+        assertRandomReadsMatchSql(3);
+    }
+
+    /** One receipt spans three dates, on which the ranges of its other customers are disjoint. */
+    @Test
+    void subqueryHasOneGroupForNullKeysOfSeveralDates() {
+        AggregateDefinition fragment = compile(
+                        "SELECT lines, count(*) FROM (SELECT count(*) AS lines FROM sales GROUP BY site_id, receipt, customer) b GROUP BY 1")
+                .findFirst()
+                .orElseThrow();
+        Segment segment = sites.readSegment(
+                "SELECT DATE '2025-01-01' + CAST(range // 2 AS INTEGER), if(range % 2 = 0, range, NULL), 1 FROM range(6)",
+                List.of(
+                        new Column("day", SqlType.DATE),
+                        new Column("customer", SqlType.BIGINT),
+                        new Column("receipt", SqlType.BIGINT)),
+                "day");
+        RowInput rows = new RowInput(1, Map.of("sales", new SiteRows(List.of(segment), null, IntRanges.ALL)));
+
+        List<ColumnBatch> cells = ChunkCodec.decodeAll(
+                evaluator.evaluate(new Request(fragment, List.of(rows), fragment, List.of(), null), () -> false));
+
+        assertThat(readRows(fragment, cells, "FROM %s")).containsExactly("[1, 3]", "[3, 1]");
+    }
+
+    /** The groups are too many to cache, so the second read computes them for one date only. */
+    @Test
+    void subqueryOnFewerDatesKeepsTheSummaryOfAllDatesComplete() {
+        AggregateDefinition fragment = compile(
+                        "SELECT sum(lines) FILTER (WHERE region = 'r1' OR lines > 0), max(lines) FROM (SELECT site_id, count(*) AS lines FROM sales GROUP BY site_id, receipt) b JOIN sites USING (site_id)")
+                .findFirst()
+                .orElseThrow();
+        Segment segment = sites.readSegment(
+                "SELECT DATE '1970-01-01' + CAST(range // 500 AS INTEGER), range FROM range(1000)",
+                List.of(new Column("day", SqlType.DATE), new Column("receipt", SqlType.BIGINT)),
+                "day");
+        Snapshot earlier = sites.advance();
+        Snapshot later = new Snapshot(earlier.version(), Map.of(), Map.of("sites", 100L));
+        BiFunction<Snapshot, IntRanges, List<String>> countGroups = (references, dates) -> {
+            RowInput rows = new RowInput(1, Map.of("sales", new SiteRows(List.of(segment), null, dates)));
+            return readRows(
+                    fragment,
+                    ChunkCodec.decodeAll(evaluator.evaluate(
+                            new Request(fragment, List.of(rows), fragment, List.of(), references), () -> false)),
+                    "SELECT sum(row_count) FROM %s");
+        };
+
+        assertThat(countGroups.apply(earlier, IntRanges.ALL)).containsExactly("[1000]");
+        assertThat(countGroups.apply(later, IntRanges.of(0))).containsExactly("[500]");
+        assertThat(countGroups.apply(later, IntRanges.ALL)).containsExactly("[1000]");
+    }
+
+    private void assertRandomReadsMatchSql(int roundCount) {
         List<Read> reads = Stream.concat(
                         QUERIES.stream(),
                         Stream.generate(() -> random.nextInt(6) == 0 ? createBasketQuery() : createQuery())
@@ -160,7 +233,7 @@ class FragmentEvaluatorTest {
                 .flatMap(sql -> compile(sql).map(fragment -> createRead(sql, fragment)))
                 .toList();
         List<Snapshot> snapshots = new ArrayList<>();
-        for (int round = 0; round < 5; round++) {
+        for (int round = 0; round < roundCount; round++) {
             snapshots.add(sites.advance());
             for (Read repeated : reads) {
                 Read read = random.nextInt(4) == 0 ? createRead(repeated.sql(), repeated.fragment()) : repeated;
@@ -321,7 +394,7 @@ class FragmentEvaluatorTest {
 
     private void assertMatchesSql(Read read, Snapshot snapshot, Request request) {
         AggregateDefinition fragment = read.fragment();
-        List<ColumnBatch> cells = ChunkCodec.decodeAll(evaluator.evaluate(request, () -> false));
+        List<ColumnBatch> cells = ChunkCodec.decodeAll(evaluator.evaluate(request, cancellationCheck));
         String mergeSql = "FROM (%s) WHERE row_count > 0"
                 .formatted(Rollup.fromOwnCells(fragment).toSql("%s", sites.catalog, table -> table));
         String expectedSql = read.siteIds().stream()

@@ -112,6 +112,7 @@ final class TestingSites implements AutoCloseable {
                 UPDATE sales SET amount = amount - 7.5 WHERE hash(receipt, product, %1$d) %% 500 = 1;
                 UPDATE sales SET customer = 3, product = 2 WHERE hash(receipt, product, %1$d) %% 900 = 2;
                 UPDATE sales SET day = day + 10 WHERE hash(receipt, product, %1$d) %% 1500 = 3 AND site_id > 1;
+                UPDATE sales SET channel = 'ch1', customer = NULL WHERE hash(receipt, product, %1$d) %% 300 = 4;
                 UPDATE stock SET on_hand = 3 - on_hand WHERE hash(site_id, product, %1$d) %% 40 = 0""".formatted(random.nextInt()));
         int product = random.nextInt(40);
         switch (random.nextInt(6)) {

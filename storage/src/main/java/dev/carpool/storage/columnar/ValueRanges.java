@@ -3,6 +3,7 @@ package dev.carpool.storage.columnar;
 import dev.carpool.core.IntRanges;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -15,14 +16,16 @@ import java.util.stream.IntStream;
 public final class ValueRanges implements Sized {
     private final DateRuns dateRuns;
     private final List<Range> ranges;
+    private final BitSet runsWithNull;
     private final boolean isClustered;
 
     /** Both bounds are inclusive. */
     public record Range(long minimum, long maximum) {}
 
-    private ValueRanges(DateRuns dateRuns, List<Range> ranges, boolean isClustered) {
+    private ValueRanges(DateRuns dateRuns, List<Range> ranges, BitSet runsWithNull, boolean isClustered) {
         this.dateRuns = dateRuns;
         this.ranges = ranges;
+        this.runsWithNull = runsWithNull;
         this.isClustered = isClustered;
     }
 
@@ -32,6 +35,7 @@ public final class ValueRanges implements Sized {
         DateRuns dateRuns = block.getDateRuns();
         long[] values = column.getStoredValues();
         List<Range> ranges = new ArrayList<>();
+        BitSet runsWithNull = new BitSet();
         boolean isClustered = true;
         for (int run = 0; run < dateRuns.getRunCount(); run++) {
             int start = getIndex(column, dateRuns.getStart(run));
@@ -40,9 +44,10 @@ public final class ValueRanges implements Sized {
                     .filter(value -> value != PackedColumn.NULL)
                     .summaryStatistics();
             ranges.add(new Range(statistics.getMin(), statistics.getMax()));
+            runsWithNull.set(run, statistics.getCount() < end - start);
             isClustered = isClustered && RowOrder.isSorted(values, start, end);
         }
-        return new ValueRanges(dateRuns, ranges, isClustered);
+        return new ValueRanges(dateRuns, ranges, runsWithNull, isClustered);
     }
 
     /** Returns the ranges of the date column itself. */
@@ -52,6 +57,7 @@ public final class ValueRanges implements Sized {
                 IntStream.range(0, dateRuns.getRunCount())
                         .mapToObj(run -> new Range(dateRuns.getDate(run), dateRuns.getDate(run)))
                         .toList(),
+                new BitSet(),
                 true);
     }
 
@@ -74,6 +80,13 @@ public final class ValueRanges implements Sized {
                 output.add(range);
             }
         }
+    }
+
+    /** Returns the number of selected dates on which the column has a NULL, which no range includes. */
+    public long countDatesWithNull(IntRanges dates) {
+        return runsWithNull.stream()
+                .filter(run -> dateRuns.isSelected(run, dates))
+                .count();
     }
 
     /** Returns whether the rows with equal values are adjacent within each date. */
