@@ -1,16 +1,36 @@
 package dev.carpool.protocol;
 
 import dev.carpool.core.IntRanges;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * The leader's liveness probe. It also closes the windows whose release was lost: those with an id below
  * {@code nextWindowId} that are not in {@code openWindowIds}.
  *
  * @param announcedVersion the version that queries will use next, or 0. The hub advances {@code sites} to it.
+ * @param outageNanosBySite how long each unavailable site has been so. The hub keeps it for the next leader.
  */
 public record Heartbeat(
-        long term, List<Long> openWindowIds, long nextWindowId, long announcedVersion, IntRanges sites) {
+        long term,
+        List<Long> openWindowIds,
+        long nextWindowId,
+        long announcedVersion,
+        IntRanges sites,
+        Map<Integer, Long> outageNanosBySite) {
+    /** After a longer time without a heartbeat, a site may have returned and failed again. */
+    private static final Duration MAX_OUTAGE_REPORT_AGE = Duration.ofSeconds(10);
+
+    /** Returns the durations that the outages have reached when this heartbeat is {@code ageNanos} old. */
+    public Map<Integer, Long> extendOutages(long ageNanos) {
+        return ageNanos > MAX_OUTAGE_REPORT_AGE.toNanos()
+                ? Map.of()
+                : outageNanosBySite.entrySet().stream()
+                        .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue() + ageNanos));
+    }
+
     /**
      * A hub's state.
      *
@@ -18,11 +38,13 @@ public record Heartbeat(
      * @param reachedVersion the last announced version for which no site is still awaited
      * @param unreachableHubs the other hubs to which it has no connection
      * @param handlingNanos the time from the arrival of the request until this reply
+     * @param outageNanosBySite those of the previous heartbeat, {@linkplain #extendOutages extended} until now
      */
     public record Reply(
             IntRanges connectedSites,
             long latestCommitVersion,
             long reachedVersion,
             List<String> unreachableHubs,
-            long handlingNanos) {}
+            long handlingNanos,
+            Map<Integer, Long> outageNanosBySite) {}
 }

@@ -138,6 +138,10 @@ final class DispatchedWindow implements Attempt.Execution {
         openHubs();
     }
 
+    boolean hasReplaced(String hub) {
+        return replacements.containsKey(hub);
+    }
+
     /** Moves a hub's sites and residuals to other hubs. If none is left, the attempts fail. */
     void handleHubFailure(String hub, Failure failure) {
         openingHubs.remove(hub);

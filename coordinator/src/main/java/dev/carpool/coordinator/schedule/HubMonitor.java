@@ -59,6 +59,8 @@ final class HubMonitor {
 
         boolean isBurstRunning();
 
+        boolean isReplacedInOpenWindow(String hub);
+
         void onHeartbeatReply(Heartbeat.Reply reply);
 
         void onHubFailure(String hub, Failure failure);
@@ -71,7 +73,7 @@ final class HubMonitor {
         hubTimeout = options.hubTimeout();
 
         slowHubs = new SlowHubDetector();
-        selector = new HubSelector(loop, slowHubs, listener::isBurstRunning);
+        selector = new HubSelector(loop, slowHubs, listener);
         statistics = new SiteStatistics(loop, this::getConnectedSites);
         this.listener = listener;
         topology.hubs().forEach(address -> hubs.put(address.name(), new HubState(address.name())));
@@ -219,6 +221,11 @@ final class HubMonitor {
                     outages.setUnavailableSites(
                             topology.getSiteIds().subtract(getConnectedSites()).union(status.getStalledSites()),
                             loop.getNanos());
+                    // Later replies only repeat this leader's own heartbeats.
+                    if (!hub.hasReplied) {
+                        hub.hasReplied = true;
+                        outages.inheritOutages(reply.outageNanosBySite(), loop.getNanos());
+                    }
                     listener.onHeartbeatReply(reply);
                 },
                 failure -> {
@@ -253,7 +260,7 @@ final class HubMonitor {
                 markFailed(hub, "disconnected from other hubs");
             }
         }
-        List<HubState> excluded = selector.removeAvoidedHubs(connected);
+        List<HubState> excluded = selector.removeAvoidedHubs(connected, topology);
         hubs.values().forEach(hub -> hub.isExcluded = excluded.contains(hub));
         for (HubState hub : connected) {
             if (!hub.isLive) {

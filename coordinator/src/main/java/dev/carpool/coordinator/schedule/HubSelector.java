@@ -1,11 +1,11 @@
 package dev.carpool.coordinator.schedule;
 
-import dev.carpool.core.IntRanges;
+import dev.carpool.core.config.SiteLink;
+import dev.carpool.core.config.Topology;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 
 /** Decides which of the responsive hubs the leader prefers, and which it avoids. */
 final class HubSelector {
@@ -14,12 +14,12 @@ final class HubSelector {
 
     private final EventLoop loop;
     private final SlowHubDetector slowHubs;
-    private final BooleanSupplier isBurstRunning;
+    private final HubMonitor.Listener scheduler;
 
-    HubSelector(EventLoop loop, SlowHubDetector slowHubs, BooleanSupplier isBurstRunning) {
+    HubSelector(EventLoop loop, SlowHubDetector slowHubs, HubMonitor.Listener scheduler) {
         this.loop = loop;
         this.slowHubs = slowHubs;
-        this.isBurstRunning = isBurstRunning;
+        this.scheduler = scheduler;
     }
 
     /** Hubs with fewer broken links come first, then those that are live already, then those that their peers reach. */
@@ -32,19 +32,17 @@ final class HubSelector {
     }
 
     /**
-     * Removes and returns the slow and the returning hubs whose work can move: other hubs reach all their sites, and enough remain to
-     * store each result twice.
+     * Removes and returns the slow and the returning hubs whose work can move without a second transfer of retained data,
+     * while enough remain to store each result twice. Excluded hubs come first, so that two slow hubs do not alternate.
      */
-    List<HubState> removeAvoidedHubs(List<HubState> candidates) {
+    List<HubState> removeAvoidedHubs(List<HubState> candidates, Topology topology) {
         List<HubState> removed = new ArrayList<>();
-        for (HubState hub : List.copyOf(candidates)) {
+        for (HubState hub : candidates.stream()
+                .sorted(Comparator.comparing(each -> !each.isExcluded))
+                .toList()) {
             if ((slowHubs.isSlow(hub.name, loop.getNanos()) || isReturningInBurst(hub))
                     && candidates.size() > RESULT_COPY_COUNT
-                    && candidates.stream()
-                            .filter(other -> !other.equals(hub))
-                            .map(other -> other.reportedSites)
-                            .reduce(IntRanges.EMPTY, IntRanges::union)
-                            .containsAll(hub.reportedSites)) {
+                    && canMoveSites(hub, candidates, topology)) {
                 candidates.remove(hub);
                 removed.add(hub);
             }
@@ -52,11 +50,27 @@ final class HubSelector {
         return removed;
     }
 
+    /**
+     * Returns whether each of a hub's sites is connected to another candidate that retains its data. A window never returns to
+     * a hub that it has replaced, so such a hub cannot take over from a live one.
+     */
+    private boolean canMoveSites(HubState hub, List<HubState> candidates, Topology topology) {
+        List<HubState> others = candidates.stream()
+                .filter(other -> !other.equals(hub) && !(hub.isLive && scheduler.isReplacedInOpenWindow(other.name)))
+                .toList();
+        return topology.sites().stream()
+                .filter(site -> hub.reportedSites.contains(site.siteId()))
+                .allMatch(site -> others.stream()
+                        .anyMatch(other -> other.reportedSites.contains(site.siteId())
+                                && (site.siteId() == SiteLink.REFERENCE_SITE_ID
+                                        || site.findRetainingHubs().contains(other.name))));
+    }
+
     /** Such a hub would fetch again what is in flight to its sites' standbys, and its caches are cold. */
     private boolean isReturningInBurst(HubState hub) {
         return hub.hasFailed
                 && !hub.isLive
                 && loop.getNanos() - hub.responsiveSinceNanos < MAX_RETURN_DELAY.toNanos()
-                && isBurstRunning.getAsBoolean();
+                && scheduler.isBurstRunning();
     }
 }

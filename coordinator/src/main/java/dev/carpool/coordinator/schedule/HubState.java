@@ -9,6 +9,7 @@ import java.util.Map;
 /** What the leader knows of one hub. Only the scheduler's event loop uses it. */
 final class HubState {
     final String name;
+    boolean hasReplied;
     boolean isResponsive;
     long responsiveSinceNanos;
     boolean isLive;

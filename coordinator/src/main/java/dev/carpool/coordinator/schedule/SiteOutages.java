@@ -4,6 +4,7 @@ import dev.carpool.core.IntRanges;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 
 /** Since when each site has been stalled or connected to no live hub, as far as this leader knows. Any thread may read it. */
 final class SiteOutages {
@@ -15,6 +16,17 @@ final class SiteOutages {
         unavailableSites.subtract(sites).stream().forEach(startNanosBySite::remove);
         sites.subtract(unavailableSites).stream().forEach(siteId -> startNanosBySite.put(siteId, nowNanos));
         unavailableSites = sites;
+    }
+
+    Map<Integer, Long> getNanosBySite(long nowNanos) {
+        return startNanosBySite.entrySet().stream()
+                .collect(Collectors.toMap(Map.Entry::getKey, entry -> nowNanos - entry.getValue()));
+    }
+
+    /** Moves the start of the current outages back to where an earlier leader had it. */
+    void inheritOutages(Map<Integer, Long> outageNanosBySite, long nowNanos) {
+        outageNanosBySite.forEach((siteId, nanos) -> startNanosBySite.computeIfPresent(
+                siteId, (_, startNanos) -> nowNanos - Math.max(nanos, nowNanos - startNanos)));
     }
 
     void recordHubReturn(long nowNanos) {

@@ -397,12 +397,18 @@ final class WindowScheduler implements QueryScheduler {
                             .toList(),
                     nextWindowId,
                     announcer.getAnnouncedVersion(),
-                    announcer.getSites(hub));
+                    announcer.getSites(hub),
+                    monitor.getOutages().getNanosBySite(loop.getNanos()));
         }
 
         @Override
         public boolean isBurstRunning() {
             return loads.isBurstRunning();
+        }
+
+        @Override
+        public boolean isReplacedInOpenWindow(String hub) {
+            return openWindows.values().stream().anyMatch(window -> window.hasReplaced(hub));
         }
 
         @Override

@@ -153,6 +153,8 @@ final class TestingHubs implements HubCaller {
         List<String> unreachableHubs = List.of();
         long term;
         long termStartNanos;
+        Heartbeat lastHeartbeat;
+        long lastHeartbeatNanos;
         EventLoop.Timer leaderTimeout = () -> {};
         long announcedVersion;
         long reachedVersion;
@@ -269,7 +271,12 @@ final class TestingHubs implements HubCaller {
                         0,
                         hub.reachedVersion,
                         hub.unreachableHubs,
-                        hub.isBusy ? 2 * hub.linkDelay.toNanos() : 0));
+                        hub.isBusy ? 2 * hub.linkDelay.toNanos() : 0,
+                        hub.lastHeartbeat == null
+                                ? Map.of()
+                                : hub.lastHeartbeat.extendOutages(loop.getNanos() - hub.lastHeartbeatNanos)));
+                hub.lastHeartbeat = heartbeat;
+                hub.lastHeartbeatNanos = loop.getNanos();
             }
             case ProbeSite probe ->
                 loop.schedule(Duration.ofSeconds(offlineSites.contains(probe.siteId()) ? 10 : 0), () -> {

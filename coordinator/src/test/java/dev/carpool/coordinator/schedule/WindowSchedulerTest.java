@@ -109,6 +109,36 @@ class WindowSchedulerTest {
         assertThat(getLiveHubs()).hasSize(3);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void keepsASlowHubWhileTheOtherHubOfItsSitesIsExcluded(int hubCount) {
+        TestingSimulation simulation = new TestingSimulation(1, hubCount, Map.of());
+        delayLink(simulation, "hub-1", Duration.ofSeconds(2));
+        simulation.runFor(Duration.ofSeconds(2));
+        delayLink(simulation, "hub-2", Duration.ofSeconds(3));
+
+        assertThat(getLiveHubs(simulation)).contains("hub-2").doesNotContain("hub-1");
+    }
+
+    @Test
+    void keepsASlowHubUntilNoWindowHasReplacedTheOtherHubOfItsSites() {
+        simulation.hubs.transferTime = Duration.ofSeconds(30);
+        simulation.submit("SELECT 1", Sites.ALL);
+        delayLink(simulation, "hub-1", Duration.ofSeconds(2));
+        simulation.runFor(Duration.ofSeconds(12));
+        delayLink(simulation, "hub-2", Duration.ofSeconds(5));
+        assertThat(getLiveHubs()).hasSize(3);
+
+        delayLink(simulation, "hub-2", Duration.ofSeconds(20));
+        assertThat(getLiveHubs()).containsExactly("hub-1", "hub-3");
+    }
+
+    private static void delayLink(TestingSimulation simulation, String hub, Duration duration) {
+        simulation.hubs.hubs.get(hub).linkDelay = Duration.ofMillis(300);
+        simulation.runFor(duration);
+        simulation.hubs.hubs.get(hub).linkDelay = Duration.ZERO;
+    }
+
     @Test
     void usesASlowHubAgainWhenAnotherFails() {
         simulation.hubs.hubs.get("hub-1").linkDelay = Duration.ofMillis(300);
@@ -137,6 +167,10 @@ class WindowSchedulerTest {
     }
 
     private List<String> getLiveHubs() {
+        return getLiveHubs(simulation);
+    }
+
+    private static List<String> getLiveHubs(TestingSimulation simulation) {
         return ((List<?>) simulation.scheduler.getStatus().get("hubs"))
                 .stream()
                         .map(ClusterStatus.HubStatus.class::cast)
@@ -643,6 +677,22 @@ class WindowSchedulerTest {
         simulation.runFor(SECOND);
 
         assertThat(query.outcome.resultNow().stalenessMs() > 60_000).isEqualTo(isStale);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, false", "60, true"})
+    void newLeaderWaitsOnlyForTheRestOfABriefOutage(int outageSeconds, boolean isAnsweredAtOnce) {
+        runQuery(0);
+        simulation.runFor(Duration.ofMinutes(6));
+        simulation.hubs.setSiteOffline(4, true);
+        simulation.runFor(Duration.ofSeconds(outageSeconds));
+        simulation.replaceLeader();
+        Submission query = simulation.submit("SELECT 1", Sites.ALL);
+        simulation.runFor(SECOND);
+        assertThat(query.outcome.isDone()).isEqualTo(isAnsweredAtOnce);
+
+        simulation.runFor(Duration.ofSeconds(17));
+        assertThat(query.outcome.resultNow().laggingSites()).isEqualTo(IntRanges.of(4));
     }
 
     @Test

@@ -16,6 +16,11 @@ public record SiteLink(int siteId, String region, double bandwidthMbit, double r
         hubs = List.copyOf(hubs);
     }
 
+    /** Returns the primary and the standby, which hold the site's retained data. */
+    public List<String> findRetainingHubs() {
+        return hubs.subList(0, Math.min(2, hubs.size()));
+    }
+
     public SiteLink withHubs(List<String> newHubs) {
         return new SiteLink(siteId, region, bandwidthMbit, roundTripMs, newHubs);
     }

@@ -39,6 +39,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** The hub's end of {@link HubMethods}: it executes the leader's windows and serves the results. */
 public final class HubExecutor implements AutoCloseable {
@@ -65,6 +66,10 @@ public final class HubExecutor implements AutoCloseable {
     /** It has a second thread because a repair blocks. */
     private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(
             2, Thread.ofPlatform().daemon().name("hub-executor-timer").factory());
+
+    private volatile @Nullable ReceivedHeartbeat lastHeartbeat;
+
+    private record ReceivedHeartbeat(Heartbeat heartbeat, long receivedAtNanos) {}
 
     /** Where a hub's data comes from. */
     public record Sources(ObservedSiteGateway gateway, ReferenceStore references, AggregateStore store) {}
@@ -191,12 +196,18 @@ public final class HubExecutor implements AutoCloseable {
     private Heartbeat.Reply handleHeartbeat(Heartbeat request, RpcCall call) {
         windows.applyHeartbeat(request);
         versions.announceVersion(request.announcedVersion(), request.sites());
+        long nowNanos = nanoClock.getAsLong();
+        ReceivedHeartbeat previous = lastHeartbeat;
+        lastHeartbeat = new ReceivedHeartbeat(request, nowNanos);
         return new Heartbeat.Reply(
                 gateway.getConnectedSites().subtract(store.getUnfilledSites()),
                 gateway.getLatestCommitVersion(),
                 versions.getReachedVersion(),
                 peers.getUnreachableHubs(),
-                call.getElapsedNanos());
+                call.getElapsedNanos(),
+                previous == null
+                        ? Map.of()
+                        : previous.heartbeat().extendOutages(nowNanos - previous.receivedAtNanos()));
     }
 
     private Empty openWindow(OpenWindow request) {

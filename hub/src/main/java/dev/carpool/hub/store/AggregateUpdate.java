@@ -1,11 +1,9 @@
 package dev.carpool.hub.store;
 
 import dev.carpool.core.IntRanges;
-import dev.carpool.hub.compute.WorkerPool;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /** The work that brings one partition of an aggregate to a version. Its readers share it, and one of them runs it. */
 final class AggregateUpdate {
@@ -17,9 +15,9 @@ final class AggregateUpdate {
     /** Empty if the readers must plan again: columns replace the cells, or the transfer has become useless. */
     final CompletableFuture<Optional<AggregateRevision>> result = new CompletableFuture<>();
 
-    private final CompletableFuture<Boolean> abandoned = new CompletableFuture<>();
+    final TransferConsumers readers = new TransferConsumers();
+
     private final AtomicBoolean isStarted = new AtomicBoolean();
-    private final AtomicInteger readerCount = new AtomicInteger();
 
     AggregateUpdate(IntRanges dates, IntRanges servedDates, long version, Route route) {
         this.dates = dates;
@@ -37,20 +35,7 @@ final class AggregateUpdate {
      * would otherwise be labelled with that reader's version of the reference tables.
      */
     boolean addReader(long readerVersion) {
-        readerCount.incrementAndGet();
+        readers.addConsumer();
         return readerVersion == version && !isStarted.getAndSet(true);
-    }
-
-    /** Releases an unfinished transfer once no reader is left. */
-    void removeReader() {
-        if (readerCount.decrementAndGet() == 0) {
-            abandoned.complete(true);
-        }
-    }
-
-    /** Waits for a request to the site. Throws CancellationException if the last reader leaves first. */
-    <T> T awaitRequest(CompletableFuture<T> request) {
-        var _ = abandoned.thenRun(() -> request.cancel(false));
-        return WorkerPool.await(request);
     }
 }

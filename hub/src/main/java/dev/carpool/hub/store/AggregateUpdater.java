@@ -124,9 +124,11 @@ final class AggregateUpdater {
                     }
                 }
             }
-            return miss.materializeBeforeScan() ? Optional.empty() : fetchCells(site, state, update, null, miss);
+            return miss.materializeBeforeScan(update.readers.abandoned)
+                    ? Optional.empty()
+                    : fetchCells(site, state, update, null, miss);
         } catch (TransferDeclinedException e) {
-            miss.materializeColumns();
+            miss.materializeColumns(update.readers.abandoned);
             return Optional.empty();
         } catch (CancellationException e) {
             return Optional.empty();
@@ -147,7 +149,7 @@ final class AggregateUpdater {
             AggregateUpdate update,
             Route.@Nullable Diff diff,
             Materializer.Miss miss) {
-        Transfer transfer = update.awaitRequest(services.gateway()
+        Transfer transfer = update.readers.awaitRequest(services.gateway()
                 .fetch(
                         site.siteId,
                         definition,

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -41,7 +42,9 @@ final class ColumnFetcher {
     private final SiteStore site;
 
     @GuardedBy("this")
-    private final Map<ColumnRequest, CompletableFuture<Long>> transfers = new HashMap<>();
+    private final Map<ColumnRequest, RunningTransfer> transfers = new HashMap<>();
+
+    private record RunningTransfer(CompletableFuture<Long> result, TransferConsumers consumers) {}
 
     private record ColumnStep(List<String> givenColumns, List<String> addedColumns) {}
 
@@ -57,37 +60,43 @@ final class ColumnFetcher {
     /**
      * Transfers parts at the context's version, and blocks until they are readable. For a range that another transfer
      * has, it waits for that one instead, so the caller must check again what it lacks.
+     *
+     * @param abandoned completes when the caller no longer needs the parts. A transfer without a consumer is cancelled.
      */
-    void fetchParts(List<ColumnPart> parts, ReadContext context) {
+    void fetchParts(List<ColumnPart> parts, ReadContext context, CompletableFuture<?> abandoned) {
         // The site refuses a dropped column, also as a given one, and the state keeps it until its head advances.
         if (site.getState().tables().entrySet().stream()
                 .anyMatch(entry -> !entry.getValue().getLog().startVersions().keySet().stream()
                         .allMatch(column -> services.catalog().isCurrent(entry.getKey(), column)))) {
             site.update(site.getSubscriptions()::dropUnusableTables);
         }
-        List<CompletableFuture<Long>> awaited = new ArrayList<>();
+        List<RunningTransfer> awaited = new ArrayList<>();
         parts.stream()
                 .collect(Collectors.groupingBy(ColumnPart::table))
                 .forEach((table, tableParts) -> awaited.addAll(startTransfers(table, tableParts, context)));
-        WorkerPool.await(CompletableFuture.allOf(awaited.toArray(CompletableFuture<?>[]::new)));
+        var _ = abandoned.thenRun(
+                () -> awaited.forEach(transfer -> transfer.consumers().removeConsumer()));
+        WorkerPool.await(CompletableFuture.allOf(
+                awaited.stream().map(RunningTransfer::result).toArray(CompletableFuture<?>[]::new)));
     }
 
-    private synchronized List<CompletableFuture<Long>> startTransfers(
+    private synchronized List<RunningTransfer> startTransfers(
             String table, List<ColumnPart> parts, ReadContext context) {
         // A transfer ends after its segments are in the state, so the state is read after this removal.
-        transfers.values().removeIf(CompletableFuture::isDone);
+        transfers.values().removeIf(transfer -> transfer.result().isDone());
         SiteState state = site.getState();
-        List<CompletableFuture<Long>> awaited = new ArrayList<>();
+        List<RunningTransfer> awaited = new ArrayList<>();
         Map<ColumnStep, List<RequestedDates>> rangesByStep = new HashMap<>();
         Map<IntRanges, List<ColumnPart>> partsByDates = parts.stream()
                 .sorted(Comparator.comparingInt(part -> part.dates().getStart(0)))
                 .collect(Collectors.groupingBy(ColumnPart::dates, LinkedHashMap::new, Collectors.toList()));
         for (Map.Entry<IntRanges, List<ColumnPart>> entry : partsByDates.entrySet()) {
-            List<CompletableFuture<Long>> overlapping = transfers.entrySet().stream()
+            List<RunningTransfer> overlapping = transfers.entrySet().stream()
                     .filter(transfer -> transfer.getKey().table().equals(table)
                             && transfer.getKey().ranges().stream().anyMatch(entry.getKey()::intersects))
                     .map(Map.Entry::getValue)
                     .toList();
+            overlapping.forEach(transfer -> transfer.consumers().addConsumer());
             awaited.addAll(overlapping);
             if (overlapping.isEmpty() && context.version() <= state.headVersion()) {
                 addRanges(state.getTable(table), entry.getKey(), entry.getValue(), context.version(), rangesByStep);
@@ -101,7 +110,11 @@ final class ColumnFetcher {
                         entry.getKey().givenColumns(),
                         entry.getKey().addedColumns(),
                         ranges.stream().map(RequestedDates::dates).toList());
-                awaited.add(StoreServices.startTask(() -> runTransfer(state, request, ranges, context)));
+                TransferConsumers consumers = new TransferConsumers();
+                consumers.addConsumer();
+                awaited.add(new RunningTransfer(
+                        StoreServices.startTask(() -> runTransfer(state, request, ranges, context, consumers)),
+                        consumers));
                 transfers.put(request, awaited.getLast());
             }
         }
@@ -151,8 +164,19 @@ final class ColumnFetcher {
                 .toList();
     }
 
-    private long runTransfer(SiteState state, ColumnRequest request, List<RequestedDates> ranges, ReadContext context) {
-        Transfer transfer = WorkerPool.await(services.gateway().fetchColumns(site.siteId, request, context.queryIds()));
+    private long runTransfer(
+            SiteState state,
+            ColumnRequest request,
+            List<RequestedDates> ranges,
+            ReadContext context,
+            TransferConsumers consumers) {
+        Transfer transfer;
+        try {
+            transfer =
+                    consumers.awaitRequest(services.gateway().fetchColumns(site.siteId, request, context.queryIds()));
+        } catch (CancellationException e) {
+            return 0;
+        }
         long byteCount = ChunkCodec.getByteCount(transfer.chunks());
         long estimatedBytes =
                 ranges.stream().mapToLong(RequestedDates::estimatedBytes).sum();

@@ -215,14 +215,16 @@ public final class HubStore implements AggregateStore, AutoCloseable {
     private void applyTopology(String hubName, Topology topology, Function<String, RpcCaller> peerHubs) {
         List<SiteLink> ownSites = topology.sites().stream()
                 .filter(site -> site.siteId() != SiteLink.REFERENCE_SITE_ID
-                        && site.hubs().stream().limit(2).anyMatch(hubName::equals))
+                        && site.findRetainingHubs().contains(hubName))
                 .toList();
         setRoles(new SiteRoles(
                 IntRanges.from(ownSites.stream()
                         .filter(site -> site.hubs().getFirst().equals(hubName))
                         .mapToInt(SiteLink::siteId)),
                 IntRanges.from(ownSites.stream().mapToInt(SiteLink::siteId)),
-                ownSites.stream().flatMap(site -> site.hubs().stream().limit(2)).collect(Collectors.toSet())));
+                ownSites.stream()
+                        .flatMap(site -> site.findRetainingHubs().stream())
+                        .collect(Collectors.toSet())));
         Set<String> peers = new HashSet<>(Topology.getNames(topology.hubs()));
         peers.remove(hubName);
         copiers.keySet().retainAll(peers);

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
@@ -79,12 +80,12 @@ final class Materializer {
         }
 
         /** Transfers the columns if the estimate is reason enough, and returns whether it did. */
-        boolean materializeBeforeScan() {
+        boolean materializeBeforeScan(CompletableFuture<?> abandoned) {
             boolean isAlways = services.settings().materialization() == Materialization.ALWAYS;
             boolean isReplaced = (isAlways || estimatedBytes >= MIN_ESTIMATED_BYTES)
                     && decide(parts -> isAlways || site.policy.replaceEstimatedMiss(parts, estimatedBytes));
             if (isReplaced) {
-                materializeColumns();
+                materializeColumns(abandoned);
             }
             return isReplaced;
         }
@@ -104,9 +105,9 @@ final class Materializer {
             hasNewMiss.set(true);
         }
 
-        /** Blocks until the columns are readable, or have failed in a way that an aggregate may not. */
-        void materializeColumns() {
-            runWithBackoff(() -> fetcher.fetchParts(findMissingParts(columns), context));
+        /** Blocks until the columns are readable, are cancelled, or have failed in a way that an aggregate may not. */
+        void materializeColumns(CompletableFuture<?> abandoned) {
+            runWithBackoff(() -> fetcher.fetchParts(findMissingParts(columns), context, abandoned));
         }
 
         private boolean decide(Predicate<List<ColumnPart>> shouldReplace) {
@@ -143,7 +144,7 @@ final class Materializer {
             dueParts.addAll(site.policy.selectDueParts(estimateTogether(state, missedParts)));
             List<ColumnPart> parts = estimateTogether(state, dueParts);
             if (diskBudget.hasSpaceForColumns(ColumnPart.sumBytes(parts))) {
-                fetcher.fetchParts(parts, new ReadContext(state.headVersion(), List.of()));
+                fetcher.fetchParts(parts, new ReadContext(state.headVersion(), List.of()), new CompletableFuture<>());
             } else {
                 site.policy.forgetParts(dueParts);
             }

@@ -259,7 +259,7 @@ final class SiteReader {
             }
             return Optional.of(revisions).filter(found -> found.size() == updates.size());
         } finally {
-            updates.forEach(AggregateUpdate::removeReader);
+            updates.forEach(update -> update.readers.removeConsumer());
         }
     }
 

@@ -13,6 +13,9 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Slice;
+import dev.carpool.core.catalog.CatalogSnapshot;
+import dev.carpool.core.catalog.ColumnSchema;
+import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.query.WindowPlan;
 import dev.carpool.hub.compute.WorkerPool;
 import dev.carpool.hub.link.SitesUnavailableException;
@@ -32,6 +35,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -148,6 +152,94 @@ class HubStoreTest {
                         error -> assertThat(error.getCode()).isEqualTo(ErrorCode.QUERY_CANCELED));
         assertThatThrownBy(() -> hub.gateway.fetches.getFirst().result().get(60, TimeUnit.SECONDS))
                 .isInstanceOf(CancellationException.class);
+    }
+
+    @Test
+    @Timeout(60)
+    void closingTheLastLeaseCancelsItsColumnTransfer() {
+        startHub(TestingHub.COLUMNS);
+        hub.gateway.columnGate = new CompletableFuture<>();
+        Slice slice = new Slice(FINE, IntRanges.of(1), IntRanges.ALL);
+        CompletableFuture<?> transfer;
+        try (CoverLease lease = hub.acquire(slice, List.of(slice), 1)) {
+            var _ = lease.read(new WindowPlan.FragmentPlan(slice, 0));
+            transfer = hub.gateway.firstColumnTransfer.join();
+        }
+        assertThatThrownBy(transfer::get).isInstanceOf(CancellationException.class);
+
+        hub.gateway.columnGate.complete(true);
+        hub.verifyRead(slice, 1);
+        assertThat(hub.gateway.columnRequests).hasSize(1);
+    }
+
+    @Test
+    @Timeout(60)
+    void columnTransferContinuesForItsOtherConsumer() throws InterruptedException {
+        startHub(TestingHub.COLUMNS);
+        hub.gateway.columnGate = new CompletableFuture<>();
+        Slice slice = new Slice(FINE, IntRanges.of(1), IntRanges.ALL);
+        try (CoverLease lease = hub.acquire(slice, List.of(slice), 1)) {
+            CompletableFuture<FragmentCells> read = lease.read(new WindowPlan.FragmentPlan(slice, 0));
+            CompletableFuture<?> transfer = hub.gateway.firstColumnTransfer.join();
+            Materializer.Miss miss = hub.store
+                    .getSites()
+                    .getSite(1)
+                    .materializer()
+                    .createMiss(
+                            List.of(new Materializer.ColumnRange("sales", Set.of("day"), IntRanges.ALL)),
+                            0,
+                            new ReadContext(1, List.of(2L)));
+            CompletableFuture<Boolean> abandoned = new CompletableFuture<>();
+            Thread consumer = Thread.startVirtualThread(() -> miss.materializeColumns(abandoned));
+            while (abandoned.getNumberOfDependents() == 0) {
+                Thread.sleep(1);
+            }
+            abandoned.complete(true);
+            hub.gateway.columnGate.complete(true);
+            consumer.join();
+
+            hub.verifyCells(read, slice, 1);
+            assertThat(transfer).isCompleted();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void offersNoAggregateOfADroppedColumnOrTable(boolean dropsTable) {
+        startHub(TestingHub.AGGREGATES);
+        Slice total = new Slice(TestingDefinitions.TOTAL, SITES, IntRanges.ALL);
+        hub.verifyRead(FINE_SLICE, 1);
+        hub.verifyRead(total, 1);
+
+        hub.catalog.update(
+                dropsTable
+                        ? new CatalogSnapshot(
+                                1, List.of(hub.catalog.getTable("products")), List.of(hub.catalog.getTable("sales")))
+                        : createCatalogWithoutChannel());
+
+        assertThat(hub.store.getRetained()).isEqualTo(dropsTable ? List.of() : List.of(total));
+    }
+
+    @Test
+    void namesNoDroppedColumnAsGiven() {
+        startHub(TestingHub.COLUMNS);
+        hub.verifyRead(new Slice(DAILY_MAX, IntRanges.of(1), IntRanges.ALL), 1);
+
+        hub.catalog.update(createCatalogWithoutChannel());
+        hub.verifyRead(new Slice(DAILY_CATEGORY, IntRanges.of(1), IntRanges.ALL), 1);
+
+        assertThat(hub.gateway.columnRequests.getLast().givenColumns()).containsExactly("amount", "day");
+        assertThat(hub.gateway.columnRequests.getLast().addedColumns()).containsExactly("product");
+    }
+
+    private CatalogSnapshot createCatalogWithoutChannel() {
+        List<ColumnSchema> columns = hub.catalog.getTable("sales").columns().stream()
+                .filter(column -> !column.name().equals("channel"))
+                .toList();
+        return new CatalogSnapshot(
+                1,
+                List.of(new TableSchema("sales", columns, List.of(), "site_id"), hub.catalog.getTable("products")),
+                List.of());
     }
 
     @Test

@@ -54,6 +54,7 @@ final class TestingGateway implements SiteGateway, ReferenceStore {
     final List<Map<String, List<String>>> advances = new CopyOnWriteArrayList<>();
     final Map<Integer, CompletableFuture<Boolean>> transferGates = new ConcurrentHashMap<>();
     final CompletableFuture<Boolean> firstFetch = new CompletableFuture<>();
+    final CompletableFuture<CompletableFuture<Transfer>> firstColumnTransfer = new CompletableFuture<>();
     final List<ColumnRequest> columnRequests = new CopyOnWriteArrayList<>();
 
     /** The encoded bytes of all aggregates, columns and change logs. */
@@ -61,6 +62,7 @@ final class TestingGateway implements SiteGateway, ReferenceStore {
 
     volatile IntRanges connectedSites;
     volatile long oldestVersion;
+    volatile CompletableFuture<Boolean> columnGate = CompletableFuture.completedFuture(true);
     private final TestingSources sources;
     private final Database database;
     private final LongSupplier clock;
@@ -118,7 +120,7 @@ final class TestingGateway implements SiteGateway, ReferenceStore {
 
     @Override
     public CompletableFuture<Transfer> fetchColumns(int siteId, ColumnRequest request, List<Long> queryIds) {
-        return CompletableFuture.supplyAsync(() -> {
+        CompletableFuture<Transfer> result = columnGate.thenApplyAsync(_ -> {
             verifyAvailable(siteId, 0);
             columnRequests.add(request);
             List<byte[]> chunks = new ArrayList<>();
@@ -128,6 +130,8 @@ final class TestingGateway implements SiteGateway, ReferenceStore {
             }
             return new Transfer(sources.incarnations.get(siteId), countBytes(chunks));
         });
+        firstColumnTransfer.complete(result);
+        return result;
     }
 
     @Override

@@ -6,6 +6,7 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Measure.Kind;
 import dev.carpool.core.aggregate.Slice;
+import dev.carpool.core.catalog.LiveCatalog;
 import dev.carpool.core.config.Settings;
 import dev.carpool.core.query.WindowPlan;
 import dev.carpool.core.query.WindowPlan.Cover;
@@ -50,20 +51,21 @@ final class TestingHub implements AutoCloseable {
 
     final AtomicLong nanos = new AtomicLong();
     final AtomicLong usableDiskBytes = new AtomicLong(1L << 40);
+    final LiveCatalog catalog = LiveCatalog.from(TestingDefinitions.CATALOG);
     final TestingGateway gateway;
     final HubStore store;
     private final TestingSources sources;
     private final Database database = Database.openInMemory();
     private final WorkerPool workers = new WorkerPool(3);
-    private final FragmentEvaluator evaluator = new FragmentEvaluator(
-            TestingDefinitions.CATALOG, database, workers, new MemoryPool(256 << 20), Settings.EMPTY);
+    private final FragmentEvaluator evaluator =
+            new FragmentEvaluator(catalog, database, workers, new MemoryPool(256 << 20), Settings.EMPTY);
 
     TestingHub(TestingSources sources, StoreSettings settings, Path directory) {
         this.sources = sources;
         gateway = new TestingGateway(sources, SITES, database, nanos::get);
         store = new HubStore(
                 new StoreServices(
-                        TestingDefinitions.CATALOG,
+                        catalog,
                         settings,
                         database,
                         gateway,

@@ -9,6 +9,7 @@ import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.unix.RawUnixChannelOption;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.CompletableFuture;
@@ -92,6 +93,12 @@ final class ConnectionInitializer extends ChannelInboundHandlerAdapter {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (!(cause instanceof IOException || cause.getCause() instanceof IOException)) {
+            LOG.warn(
+                    "Unexpected error on the connection to {}",
+                    context.channel().remoteAddress(),
+                    cause);
+        }
         if (established.state() == CompletableFuture.State.SUCCESS) {
             established.resultNow().abort(cause.toString());
             return;
