@@ -9,6 +9,7 @@ import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.SiteLink;
 import dev.carpool.core.config.Topology;
 import dev.carpool.core.query.CompiledQuery;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Compiles and plans made-up queries over the user's schema, and discards the plans. A leader's first burst otherwise
@@ -35,8 +37,8 @@ public final class WarmUp {
     private final Catalog catalog;
     private final Random random = new Random(1);
 
-    private WarmUp(Catalog catalog) {
-        this.catalog = catalog;
+    public WarmUp(Catalog catalog) {
+        this.catalog = catalog.getSnapshot();
     }
 
     /** Returns the number of queries that it planned. */
@@ -44,18 +46,23 @@ public final class WarmUp {
         return new WarmUp(catalog).planWindows(mode);
     }
 
-    private int planWindows(SharingMode mode) {
+    /** Returns no query if the schema has only reference tables. */
+    public List<CompiledQuery> createQueries(int queryCount) {
         List<TableSchema> tables =
                 catalog.tables().stream().filter(table -> !table.isReference()).toList();
         SqlCompiler compiler = new SqlCompiler(catalog);
+        return Stream.generate(() -> compiler.compile(createSql(choose(tables)), new QueryContext(0, "UTC", List.of())))
+                .limit(tables.isEmpty() ? 0 : queryCount)
+                .toList();
+    }
+
+    private int planWindows(SharingMode mode) {
         Planner planner = new Planner(catalog, mode);
         ClusterView view = createView();
         int queryCount = 0;
-        for (int window = 0; window < WINDOW_COUNT && !tables.isEmpty(); window++) {
+        for (int window = 0; window < WINDOW_COUNT; window++) {
             List<QueryDemand> demands = new ArrayList<>();
-            while (demands.size() < WINDOW_SIZE) {
-                CompiledQuery query =
-                        compiler.compile(createSql(choose(tables)), new QueryContext(0, "UTC", List.of()));
+            for (CompiledQuery query : createQueries(WINDOW_SIZE)) {
                 demands.add(new QueryDemand(
                         queryCount++,
                         query.fragments().stream()
@@ -65,15 +72,17 @@ public final class WarmUp {
                                         fragment.dates()))
                                 .toList()));
             }
-            planner.plan(demands, view, Duration.ofSeconds(2));
+            if (!demands.isEmpty()) {
+                planner.plan(demands, view, Duration.ofSeconds(2));
+            }
         }
         return queryCount;
     }
 
     private String createSql(TableSchema table) {
-        StringBuilder from = new StringBuilder(quoteIdentifier(table.name()) + " f");
+        StringBuilder from = new StringBuilder(quoteIdentifier(table.declaredName()) + " f");
         List<String> attributes = new ArrayList<>(
-                List.of("f." + quoteIdentifier(choose(table.columns()).name())));
+                List.of("f." + quoteIdentifier(choose(table.columns()).declaredName())));
         for (TableSchema reference : catalog.tables()) {
             if (reference.isReference() && reference.primaryKey().size() == 1 && random.nextBoolean()) {
                 ColumnSchema key = reference.getColumn(reference.primaryKey().getFirst());
@@ -82,27 +91,30 @@ public final class WarmUp {
                         .isPresent()) {
                     String alias = "r" + attributes.size();
                     from.append(" JOIN %s %s ON %2$s.%3$s = f.%3$s"
-                            .formatted(quoteIdentifier(reference.name()), alias, quoteIdentifier(key.name())));
+                            .formatted(
+                                    quoteIdentifier(reference.declaredName()),
+                                    alias,
+                                    quoteIdentifier(key.declaredName())));
                     attributes.add(alias + "."
-                            + quoteIdentifier(choose(reference.columns()).name()));
+                            + quoteIdentifier(choose(reference.columns()).declaredName()));
                 }
             }
         }
         String dates = table.findDateColumn()
                 .map(column -> " AND f.%s BETWEEN %s AND %s"
                         .formatted(
-                                quoteIdentifier(column.name()),
+                                quoteIdentifier(column.declaredName()),
                                 DateRanges.toValueSql(7 * random.nextInt(DAY_COUNT / 7), column.type()),
                                 DateRanges.toValueSql(DAY_COUNT - 5, column.type())))
                 .orElse("");
         ColumnSchema argument = choose(table.columns());
         String measure = (argument.type().isExactNumber() ? "round(avg(f.%s), 2)" : "count(DISTINCT f.%s)")
-                .formatted(quoteIdentifier(argument.name()));
+                .formatted(quoteIdentifier(argument.declaredName()));
         return "SELECT %s, count(*), %s FROM %s WHERE %s IS NOT NULL%s GROUP BY 1 ORDER BY 2 DESC LIMIT %d"
                 .formatted(choose(attributes), measure, from, choose(attributes), dates, random.nextInt(1, 1000));
     }
 
-    private ClusterView createView() {
+    public ClusterView createView() {
         TableStatistics part =
                 new TableStatistics(1_000_000, IntRanges.range(0, DAY_COUNT), Map.of(), List.of(), List.of());
         Map<String, TableStatistics> parts =
@@ -111,7 +123,7 @@ public final class WarmUp {
                 .mapToObj(siteId -> new SiteLink(siteId, "", 100, 0, List.of("hub")))
                 .toList();
         return new ClusterView(
-                new Topology(List.of(), List.of(), links, 1000),
+                new Topology(List.of(), List.of(new NodeAddress("hub", "", 0, 0, "")), links, 1000),
                 Map.of("hub", IntRanges.range(0, SITES.getEnd(0))),
                 SITES.stream().boxed().collect(Collectors.toMap(siteId -> siteId, _ -> parts)));
     }

@@ -8,7 +8,7 @@ import dev.carpool.planner.Planner;
 import dev.carpool.planner.WarmUp;
 import dev.carpool.protocol.HubCaller;
 import dev.carpool.protocol.HubConnections;
-import java.security.SecureRandom;
+import io.micrometer.core.instrument.Metrics;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -29,12 +29,16 @@ public final class HubCluster implements ResultReader, AutoCloseable {
         reader = new HubResultReader(
                 connections,
                 () -> topology.get().hubs().stream().map(NodeAddress::name).toList());
-        // Any coordinator may become the leader. Small clusters plan too little for the seconds of CPU to pay.
+        Thread.ofPlatform().daemon().name("leader-warm-up").start(this::warmUpLeaderCode);
+    }
+
+    /** Any coordinator may become the leader. Small clusters plan too little for the planner's seconds of CPU to pay. */
+    private void warmUpLeaderCode() {
+        if (config.topology().coordinators().size() > 1) {
+            SchedulerWarmUp.runQueries(config.catalog(), options);
+        }
         if (config.topology().sites().size() >= MIN_WARM_UP_SITE_COUNT) {
-            Thread.ofPlatform()
-                    .daemon()
-                    .name("planner-warm-up")
-                    .start(() -> WarmUp.run(config.catalog(), options.sharing()));
+            WarmUp.run(config.catalog(), options.sharing());
         }
     }
 
@@ -44,15 +48,12 @@ public final class HubCluster implements ResultReader, AutoCloseable {
 
     /** Starts the scheduler of a Raft term. Hubs then reject the schedulers of older terms. */
     public QueryScheduler startScheduler(long term, Membership membership) {
-        ThreadEventLoop loop = new ThreadEventLoop("scheduler");
-        ThreadEventLoop plannerLoop = new ThreadEventLoop("planner");
-        WindowScheduler.Environment environment =
-                new WindowScheduler.Environment(loop, plannerLoop, connections, new SecureRandom(), () -> {
-                    plannerLoop.close();
-                    loop.close();
-                });
         return new WindowScheduler(
-                term, membership, options, new Planner(config.catalog(), options.sharing()), environment);
+                term,
+                membership,
+                options,
+                new Planner(config.catalog(), options.sharing()),
+                WindowScheduler.Environment.startThreads(connections, Metrics.globalRegistry));
     }
 
     @Override

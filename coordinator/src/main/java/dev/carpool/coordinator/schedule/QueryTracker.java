@@ -10,7 +10,7 @@ import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.planner.ReductionAdvisor;
 import dev.carpool.protocol.Failure;
 import dev.carpool.protocol.RunQuery;
-import io.micrometer.core.instrument.Metrics;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -34,6 +34,7 @@ final class QueryTracker {
     private final WindowGatherer gatherer;
     private final KeyReader keyReader;
     private final RunTakeover takeover;
+    private final MeterRegistry metrics;
     private final RetryPolicy.Context retryContext;
     private final AttemptTable attempts;
     private final RawRowQuota rawRowQuota;
@@ -48,7 +49,9 @@ final class QueryTracker {
             HubMonitor monitor,
             WindowGatherer gatherer,
             KeyReader keyReader,
-            RunTakeover takeover) {
+            RunTakeover takeover,
+            MeterRegistry metrics) {
+        this.metrics = metrics;
         this.membership = membership;
         this.monitor = monitor;
         this.gatherer = gatherer;
@@ -189,14 +192,14 @@ final class QueryTracker {
 
     /** Runs the queries of an outdated attempt again, at a newer version. */
     void rerunAttempt(Attempt attempt, long latestCommitVersion) {
-        Metrics.counter("carpool.scheduler.reruns").increment();
+        metrics.counter("carpool.scheduler.reruns").increment();
         attempt.members.forEach(
                 query -> query.retries.recordRerun(Math.max(attempt.key.version() + 1, latestCommitVersion)));
         restartAttempt(attempt);
     }
 
     void failAttempt(Attempt attempt, Failure failure) {
-        Metrics.counter(
+        metrics.counter(
                         "carpool.scheduler.failed_attempts",
                         "code",
                         failure.code().name())
@@ -299,7 +302,7 @@ final class QueryTracker {
     private void answerQuery(PendingQuery query, Attempt attempt, ResultHandle result) {
         answerCount.incrementAndGet();
         unsharedBytes.addAndGet(attempt.unsharedBytes);
-        Metrics.counter("carpool.links.estimated_unshared.bytes").increment((double) attempt.unsharedBytes);
+        metrics.counter("carpool.links.estimated_unshared.bytes").increment((double) attempt.unsharedBytes);
         // The age is measured after the completion time, so that it holds at that time whatever pauses in between.
         long completedAtMs = loop.getEpochMicros() / 1000;
         long stalenessMs = Math.ceilDiv(attempt.getAgeNanos(query, loop.getNanos()), TimeUnit.MILLISECONDS.toNanos(1));

@@ -1,6 +1,6 @@
 package dev.carpool.coordinator.schedule;
 
-import io.micrometer.core.instrument.Metrics;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -14,13 +14,19 @@ final class WindowHistory {
     private final Deque<PlacedWindow> windows = new ArrayDeque<>();
     private int queryCount;
 
+    private final MeterRegistry metrics;
+
+    WindowHistory(MeterRegistry metrics) {
+        this.metrics = metrics;
+    }
+
     synchronized void add(PlacedWindow window) {
         while (windows.size() >= MAX_WINDOW_COUNT || queryCount > MAX_QUERY_COUNT) {
             queryCount -= windows.removeFirst().plan.queries().size();
         }
         PlacedWindow.Summary summary = window.summarize();
-        Metrics.summary("carpool.window.queries").record(summary.queryCount());
-        Metrics.timer("carpool.window.planning").record(Math.round(summary.planningMs() * 1000), TimeUnit.MICROSECONDS);
+        metrics.summary("carpool.window.queries").record(summary.queryCount());
+        metrics.timer("carpool.window.planning").record(Math.round(summary.planningMs() * 1000), TimeUnit.MICROSECONDS);
         windows.addLast(window);
         queryCount += window.plan.queries().size();
     }

@@ -13,8 +13,9 @@ import dev.carpool.protocol.Heartbeat;
 import dev.carpool.protocol.HubCaller;
 import dev.carpool.protocol.RunQuery;
 import io.micrometer.core.instrument.Gauge;
-import io.micrometer.core.instrument.Metrics;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.io.UncheckedIOException;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -57,7 +58,7 @@ final class WindowScheduler implements QueryScheduler {
     private final PlannerQueue planner;
 
     private final DispatchedWindow.Context dispatchContext;
-    private final WindowHistory history = new WindowHistory();
+    private final WindowHistory history;
     private final SavingsHistory savings = new SavingsHistory();
     private final List<Gauge> gauges;
     private final Map<Long, DispatchedWindow> openWindows = new LinkedHashMap<>();
@@ -74,7 +75,21 @@ final class WindowScheduler implements QueryScheduler {
      * @param onClose stops the loop and the executor
      */
     record Environment(
-            EventLoop loop, Executor plannerExecutor, HubCaller hubs, RandomGenerator random, Runnable onClose) {}
+            EventLoop loop,
+            Executor plannerExecutor,
+            HubCaller hubs,
+            RandomGenerator random,
+            MeterRegistry metrics,
+            Runnable onClose) {
+        static Environment startThreads(HubCaller hubs, MeterRegistry metrics) {
+            ThreadEventLoop loop = new ThreadEventLoop("scheduler");
+            ThreadEventLoop plannerLoop = new ThreadEventLoop("planner");
+            return new Environment(loop, plannerLoop, hubs, new SecureRandom(), metrics, () -> {
+                plannerLoop.close();
+                loop.close();
+            });
+        }
+    }
 
     WindowScheduler(
             long term, Membership membership, SchedulerOptions options, Planner planner, Environment environment) {
@@ -82,6 +97,7 @@ final class WindowScheduler implements QueryScheduler {
         this.options = options;
         this.environment = environment;
         loop = environment.loop;
+        history = new WindowHistory(environment.metrics);
         Topology topology = membership.getPlannedTopology();
         Events events = new Events();
         calls = new HubCalls(loop, environment.hubs);
@@ -99,7 +115,8 @@ final class WindowScheduler implements QueryScheduler {
                 monitor,
                 gatherer,
                 new KeyReader(calls, this.planner),
-                takeover);
+                takeover,
+                environment.metrics);
         resolver = new SliceResolver(loop, calls, monitor, versions, tracker::getMembership);
         announcer = new VersionAnnouncer(loop, options, versions, monitor, resolver);
 
@@ -211,7 +228,7 @@ final class WindowScheduler implements QueryScheduler {
     @Override
     public void close() {
         closed.complete(true);
-        gauges.forEach(Metrics.globalRegistry::remove);
+        gauges.forEach(environment.metrics::remove);
         loop.execute(() -> {
             calls.abandonAll();
             environment.onClose.run();
@@ -230,7 +247,7 @@ final class WindowScheduler implements QueryScheduler {
                         Gauge.builder(
                                 "carpool.sites.stalled",
                                 () -> monitor.getStatus().getStalledSites().getSize()))
-                .map(builder -> builder.register(Metrics.globalRegistry))
+                .map(builder -> builder.register(environment.metrics))
                 .toList();
     }
 

@@ -27,6 +27,7 @@ import dev.carpool.core.expression.Expressions;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.core.query.ResultColumn;
 import dev.carpool.planner.Planner;
+import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -45,7 +46,7 @@ import java.util.stream.Stream;
 final class TestingSimulation {
     static final Duration TIMEOUT = Duration.ofMinutes(5);
 
-    private static final Catalog CATALOG = Catalog.of(List.of(
+    static final Catalog CATALOG = Catalog.of(List.of(
             new TableSchema("stores", List.of(createColumn("id"), createColumn("region")), List.of("id"), null),
             new TableSchema(
                     "facts",
@@ -187,7 +188,12 @@ final class TestingSimulation {
 
     private void startLeader() {
         WindowScheduler.Environment environment = new WindowScheduler.Environment(
-                loop, task -> loop.schedule(Duration.ofMillis(1), task), hubs, random, () -> {});
+                loop,
+                task -> loop.schedule(Duration.ofMillis(1), task),
+                hubs,
+                random,
+                Metrics.globalRegistry,
+                () -> {});
         scheduler =
                 new WindowScheduler(++term, membership, options, new Planner(CATALOG, options.sharing()), environment);
     }

@@ -15,6 +15,7 @@ import dev.carpool.core.aggregate.Fragment;
 import dev.carpool.core.aggregate.Measure;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.config.Settings;
 import dev.carpool.core.expression.Expression.Call;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expression.Literal;
@@ -44,6 +45,12 @@ class WindowSchedulerTest {
         simulation.runFor(Duration.ofMillis(5));
 
         assertThat(simulation.scheduler.getWindows(0)).hasSize(1);
+    }
+
+    @Test
+    void warmUpCompletesItsQueries() {
+        assertThat(SchedulerWarmUp.runQueries(TestingSimulation.CATALOG, SchedulerOptions.from(Settings.EMPTY)))
+                .isEqualTo(100);
     }
 
     @Test

@@ -226,10 +226,13 @@ class HubStoreTest {
         hub.verifyRead(new Slice(DAILY_MAX, IntRanges.of(1), IntRanges.ALL), 1);
 
         hub.catalog.update(createCatalogWithoutChannel());
-        hub.verifyRead(new Slice(DAILY_CATEGORY, IntRanges.of(1), IntRanges.ALL), 1);
+        hub.verifyRead(
+                new Slice(
+                        TestingDefinitions.define(List.of(TestingDefinitions.RECEIPT)), IntRanges.of(1), IntRanges.ALL),
+                1);
 
-        assertThat(hub.gateway.columnRequests.getLast().givenColumns()).containsExactly("amount", "day");
-        assertThat(hub.gateway.columnRequests.getLast().addedColumns()).containsExactly("product");
+        assertThat(hub.gateway.columnRequests.getLast().givenColumns()).containsExactly("amount", "day", "product");
+        assertThat(hub.gateway.columnRequests.getLast().addedColumns()).containsExactly("receipt");
     }
 
     private CatalogSnapshot createCatalogWithoutChannel() {

@@ -17,6 +17,7 @@ import dev.carpool.core.Json;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -62,6 +63,20 @@ final class MessageCodec {
                     "Message of %d bytes exceeds the limit of %d".formatted(message.size, Wire.MAX_MESSAGE_BYTES));
         }
         return message;
+    }
+
+    /** Encodes and decodes a value, which builds the serializers of its classes. */
+    static <T> T copyValue(T value, Class<T> type) {
+        Attachments attachments = new Attachments(new ArrayList<>());
+        try {
+            return MAPPER.readerFor(type)
+                    .withAttribute(Attachments.class, attachments)
+                    .readValue(MAPPER.writer()
+                            .withAttribute(Attachments.class, attachments)
+                            .writeValueAsBytes(value));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** The first fields of a message's head. */
