@@ -2,6 +2,7 @@
 
 import dataclasses
 import json
+import re
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator
@@ -15,6 +16,10 @@ OUTAGE_S = 10
 MIN_BURST_SIZE = 2000
 # A restarted hub copies its peers' cells in this time, and sites leave their surplus hubs later.
 REFILL_S = 10
+COLUMN_TRANSFER_PATTERN = re.compile(
+    r'"timestamp":(?P<time_ms>\d+).*Materialized columns: (?P<table>site_id=\d+, table=\w+), columns=\[(?P<columns>.*?)], '
+    r"dates=IntRanges\[bounds=(?P<bounds>\[.*?]).*, bytes=(?P<bytes>\d+),.* query_count=(?P<query_count>\d+)"
+)
 
 
 def kill_hub(cluster: Cluster, hub: str) -> None:
@@ -75,31 +80,62 @@ def save_transfers(cluster: Cluster, name: str) -> None:
     (cluster.directory / f"{name}.transfers.json").write_text(json.dumps(content))
 
 
-def replay_bursts(environment: Environment, name: str, fault: Callable[[Cluster, str], None] | None) -> Iterator[Replay]:
+def count_first_copy_bytes(cluster: Cluster) -> int:
+    """Returns the payloads of the finished background column transfers that overlap no earlier column transfer."""
+    logs = "".join((cluster.directory / "logs" / f"{hub}.log").read_text() for hub in cluster.get_names("hub"))
+    ranges_by_column: dict[tuple[str, str], list[tuple[int, int]]] = defaultdict(list)
+    byte_count = 0
+    for transfer in sorted(COLUMN_TRANSFER_PATTERN.finditer(logs), key=lambda match: int(match["time_ms"])):
+        bounds = json.loads(transfer["bounds"])
+        ranges = list(zip(bounds[::2], bounds[1::2], strict=True))
+        is_repeated = False
+        for column in transfer["columns"].split(", "):
+            earlier_ranges = ranges_by_column[transfer["table"], column]
+            is_repeated |= any(new[0] < old[1] and old[0] < new[1] for new in ranges for old in earlier_ranges)
+            earlier_ranges += ranges
+        if transfer["query_count"] == "0" and not is_repeated:
+            byte_count += int(transfer["bytes"])
+    return byte_count
+
+
+def count_bytes(cluster: Cluster) -> dict[str, int]:
+    link_bytes = sum(map(cluster.get_link_bytes, cluster.get_names("site")))
+    return {"link_bytes": link_bytes, "first_copy_bytes": count_first_copy_bytes(cluster)}
+
+
+def replay_bursts(
+    environment: Environment, name: str, fault: Callable[[Cluster, str], None] | None
+) -> Iterator[tuple[Replay, dict[str, int]]]:
+    """Yields each burst with its bytes, which include the time until the background transfers have ended."""
     with start_cluster(environment, name) as cluster:
         # In a cold burst, the fault comes after the first transfers have crossed the links.
         for phase, min_finished_count in (("cold", environment.burst_size // 10), ("warm", 0)):
+            bytes_before = count_bytes(cluster)
             with Replay(cluster, f"{name}-{phase}", DURATION_S, [3]) as replay:
                 if fault:
                     fault(cluster, wait_for_busiest_hub(replay, min_finished_count))
             replay.require_no_failure()
-            save_transfers(cluster, replay.case.name)
-            replay.case.figures["link_bytes"] = replay.get_link_bytes()
-            yield replay
             time.sleep(REFILL_S)
+            save_transfers(cluster, replay.case.name)
+            byte_counts = {key: count - bytes_before[key] for key, count in count_bytes(cluster).items()}
+            replay.case.figures |= byte_counts
+            yield replay, byte_counts
 
 
 def run_hub_faults(environment: Environment) -> Iterator[Case]:
     # A smaller burst can drain as fast as it is acknowledged, so that no hub ever holds 300 queries.
     environment = dataclasses.replace(environment, burst_size=max(MIN_BURST_SIZE, environment.burst_size))
     controls = list(replay_bursts(environment, "hub-control", None))
-    yield from (control.case for control in controls)
+    yield from (control.case for control, _ in controls)
     faults = {"hub-killed": kill_hub, "hub-paused": pause_hub, "hub-cut-off": cut_off_hub, "hub-wiped": wipe_hub}
     for name, fault in faults.items():
-        for replay, control in zip(replay_bursts(environment, name, fault), controls, strict=True):
+        bursts = replay_bursts(environment, name, fault)
+        for (replay, byte_counts), (control, control_counts) in zip(bursts, controls, strict=True):
             extra_wait_s = get_max_wait_s(replay.get_queries()) - get_max_wait_s(control.get_queries())
             replay.case.require_at_most("extra_wait_s", extra_wait_s, 5)
-            replay.case.figures["extra_bytes"] = replay.get_link_bytes() - control.get_link_bytes()
-            extra_bytes_percent = 100 * (replay.get_link_bytes() / control.get_link_bytes() - 1)
-            replay.case.require_at_most("extra_bytes_percent", extra_bytes_percent, 10)
+            # When the policy first copies a column differs between any two runs. Interrupted and repeated copies do count.
+            extra_counts = {key: count - control_counts[key] for key, count in byte_counts.items()}
+            extra_bytes = extra_counts["link_bytes"] - extra_counts["first_copy_bytes"]
+            replay.case.figures["extra_bytes"] = extra_bytes
+            replay.case.require_at_most("extra_bytes_percent", 100 * extra_bytes / control_counts["link_bytes"], 10)
             yield replay.case

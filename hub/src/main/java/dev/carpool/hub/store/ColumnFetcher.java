@@ -187,11 +187,11 @@ final class ColumnFetcher {
         site.observeIncarnation(transfer.incarnation());
         if (transfer.incarnation() == state.incarnation()) {
             LOG.info(
-                    "Materialized columns: site_id={}, table={}, columns={}, range_count={}, row_count={}, bytes={}, estimated_bytes={}, query_count={}, budget_bytes={}",
+                    "Materialized columns: site_id={}, table={}, columns={}, dates={}, row_count={}, bytes={}, estimated_bytes={}, query_count={}, budget_bytes={}",
                     site.siteId,
                     request.table(),
                     request.addedColumns(),
-                    ranges.size(),
+                    request.ranges().stream().reduce(IntRanges.EMPTY, IntRanges::union),
                     addSegments(state, request, ranges, transfer),
                     byteCount,
                     estimatedBytes,

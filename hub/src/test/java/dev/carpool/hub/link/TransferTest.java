@@ -33,6 +33,8 @@ import dev.carpool.storage.version.StoreReader;
 import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.protocol.ColumnCosts;
 import dev.carpool.transport.protocol.ColumnRequest;
+import io.micrometer.core.instrument.Metrics;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
@@ -126,6 +128,42 @@ class TransferTest {
         ColumnCosts costs = cluster.getGateway(0).getColumnCosts(1, "sales").join();
         assertThat(costs.columns()).containsOnlyKeys("receipt_id", "line_number", "sale_date", "product_id", "amount");
         assertThat(costs.columns().get("amount").bitsPerRow()).isGreaterThan(1);
+    }
+
+    @Test
+    void onlyABackgroundTransferPausesForAScanAndItStillFinishes() {
+        long version = commitRandomSales(100);
+        SimpleMeterRegistry registry = new SimpleMeterRegistry();
+        Metrics.addRegistry(registry);
+        List<CompletableFuture<Transfer>> endlessScans = startEndlessScans(version);
+        try {
+            fetchColumns(version, List.of(7L), "sale_date", "amount").join();
+            assertThat(registry.timer("carpool.site.background_pause").count()).isZero();
+
+            fetchColumns(version, List.of(), "sale_date", "product_id").join();
+            assertThat(registry.timer("carpool.site.background_pause").count()).isPositive();
+            assertThat(endlessScans).noneMatch(CompletableFuture::isDone);
+        } finally {
+            Metrics.removeRegistry(registry);
+            cancelScans(endlessScans, version);
+        }
+    }
+
+    @Test
+    void aBackgroundTransferQueuesOnlyItsCreditAheadOfAQuery() {
+        long version = commitRandomSales(ROW_COUNT);
+        TestingProxy proxy = cluster.getProxy(1, 0);
+        proxy.stallAfter(30_000);
+        String[] columns = {"sale_date", "receipt_id", "product_id", "amount"};
+        CompletableFuture<Transfer> background = fetchColumns(version, List.of(), columns);
+        waitUntil(proxy::isStalled);
+        background.cancel(false);
+        proxy.resume();
+
+        long payloadBytes = getSize(fetchColumns(version, List.of(7L), columns).join());
+
+        assertThat(payloadBytes).isGreaterThan(1_200_000);
+        assertThat(proxy.getBytesFromSite() - payloadBytes).isLessThan(600_000);
     }
 
     @Test
@@ -281,6 +319,11 @@ class TransferTest {
     @Test
     void cancelledScansAreInterrupted() {
         long version = commitRandomSales(1);
+
+        cancelScans(startEndlessScans(version), version);
+    }
+
+    private List<CompletableFuture<Transfer>> startEndlessScans(long version) {
         List<CompletableFuture<Transfer>> endlessScans = Stream.of("min", "max")
                 .map(function -> new Source.Derived(
                         "SELECT %s(hash(range, product_id)) %% 2 FROM sales, range(1000000000000000)"
@@ -294,7 +337,11 @@ class TransferTest {
         // The site answers the hub's probe while both of its scan threads are occupied.
         waitUntil(() -> cluster.getProxy(1, 0).getBytesFromSite() > bytesFromSite);
         assertThat(endlessScans).noneMatch(CompletableFuture::isDone);
+        return endlessScans;
+    }
 
+    /** Asserts that the scans release their threads. */
+    private void cancelScans(List<CompletableFuture<Transfer>> endlessScans, long version) {
         endlessScans.forEach(scan -> scan.cancel(false));
 
         CompletableFuture<Transfer> next = fetch(0, SMALL, version);
@@ -379,6 +426,14 @@ class TransferTest {
 
     private CompletableFuture<Transfer> fetch(int hubIndex, AggregateDefinition definition, long version) {
         return cluster.getGateway(hubIndex).fetch(1, definition, IntRanges.ALL, 0, version, List.of());
+    }
+
+    private CompletableFuture<Transfer> fetchColumns(long version, List<Long> queryIds, String... columns) {
+        return cluster.getGateway(0)
+                .fetchColumns(
+                        1,
+                        new ColumnRequest("sales", version, List.of(), List.of(columns), List.of(IntRanges.ALL)),
+                        queryIds);
     }
 
     private long commitRandomSales(int rowCount) {

@@ -182,7 +182,8 @@ final class ColumnProducer {
             long pausedAtNanos = System.nanoTime();
             long maxPauseNanos = Math.min(MAX_PAUSE.toNanos(), MAX_PAUSE_FACTOR * (pausedAtNanos - resumedAtNanos));
             while (isBackground() && pools.isServingQueries() && System.nanoTime() - pausedAtNanos < maxPauseNanos) {
-                LockSupport.parkNanos(PAUSE_INTERVAL.toNanos());
+                Metrics.timer("carpool.site.background_pause")
+                        .record(() -> LockSupport.parkNanos(PAUSE_INTERVAL.toNanos()));
             }
             resumedAtNanos = System.nanoTime();
         }
