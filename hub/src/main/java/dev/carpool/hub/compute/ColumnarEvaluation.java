@@ -1,20 +1,16 @@
 package dev.carpool.hub.compute;
 
-import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.hub.memory.MemoryPool;
-import dev.carpool.storage.columnar.Aggregation;
 import dev.carpool.storage.columnar.ColumnBlock;
 import dev.carpool.storage.columnar.UnsupportedAggregationException;
 import dev.carpool.transport.codec.ColumnBatch;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -34,8 +30,12 @@ final class ColumnarEvaluation {
 
     private record SiteScan(FragmentScan scan, SiteBlocks blocks, long cost) {}
 
-    /** Either all tasks of a request have partial cells, or all have final chunks. */
-    private record TaskResult(List<ColumnBlock> cells, List<byte[]> chunks) {}
+    /** The partial cells that remain to be merged, and the final chunks. */
+    private static final class TaskResult {
+        final List<ColumnBlock> cells = new ArrayList<>();
+        final List<ColumnBlock> signedCells = new ArrayList<>();
+        final List<byte[]> chunks = new ArrayList<>();
+    }
 
     ColumnarEvaluation(RequestTasks tasks, TaskSizes sizes, MemoryPool memory, long maxAggregationBytes) {
         this.tasks = tasks;
@@ -59,7 +59,7 @@ final class ColumnarEvaluation {
     }
 
     /**
-     * Returns one cell for each key, or throws {@link UnsupportedAggregationException}.
+     * Returns chunks of cells, whose keys may repeat, or throws {@link UnsupportedAggregationException}.
      *
      * @param encoder converts a batch of cells to a chunk
      */
@@ -70,30 +70,16 @@ final class ColumnarEvaluation {
         long cost = sites.stream().mapToLong(SiteScan::cost).sum();
         try (MemoryPool.Reservation reservation = memory.reserve(MemoryPool.Purpose.SCAN, 0)) {
             List<List<SiteScan>> groups = groupSites(cost);
-            List<TaskResult> results = tasks.runStage(groups, cost / ROWS_PER_COST_UNIT, group -> {
-                if (sites.stream().allMatch(site -> site.scan().hasUniqueKeys)) {
-                    List<byte[]> chunks = new ArrayList<>();
-                    scanSites(group, block -> chunks.add(encoder.apply(block.toBatch())));
-                    return new TaskResult(List.of(), chunks);
-                }
-                List<ColumnBlock> cells = new ArrayList<>();
-                scanSites(group, block -> {
-                    reserveBytes(block.getByteCount(), reservation);
-                    cells.add(block);
-                });
-                return (groups.size() == 1 && countCells(cells) <= sizes.partitionCells())
-                        ? new TaskResult(List.of(), mergeCells(cells, encoder))
-                        : new TaskResult(cells, List.of());
-            });
-            List<ColumnBlock> cells =
-                    results.stream().flatMap(result -> result.cells().stream()).toList();
-            return cells.isEmpty()
-                    ? results.stream()
-                            .flatMap(result -> result.chunks().stream())
-                            .toList()
-                    : tasks.runStageFirst(partitionCells(cells), partition -> mergeCells(partition, encoder)).stream()
-                            .flatMap(List::stream)
-                            .toList();
+            CellMerge merge = new CellMerge(sites.getFirst().scan(), tasks, sizes.partitionCells(), encoder);
+            TaskResult total = new TaskResult();
+            for (TaskResult result :
+                    tasks.runStage(groups, cost / ROWS_PER_COST_UNIT, group -> scanSites(group, reservation, merge))) {
+                total.cells.addAll(result.cells);
+                total.signedCells.addAll(result.signedCells);
+                total.chunks.addAll(result.chunks);
+            }
+            total.chunks.addAll(merge.mergeOnWorkers(total.cells, total.signedCells));
+            return total.chunks;
         }
     }
 
@@ -126,18 +112,33 @@ final class ColumnarEvaluation {
         return groups;
     }
 
-    private void scanSites(List<SiteScan> group, Consumer<ColumnBlock> output) {
+    /** The only task of a request also merges its cells, if they are few. */
+    private TaskResult scanSites(List<SiteScan> group, MemoryPool.Reservation reservation, CellMerge merge) {
+        TaskResult result = new TaskResult();
         PartialCells cells = new PartialCells(
                 Math.min(sizes.maxFlushBytes(), maxAggregationBytes / 4),
                 sizes.maxSharedBytes(),
                 tasks::throwIfStopped,
-                output);
+                (block, isSigned) -> {
+                    reserveBytes(block.getByteCount(), reservation);
+                    (isSigned ? result.signedCells : result.cells).add(block);
+                });
         for (SiteScan site : group) {
-            if (!site.scan().scanSite(site.blocks(), cells)) {
+            ProjectedChunks projection = site.scan().projection;
+            if (projection != null) {
+                projection.collectChunks(site.blocks(), tasks, result.chunks);
+            } else if (!site.scan().scanSite(site.blocks(), cells)) {
                 skippedSiteIds.add(site.blocks().siteId);
             }
         }
         cells.finish();
+        List<ColumnBlock> allCells = CellMerge.concatenateLists(result.cells, result.signedCells);
+        if (group.size() == sites.size() && CellMerge.countCells(allCells) <= sizes.partitionCells()) {
+            result.chunks.addAll(merge.mergeBlocks(allCells));
+            result.cells.clear();
+            result.signedCells.clear();
+        }
+        return result;
     }
 
     /**
@@ -152,40 +153,5 @@ final class ColumnarEvaluation {
             throw new UnsupportedAggregationException(
                     "The partial cells exceed the memory pool: byteCount=" + totalBytes);
         }
-    }
-
-    private List<List<ColumnBlock>> partitionCells(List<ColumnBlock> cells) {
-        int keyCount = sites.getFirst().scan().fragment.keys().size();
-        int partitionCount = (int) Math.ceilDiv(countCells(cells), sizes.partitionCells());
-        if (partitionCount == 1 || keyCount == 0) {
-            return List.of(cells);
-        }
-        ColumnBlock largest = Collections.max(cells, Comparator.comparingInt(ColumnBlock::getRowCount));
-        int keyIndex = IntStream.range(0, keyCount)
-                .boxed()
-                .max(Comparator.comparingInt(largest::countSampledValues))
-                .orElseThrow();
-        List<List<ColumnBlock>> partitioned =
-                tasks.runStageFirst(cells, block -> block.partition(keyIndex, partitionCount));
-        return IntStream.range(0, partitionCount)
-                .mapToObj(index ->
-                        partitioned.stream().map(blocks -> blocks.get(index)).toList())
-                .toList();
-    }
-
-    private List<byte[]> mergeCells(List<ColumnBlock> cells, Function<ColumnBatch, byte[]> encoder) {
-        if (cells.size() <= 1) {
-            return cells.stream()
-                    .filter(block -> block.getRowCount() > 0)
-                    .map(block -> encoder.apply(block.toBatch()))
-                    .toList();
-        }
-        Aggregation merge = sites.getFirst().scan().planMerge().start();
-        cells.forEach(block -> merge.add(block, IntRanges.ALL));
-        return merge.finish().stream().map(encoder).toList();
-    }
-
-    private static long countCells(List<ColumnBlock> blocks) {
-        return blocks.stream().mapToLong(ColumnBlock::getRowCount).sum();
     }
 }

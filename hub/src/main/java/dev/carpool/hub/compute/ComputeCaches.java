@@ -31,6 +31,9 @@ final class ComputeCaches implements ColumnAggregator.CacheFactory {
     /** A cache ignores sizes when it chooses a victim, so one large summary would displace hundreds of small ones. */
     private final Cache<Object, Sized> largeSummaries;
 
+    /** The results of {@link ProjectedChunks}. */
+    final Cache<Object, Sized> chunks;
+
     /** What depends on one version's changes. */
     final Cache<Object, Sized> temporary;
 
@@ -45,6 +48,7 @@ final class ComputeCaches implements ColumnAggregator.CacheFactory {
         temporary = createExpiringCache(memory, 1, isRetaining ? TEMPORARY_IDLE_TIMEOUT : Duration.ZERO);
         columns = isRetaining ? createExpiringCache(memory, 10, IDLE_TIMEOUT) : temporary;
         summaries = isRetaining ? createExpiringCache(memory, 3, IDLE_TIMEOUT) : temporary;
+        chunks = isRetaining ? createExpiringCache(memory, 1, IDLE_TIMEOUT) : temporary;
         largeSummaries = isRetaining ? createExpiringCache(memory, 2, IDLE_TIMEOUT) : temporary;
     }
 
@@ -83,7 +87,7 @@ final class ComputeCaches implements ColumnAggregator.CacheFactory {
     }
 
     void clear() {
-        List.of(columns, summaries, largeSummaries, temporary).forEach(Cache::invalidateAll);
+        List.of(columns, summaries, largeSummaries, chunks, temporary).forEach(Cache::invalidateAll);
     }
 
     private static Cache<Object, Sized> createExpiringCache(MemoryPool memory, double share, Duration idleTimeout) {

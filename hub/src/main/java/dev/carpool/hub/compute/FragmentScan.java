@@ -27,8 +27,8 @@ final class FragmentScan {
 
     final AggregateDefinition fragment;
 
-    /** Whether each row is a cell of its own, so that merging cells would gain nothing. */
-    final boolean hasUniqueKeys;
+    /** Null unless each row is a cell of its own, so that merging cells would gain nothing. */
+    final @Nullable ProjectedChunks projection;
 
     private final ScanSource source;
     private final ComputeCaches caches;
@@ -51,8 +51,9 @@ final class FragmentScan {
         this.source = source;
         this.fragment = fragment;
         caches = source.context().caches();
-        hasUniqueKeys = source.hasUniqueKeys(fragment);
+        boolean hasUniqueKeys = source.hasUniqueKeys(fragment);
         directPlan = source.plan(fragment, source.context().references());
+        projection = hasUniqueKeys ? new ProjectedChunks(source, directPlan) : null;
         changesPlan = (fragment.isAdditive() && !hasUniqueKeys) ? source.findChangesPlan(fragment) : null;
         distinctCounts = fragment.measures().stream()
                 .filter(measure -> measure.kind() == Measure.Kind.COUNT_DISTINCT)
@@ -103,7 +104,7 @@ final class FragmentScan {
             scanSplits(splits, fragmentViews.getViewByCountedValues(), List.of(), output);
         }
         if (changesPlan != null) {
-            site.changes.forEach(block -> output.add(changesPlan, block, site.dates));
+            output.addChanges(changesPlan, site.changes, site.dates);
         }
         output.finishSite();
         return true;
@@ -206,18 +207,14 @@ final class FragmentScan {
     private void addCells(View view, List<ColumnBlock> cells, Split split, PartialCells output) {
         for (ColumnBlock block : cells) {
             ComputeMetrics.SUMMARY_CELLS.increment(block.getRowCount());
-            output.add(getViewScan(view).rollupPlan(), block, split.dates());
         }
+        output.addBlocks(getViewScan(view).rollupPlan(), cells, split.dates());
     }
 
     private void scanDirectly(Split split, PartialCells output) {
         Block block = split.block().get();
         ComputeMetrics.SCANNED_ROWS.increment(block.getDateRuns().countRows(split.dates()));
-        if (hasUniqueKeys) {
-            output.addFinished(directPlan.projectRows(block, split.dates()));
-        } else {
-            output.add(directPlan, block, split.dates());
-        }
+        output.addBlocks(directPlan, List.of(block), split.dates());
     }
 
     private ViewScan getViewScan(View view) {

@@ -9,31 +9,39 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Consumer;
 
 /** The running aggregations of one task, one for each plan. It passes on their cells whenever they grow large. */
 final class PartialCells {
 
-    private final Map<AggregationPlan, Aggregation> aggregations = new LinkedHashMap<>();
+    private final Map<Input, Aggregation> aggregations = new LinkedHashMap<>();
     private final long flushBytes;
     private final long maxSharedBytes;
     private final Runnable cancellationCheck;
-    private final Consumer<ColumnBlock> output;
+    private final Output output;
 
-    PartialCells(long flushBytes, long maxSharedBytes, Runnable cancellationCheck, Consumer<ColumnBlock> output) {
+    /** Receives blocks, within each of which the keys are unique. */
+    interface Output {
+        /** Signed cells are valid only after they have been added to all other cells with their keys. */
+        void addCells(ColumnBlock cells, boolean isSigned);
+    }
+
+    private record Input(AggregationPlan plan, boolean isSigned) {}
+
+    PartialCells(long flushBytes, long maxSharedBytes, Runnable cancellationCheck, Output output) {
         this.flushBytes = flushBytes;
         this.maxSharedBytes = maxSharedBytes;
         this.cancellationCheck = cancellationCheck;
         this.output = output;
     }
 
-    void add(AggregationPlan plan, Block block, IntRanges dates) {
-        cancellationCheck.run();
-        Aggregation aggregation = aggregations.computeIfAbsent(plan, AggregationPlan::start);
-        aggregation.add(block, dates);
-        // A distinct count must see all of a site's values at once.
-        if (aggregation.getByteCount() > flushBytes && !plan.countsDistinctValues()) {
-            flush(plan);
+    /** The blocks are never flushed apart, so one of them may subtract rows of another. */
+    void addBlocks(AggregationPlan plan, List<? extends Block> blocks, IntRanges dates) {
+        aggregateBlocks(new Input(plan, false), blocks, dates);
+    }
+
+    void addChanges(AggregationPlan plan, List<? extends Block> changes, IntRanges dates) {
+        if (!changes.isEmpty()) {
+            aggregateBlocks(new Input(plan, true), changes, dates);
         }
     }
 
@@ -47,14 +55,21 @@ final class PartialCells {
         List.copyOf(aggregations.keySet()).forEach(this::flush);
     }
 
-    void addFinished(ColumnBlock cells) {
+    private void aggregateBlocks(Input input, List<? extends Block> blocks, IntRanges dates) {
         cancellationCheck.run();
-        if (cells.getRowCount() > 0) {
-            output.accept(cells);
+        Aggregation aggregation =
+                aggregations.computeIfAbsent(input, _ -> input.plan().start());
+        blocks.forEach(block -> aggregation.add(block, dates));
+        // A distinct count must see all of a site's values at once.
+        if (aggregation.getByteCount() > flushBytes && !input.plan().countsDistinctValues()) {
+            flush(input);
         }
     }
 
-    private void flush(AggregationPlan plan) {
-        addFinished(Objects.requireNonNull(aggregations.remove(plan)).finishUndatedBlock());
+    private void flush(Input input) {
+        cancellationCheck.run();
+        Objects.requireNonNull(aggregations.remove(input))
+                .finishUndatedBlocks()
+                .forEach(cells -> output.addCells(cells, input.isSigned()));
     }
 }

@@ -82,7 +82,7 @@ final class Preaggregation {
             SiteBlocks site = table.listBlocks(input.siteId(), input.getRows(table.table()));
             FragmentScan scan = new FragmentScan(table, cover, List.of(site));
             Aggregation merge = scan.planMerge().start();
-            PartialCells cells = new PartialCells(MAX_BYTES, MAX_BYTES, cancellationCheck, block -> {
+            PartialCells cells = new PartialCells(MAX_BYTES, MAX_BYTES, cancellationCheck, (block, _) -> {
                 merge.add(block, IntRanges.ALL);
                 if (merge.getByteCount() > MAX_BYTES) {
                     throw new UnsupportedAggregationException("Too many cells: byteCount=" + merge.getByteCount());

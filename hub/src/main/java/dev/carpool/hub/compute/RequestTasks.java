@@ -71,10 +71,14 @@ final class RequestTasks {
         }
     }
 
-    /** Returns a chunk of the result. Throws PROGRAM_LIMIT_EXCEEDED once the chunks exceed their limit. */
+    /** Returns a chunk of the result. */
     byte[] encodeChunk(ColumnBatch cells) {
+        return accountChunk(ChunkCodec.encode(cells, Compression.FAST));
+    }
+
+    /** Returns its argument. Throws PROGRAM_LIMIT_EXCEEDED once the chunks of the result exceed their limit. */
+    byte[] accountChunk(byte[] chunk) {
         throwIfStopped();
-        byte[] chunk = ChunkCodec.encode(cells, Compression.FAST);
         if (resultBytes.addAndGet(chunk.length) > maxResultMib << 20) {
             throw new CarpoolException(
                     ErrorCode.PROGRAM_LIMIT_EXCEEDED,

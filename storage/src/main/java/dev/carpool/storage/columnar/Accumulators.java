@@ -30,6 +30,7 @@ final class Accumulators {
     private final Map<Integer, TupleIndex> distinctSets = new HashMap<>();
 
     private long[] values = {};
+    private int usedGroupCount;
 
     /** {@code isClustered} tells whether the equal values of a column are adjacent among the rows of each group. */
     Accumulators(List<Term> terms, Predicate<String> isClustered) {
@@ -46,7 +47,7 @@ final class Accumulators {
             } else if (term.countedName() != null && isClustered.test(term.countedName())) {
                 lastValueOffsets[index] = valueCount++;
             } else if (term.kind() == Measure.Kind.COUNT_DISTINCT) {
-                distinctSets.put(index, new TupleIndex(term.arguments().size() + 1, false));
+                distinctSets.put(index, new TupleIndex(term.arguments().size() + 1));
             }
         }
         sumTerms = Arrays.copyOf(sums, sumCount);
@@ -76,9 +77,10 @@ final class Accumulators {
     }
 
     void reserve(int groupCount) {
+        usedGroupCount = Math.max(usedGroupCount, groupCount);
         int valueCount = Math.multiplyExact(groupCount, stride);
         if (valueCount > values.length) {
-            values = Arrays.copyOf(values, Math.max(valueCount, values.length / stride * 3 / 2 * stride));
+            values = Arrays.copyOf(values, Math.max(valueCount, 2 * values.length));
         }
     }
 
@@ -86,6 +88,7 @@ final class Accumulators {
     long[] removeValues() {
         long[] removed = values;
         values = new long[0];
+        usedGroupCount = 0;
         return removed;
     }
 
@@ -138,7 +141,7 @@ final class Accumulators {
 
     /** Returns the ascending numbers of the groups, other than 0, that are not in their initial state. */
     int[] findNonEmptyGroups() {
-        int[] groups = new int[values.length / stride];
+        int[] groups = new int[usedGroupCount];
         int count = 0;
         for (int group = 1; group < groups.length; group++) {
             long bits = 0;

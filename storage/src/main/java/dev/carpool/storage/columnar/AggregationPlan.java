@@ -5,6 +5,7 @@ import dev.carpool.core.aggregate.Cells;
 import dev.carpool.core.aggregate.Measure;
 import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.transport.codec.ColumnBatch;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -72,27 +73,24 @@ public final class AggregationPlan {
 
     /** Starts an aggregation without rows. */
     public Aggregation start() {
-        return new Aggregation(this, _ -> false, false);
+        return new Aggregation(this, _ -> false);
     }
 
     /** Returns the cells of rows whose keys are all different, without a hash table. */
-    public ColumnBlock projectRows(Block block, IntRanges dates) {
-        Aggregation aggregation = new Aggregation(this, _ -> false, true);
-        aggregation.add(block, dates);
-        return aggregation.finishUndatedBlock();
+    public ColumnBatch projectRows(Block block, IntRanges dates) {
+        Projection projection = new Projection(this);
+        projection.scanBlock(block, dates);
+        return projection.toBatch();
     }
 
     /** Aggregates one block. It counts the distinct values of a clustered column without a hash table. */
     public Aggregation aggregateBlock(Block block, IntRanges dates) {
-        Aggregation aggregation = new Aggregation(
-                this,
-                name -> {
-                    ValueRanges values = block.getValueRanges(name);
-                    List<ValueRanges.Range> ranges = new ArrayList<>();
-                    values.collectRanges(dates, ranges);
-                    return values.isClustered() && (findDateKey() >= 0 || ValueRanges.areDisjoint(ranges));
-                },
-                false);
+        Aggregation aggregation = new Aggregation(this, name -> {
+            ValueRanges values = block.getValueRanges(name);
+            List<ValueRanges.Range> ranges = new ArrayList<>();
+            values.collectRanges(dates, ranges);
+            return values.isClustered() && (findDateKey() >= 0 || ValueRanges.areDisjoint(ranges));
+        });
         aggregation.add(block, dates);
         return aggregation;
     }
@@ -119,7 +117,7 @@ public final class AggregationPlan {
         return getOutputLayout(findDateKey());
     }
 
-    /** Returns the layout of {@link Aggregation#finishUndatedBlock}. */
+    /** Returns the layout of {@link Aggregation#finishUndatedBlocks}. */
     public BlockLayout getUndatedOutputLayout() {
         return getOutputLayout(-1);
     }

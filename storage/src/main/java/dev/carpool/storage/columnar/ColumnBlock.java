@@ -131,11 +131,7 @@ public final class ColumnBlock implements Block, Sized {
 
     /** Divides an undated block by the hash of a column's values, which does not depend on their representation. */
     public List<ColumnBlock> partition(int columnIndex, int partitionCount) {
-        PackedColumn key = columns.get(columnIndex);
-        long[] partitions = key.getStoredValues();
-        if (key.dictionary != null) {
-            key.dictionary.replaceWithHashes(partitions);
-        }
+        long[] partitions = computeHashes(columnIndex);
         int[] sizes = new int[partitionCount];
         for (int row = 0; row < partitions.length; row++) {
             partitions[row] =
@@ -149,7 +145,17 @@ public final class ColumnBlock implements Block, Sized {
         return Arrays.stream(rows).map(this::selectRows).toList();
     }
 
-    private ColumnBlock selectRows(int[] rows) {
+    /** Returns each row's number, or the hash of its text. */
+    long[] computeHashes(int columnIndex) {
+        PackedColumn column = columns.get(columnIndex);
+        long[] hashes = column.getStoredValues();
+        if (column.dictionary != null) {
+            column.dictionary.replaceWithHashes(hashes);
+        }
+        return hashes;
+    }
+
+    ColumnBlock selectRows(int[] rows) {
         long[] values = new long[rows.length];
         List<PackedColumn> selected = new ArrayList<>();
         for (PackedColumn column : columns) {

@@ -90,6 +90,14 @@ public final class DateRuns {
         return isDated() ? selection.contains(dates[run]) : !selection.isEmpty();
     }
 
+    int countRuns(IntRanges selection) {
+        int count = 0;
+        for (int run = 0; run < getRunCount(); run++) {
+            count += isSelected(run, selection) ? 1 : 0;
+        }
+        return count;
+    }
+
     public int countRows(IntRanges selection) {
         int count = 0;
         for (int run = 0; run < getRunCount(); run++) {

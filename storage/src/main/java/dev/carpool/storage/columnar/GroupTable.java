@@ -23,7 +23,7 @@ final class GroupTable {
     private final List<KeyPart> parts;
     private final Accumulators accumulators;
     private final long maxDenseValueCount;
-    private final boolean isAppending;
+
     private final TupleIndex outerIndex;
 
     /** The weight of each part's digit, then that of the outer index. */
@@ -33,21 +33,22 @@ final class GroupTable {
     private @Nullable TupleIndex hashTable;
 
     private long rowCount;
+    private int expectedOuterCount;
 
     /** With a maxDenseBytes of 0, a group never changes its number. */
-    GroupTable(AggregationPlan.Steps steps, Accumulators accumulators, long maxDenseBytes, boolean isAppending) {
-        this.isAppending = isAppending;
+    GroupTable(AggregationPlan.Steps steps, Accumulators accumulators, long maxDenseBytes) {
         this.parts = steps.parts();
         this.accumulators = accumulators;
         this.maxDenseValueCount = maxDenseBytes / Long.BYTES;
-        outerIndex = new TupleIndex(steps.numberKeys().size(), isAppending);
+        outerIndex = new TupleIndex(steps.numberKeys().size());
         weights = new long[parts.size() + 1];
         Arrays.fill(weights, 1);
         hashTable = maxDenseBytes == 0 ? createHashTable() : null;
     }
 
-    /** Prepares for more rows, and for the tuples that the parts have now. */
-    void reserve(int addedRowCount) {
+    /** Prepares for more rows, which probably have at least minOuterCount outer indexes, and for the tuples that the parts have now. */
+    void reserve(int addedRowCount, int minOuterCount) {
+        expectedOuterCount = Math.max(expectedOuterCount, minOuterCount);
         rowCount += addedRowCount;
         long[] newWeights = weights.clone();
         for (int part = 0; part < parts.size(); part++) {
@@ -111,7 +112,7 @@ final class GroupTable {
             }
             ScanCursor.returnVector(groups);
         }
-        accumulators.reserve(index == null ? 1 + (int) (outerIndex.size() * weights[parts.size()]) : index.size());
+        accumulators.reserve(index == null ? 1 + (int) (getOuterCapacity() * weights[parts.size()]) : index.size());
     }
 
     long getByteCount() {
@@ -176,9 +177,13 @@ final class GroupTable {
         }
     }
 
+    private int getOuterCapacity() {
+        return Math.max(outerIndex.size(), expectedOuterCount);
+    }
+
     /** A margin above 1 keeps a table from changing its representation back and forth. */
     private boolean isDense(long[] candidateWeights, int margin) {
-        double groupCount = (double) outerIndex.size() * (double) candidateWeights[parts.size()] * margin;
+        double groupCount = (double) getOuterCapacity() * (double) candidateWeights[parts.size()] * margin;
         double valueCount = groupCount * accumulators.getStride();
         return valueCount < maxDenseValueCount
                 && (groupCount <= MIN_DENSE_GROUPS
@@ -187,7 +192,7 @@ final class GroupTable {
     }
 
     private void rebuild(long[] newWeights, boolean isDense) {
-        int[] groups = (hashTable == null || isAppending)
+        int[] groups = hashTable == null
                 ? accumulators.findNonEmptyGroups()
                 : IntStream.range(1, hashTable.size()).toArray();
         int[][] digits = splitKeys(groups);
@@ -212,7 +217,7 @@ final class GroupTable {
 
     /** Returns a table in which the key -1 has group 0. */
     private TupleIndex createHashTable() {
-        TupleIndex index = new TupleIndex(1, isAppending);
+        TupleIndex index = new TupleIndex(1);
         index.addAll(0, new long[][] {{-1}}, 1, new long[1]);
         return index;
     }

@@ -165,12 +165,21 @@ public final class PackedColumn implements Sized {
         if (dictionary != null) {
             return dictionary.decode(values);
         }
-        long[] nullWords = new long[hasNulls ? Math.ceilDiv(rowCount, Long.SIZE) : 0];
-        if (hasNulls) {
-            for (int row = 0; row < rowCount; row++) {
+        return hasNulls ? wrapNumbers(values) : ColumnVector.Longs.of(values);
+    }
+
+    /** Returns a vector that owns the array. */
+    static ColumnVector wrapNumbers(long[] values) {
+        long lowest = 0;
+        for (long value : values) {
+            lowest = Math.min(lowest, value);
+        }
+        long[] nullWords = new long[lowest == NULL ? Math.ceilDiv(values.length, Long.SIZE) : 0];
+        if (lowest == NULL) {
+            for (int row = 0; row < values.length; row++) {
                 nullWords[row >>> 6] |= (1 - Flags.isNotNull(values[row])) << row;
             }
-            replace(values, rowCount, NULL, 0);
+            replace(values, values.length, NULL, 0);
         }
         return new ColumnVector.Longs(values, BitSet.valueOf(nullWords));
     }

@@ -1,28 +1,51 @@
 package dev.carpool.storage.columnar;
 
+import dev.carpool.transport.codec.multiset.LongIndex;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
-/** Numbers distinct tuples of 64-bit integers from 0, in the order of their first insertion. It is not thread-safe. */
+/**
+ * Numbers distinct tuples of 64-bit integers from 0, in the order of their first insertion. A tuple has one prefix, and
+ * one integer from each of some vectors. Each prefix has its own hash table, so the rows of one site or week probe a table
+ * that fits a core's cache. It is not thread-safe.
+ */
 final class TupleIndex {
+
     private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
+    private static final int NARROW_BITS = 31;
+
+    /** This bit is clear if the bits above it identify the tuple, which is then one value of at most NARROW_BITS. */
+    private static final long AMBIGUOUS_HASH = 1L << Integer.SIZE;
+
+    private static final int TABLE_OVERHEAD_BYTES = 80;
 
     private final int width;
-    private final boolean isAppending;
+    private final List<HashTable> tables = new ArrayList<>();
+    private LongIndex prefixes = new LongIndex();
+    private long tableBytes;
 
-    /** Each slot holds the high half of a hash and an index plus 1, or 0 if it is empty. The hash's high bits select the slot. */
-    private long[] slots = new long[16];
+    /** The index of each tuple's table. It is 0 for the tuples beyond the end. */
+    private int[] tableIndexes = {};
 
     private long[] tuples = {};
     private int size;
 
-    /**
-     * A tuple has one prefix, and one integer from each of vectorCount vectors.
-     *
-     * @param isAppending whether to take each run of equal tuples for a new tuple, without hashing it
-     */
-    TupleIndex(int vectorCount, boolean isAppending) {
-        this.isAppending = isAppending;
-        width = vectorCount + 1;
+    private static final class HashTable {
+        final long prefix;
+
+        /** Each slot holds the high half of a hash and an index plus 1, or 0 if it is empty. The hash's high bits select the slot. */
+        long[] slots = {};
+
+        int size;
+
+        HashTable(long prefix) {
+            this.prefix = prefix;
+        }
+    }
+
+    TupleIndex(int vectorCount) {
+        width = vectorCount;
     }
 
     int size() {
@@ -30,26 +53,37 @@ final class TupleIndex {
     }
 
     void clear() {
-        if (size > 0) {
-            Arrays.fill(slots, 0);
-            size = 0;
-        }
+        tables.clear();
+        prefixes = new LongIndex();
+        tableBytes = 0;
+        tableIndexes = new int[0];
+        size = 0;
     }
 
     long getPrefix(int index) {
-        return tuples[index * width];
+        return tables.get(width == 0 ? index : index < tableIndexes.length ? tableIndexes[index] : 0).prefix;
     }
 
     long getValue(int index, int vectorIndex) {
-        return tuples[index * width + 1 + vectorIndex];
+        return tuples[index * width + vectorIndex];
     }
 
     long getByteCount() {
-        return Long.BYTES * ((long) slots.length + tuples.length);
+        return tableBytes + (long) Long.BYTES * tuples.length + (long) Integer.BYTES * tableIndexes.length;
     }
 
     /** Writes the index of each row's tuple, and adds the new tuples. A run of equal tuples is hashed once. */
     void addAll(long prefix, long[][] vectors, int count, long[] indexes) {
+        int tableIndex = prefixes.add(prefix);
+        if (tableIndex == tables.size()) {
+            tables.add(new HashTable(prefix));
+            tableBytes += TABLE_OVERHEAD_BYTES;
+        }
+        if (width == 0) {
+            size = tables.size();
+            Arrays.fill(indexes, 0, count, tableIndex);
+            return;
+        }
         // Until the last loop, indexes holds a flag for each row that starts a run.
         Arrays.fill(indexes, 0, count, 0);
         indexes[0] = 1;
@@ -62,13 +96,23 @@ final class TupleIndex {
             runs[runCount] = row;
             runCount += (int) indexes[row];
         }
-        reserve(size + runCount);
-        if (isAppending) {
-            for (int run = 0; run < runCount; run++) {
-                runs[run] = append(prefix, vectors, (int) runs[run]);
-            }
-        } else {
-            addRows(prefix, vectors, runs, runCount);
+        HashTable table = tables.get(tableIndex);
+        // A new table is likely to grow as large as its predecessor.
+        reserveSlots(
+                table,
+                Math.max(
+                        table.size + runCount,
+                        (table.size == 0 && tableIndex > 0) ? tables.get(tableIndex - 1).size : 0));
+        if ((size + runCount) * width > tuples.length) {
+            tuples = Arrays.copyOf(tuples, Math.max(size + runCount, 2 * size) * width);
+        }
+        int previousSize = size;
+        addRows(table.slots, vectors, runs, runCount);
+        table.size += size - previousSize;
+        if (tableIndex > 0) {
+            tableIndexes =
+                    size <= tableIndexes.length ? tableIndexes : Arrays.copyOf(tableIndexes, tuples.length / width);
+            Arrays.fill(tableIndexes, previousSize, size, tableIndex);
         }
         int run = -1;
         for (int row = 0; row < count; row++) {
@@ -85,87 +129,101 @@ final class TupleIndex {
     }
 
     /** Replaces rows by the indexes of their tuples. Loading all first slots beforehand overlaps their cache misses. */
-    private void addRows(long prefix, long[][] vectors, long[] rows, int count) {
+    private void addRows(long[] slots, long[][] vectors, long[] rows, int count) {
         long[] hashes = ScanCursor.borrowVector();
         long[] firstEntries = ScanCursor.borrowVector();
-        Arrays.fill(hashes, 0, count, mix(prefix));
-        for (long[] vector : vectors) {
-            for (int index = 0; index < count; index++) {
-                hashes[index] = mix(hashes[index] + vector[(int) rows[index]]);
-            }
-        }
+        computeHashes(vectors, rows, count, hashes);
         int shift = Long.numberOfLeadingZeros(slots.length - 1);
         for (int index = 0; index < count; index++) {
             firstEntries[index] = slots[(int) (hashes[index] >>> shift)];
         }
         for (int index = 0; index < count; index++) {
             int row = (int) rows[index];
-            rows[index] = isMatch(firstEntries[index], hashes[index], prefix, vectors, row)
+            rows[index] = isMatch(firstEntries[index], hashes[index], vectors, row)
                     ? (int) firstEntries[index] - 1
-                    : add(hashes[index], prefix, vectors, row);
+                    : addRow(slots, hashes[index], vectors, row);
         }
         ScanCursor.returnVector(firstEntries);
         ScanCursor.returnVector(hashes);
     }
 
-    private int add(long hash, long prefix, long[][] vectors, int row) {
+    private static void computeHashes(long[][] vectors, long[] rows, int count, long[] hashes) {
+        Arrays.fill(hashes, 0, count, 0);
+        long hasSeveralValues = vectors.length > 1 ? 1 : 0;
+        for (long[] vector : vectors) {
+            for (int index = 0; index < count; index++) {
+                long value = vector[(int) rows[index]];
+                hashes[index] = Flags.select(
+                        Flags.isNonZero(value >>> NARROW_BITS) | hasSeveralValues,
+                        hashWideValue(hashes[index] + value),
+                        hashNarrowValue(value));
+            }
+        }
+    }
+
+    private int addRow(long[] slots, long hash, long[][] vectors, int row) {
         int mask = slots.length - 1;
         int slot = (int) (hash >>> Long.numberOfLeadingZeros(mask));
         for (; slots[slot] != 0; slot = (slot + 1) & mask) {
-            if (isMatch(slots[slot], hash, prefix, vectors, row)) {
+            if (isMatch(slots[slot], hash, vectors, row)) {
                 return (int) slots[slot] - 1;
             }
         }
         slots[slot] = (hash >>> Integer.SIZE << Integer.SIZE) | (size + 1);
-        return append(prefix, vectors, row);
-    }
-
-    private int append(long prefix, long[][] vectors, int row) {
-        tuples[size * width] = prefix;
-        for (int index = 0; index < vectors.length; index++) {
-            tuples[size * width + 1 + index] = vectors[index][row];
+        tuples[size * width] = vectors[0][row];
+        for (int index = 1; index < width; index++) {
+            tuples[size * width + index] = vectors[index][row];
         }
         return size++;
     }
 
-    private boolean isMatch(long entry, long hash, long prefix, long[][] vectors, int row) {
+    private boolean isMatch(long entry, long hash, long[][] vectors, int row) {
         if ((entry ^ hash) >>> Integer.SIZE != 0 || entry == 0) {
             return false;
         }
+        if ((hash & AMBIGUOUS_HASH) == 0) {
+            return true;
+        }
         int position = ((int) entry - 1) * width;
-        long difference = tuples[position] ^ prefix;
-        for (int index = 0; index < vectors.length; index++) {
-            difference |= tuples[position + 1 + index] ^ vectors[index][row];
+        long difference = tuples[position] ^ vectors[0][row];
+        for (int index = 1; index < width; index++) {
+            difference |= tuples[position + index] ^ vectors[index][row];
         }
         return difference == 0;
     }
 
-    private static long mix(long value) {
+    private static long hashWideValue(long value) {
         long product = value * HASH_MULTIPLIER;
-        return (product ^ (product >>> Integer.SIZE)) * HASH_MULTIPLIER;
+        return ((product ^ (product >>> Integer.SIZE)) * HASH_MULTIPLIER) | AMBIGUOUS_HASH;
+    }
+
+    /** Each step is a bijection of NARROW_BITS bits. */
+    private static long hashNarrowValue(long value) {
+        long product = (value * HASH_MULTIPLIER) & Integer.MAX_VALUE;
+        return ((product ^ (product >>> (NARROW_BITS / 2))) * HASH_MULTIPLIER) << (Long.SIZE - NARROW_BITS);
     }
 
     /** Makes room for a number of tuples. The entries keep their order, so growing writes the new slots sequentially. */
-    private void reserve(int capacity) {
-        if (capacity * width > tuples.length) {
-            tuples = Arrays.copyOf(tuples, Math.max(capacity, 2 * size) * width);
+    private void reserveSlots(HashTable table, int capacity) {
+        long[] oldSlots = table.slots;
+        if (2 * capacity <= oldSlots.length) {
+            return;
         }
-        if (!isAppending && 2 * capacity > slots.length) {
-            long[] oldSlots = slots;
-            slots = new long[Integer.highestOneBit(capacity) << 2];
-            int mask = slots.length - 1;
-            int entryCount = 0;
-            for (long entry : oldSlots) {
-                oldSlots[entryCount] = entry;
-                entryCount += (int) Flags.isNonZero(entry);
+        long[] slots = new long[Integer.highestOneBit(capacity) << 2];
+        table.slots = slots;
+        tableBytes += (long) Long.BYTES * (slots.length - oldSlots.length);
+        int mask = slots.length - 1;
+        int entryCount = 0;
+        for (long entry : oldSlots) {
+            oldSlots[entryCount] = entry;
+            entryCount += (int) Flags.isNonZero(entry);
+        }
+        for (int index = 0; index < entryCount; index++) {
+            int slot = (int) (oldSlots[index] >>> Long.numberOfLeadingZeros(mask));
+            while (slots[slot] != 0) {
+                slot = (slot + 1) & mask;
             }
-            for (int index = 0; index < entryCount; index++) {
-                int slot = (int) (oldSlots[index] >>> Long.numberOfLeadingZeros(mask));
-                while (slots[slot] != 0) {
-                    slot = (slot + 1) & mask;
-                }
-                slots[slot] = oldSlots[index];
-            }
+            slots[slot] = oldSlots[index];
         }
     }
 }

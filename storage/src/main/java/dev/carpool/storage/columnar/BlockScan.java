@@ -1,0 +1,190 @@
+package dev.carpool.storage.columnar;
+
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.DateRanges;
+import dev.carpool.storage.columnar.AggregationPlan.KeyPart;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Passes the rows of blocks through a plan's filters, one vector at a time. It is not thread-safe. */
+abstract class BlockScan {
+
+    final AggregationPlan plan;
+    final ScanCursor cursor;
+    final PartScan[] partScans;
+
+    /** The parts that vary by row, with the most selective filter first. */
+    final List<PartScan> variableParts = new ArrayList<>();
+
+    int siteId = -1;
+    private final double maxNarrowingPassRate;
+
+    /** The state of a key part. */
+    static final class PartScan {
+        final int index;
+        final KeyPart part;
+        int[] entries = {};
+        boolean isFiltering;
+        boolean isGrouping;
+
+        /**
+         * The share of the recent rows that passed. A filter that passes most rows only marks the others as rejected, so
+         * that the selection stays a range, which is read with vector instructions.
+         */
+        double passRate;
+
+        boolean isNarrowing;
+
+        PartScan(int index, KeyPart part) {
+            this.index = index;
+            this.part = part;
+        }
+
+        void recordPassRate(int passedCount, int rowCount) {
+            passRate = (passRate + (double) passedCount / rowCount) / 2;
+        }
+    }
+
+    /** A filter with a pass rate above maxNarrowingPassRate is left to {@link #addSelection}. */
+    BlockScan(AggregationPlan plan, double maxNarrowingPassRate) {
+        this.plan = plan;
+        this.maxNarrowingPassRate = maxNarrowingPassRate;
+        List<KeyPart> parts = plan.steps.parts();
+        cursor = new ScanCursor(plan.steps.inputs().size(), plan.tables);
+        partScans = new PartScan[parts.size()];
+        for (int index = 0; index < partScans.length; index++) {
+            partScans[index] = new PartScan(index, parts.get(index));
+            if (!parts.get(index).isConstant()) {
+                variableParts.add(partScans[index]);
+            }
+        }
+    }
+
+    /** Prepares for at most rowCount rows of the cursor's block, on dateCount dates. */
+    abstract void startBlock(int rowCount, int dateCount);
+
+    /** Prepares for rows whose constant parts have a result of {@link GroupTable#addConstantTuple}. */
+    void startRun(long constantTuples, long[] scratch) {}
+
+    /** Consumes the cursor's rows. It may overwrite both vectors. */
+    abstract void addSelection(long[] codes, long[] keys);
+
+    static void verifyNoOverflow(boolean isSafe) {
+        if (!isSafe) {
+            throw new UnsupportedAggregationException("A number can exceed 64 bits");
+        }
+    }
+
+    final void scanBlock(Block block, IntRanges dates) {
+        DateRuns runs = block.getDateRuns();
+        int rowCount = runs.countRows(dates);
+        if (rowCount == 0) {
+            return;
+        }
+        int dateInput = bindColumns(block);
+        prepareParts();
+        startBlock(rowCount, runs.countRuns(dates));
+        long[] dateCodes = dateInput < 0 ? new long[0] : cursor.columns[dateInput].getStoredValues();
+        int run = 0;
+        while (run < runs.getRunCount()) {
+            int firstRun = run++;
+            if (runs.isSelected(firstRun, dates)) {
+                if (dateInput >= 0) {
+                    if (DateRanges.isAmbiguous(runs.getDate(firstRun))) {
+                        throw new UnsupportedAggregationException(
+                                "Several date keys have date=" + runs.getDate(firstRun));
+                    }
+                    cursor.constants[dateInput] = dateCodes[firstRun];
+                }
+                while (dateInput < 0 && run < runs.getRunCount() && runs.isSelected(run, dates)) {
+                    run++;
+                }
+                scanRows(runs.getStart(firstRun), runs.getStart(run));
+            }
+        }
+    }
+
+    /** Returns the index of the input that is the date column, or -1. That input has one code for each run. */
+    private int bindColumns(Block block) {
+        int dateInput = -1;
+        for (int index = 0; index < cursor.columns.length; index++) {
+            ColumnForm form = plan.steps.inputs().get(index);
+            ValueDictionary dictionary = form.dictionary();
+            if (dictionary == null || !plan.layout.isConstant(form.name())) {
+                verifySize(dictionary == null ? 0 : dictionary.getByteCount());
+                cursor.columns[index] = block.getColumn(form);
+            } else if (form.name().equals(plan.layout.dateName)) {
+                dateInput = index;
+                cursor.columns[index] = block.getDateRuns().getCodes(dictionary);
+            } else if (siteId != block.getSiteId()) {
+                long[] codes = {block.getSiteId()};
+                dictionary.encodeNumbers(codes);
+                cursor.constants[index] = codes[0];
+                cursor.columns[index] = PackedColumn.pack(codes, dictionary, null);
+            }
+        }
+        siteId = block.getSiteId();
+        return dateInput;
+    }
+
+    private void prepareParts() {
+        boolean isSafe = true;
+        for (RowFunction key : plan.steps.numberKeys()) {
+            isSafe &= Double.isFinite(key.getMagnitude(cursor));
+        }
+        for (PartScan scan : partScans) {
+            double maxCode = scan.part.codes().getMagnitude(cursor);
+            isSafe &= Double.isFinite(maxCode);
+            scan.entries = scan.part.map().getEntries(isSafe ? (int) maxCode + 1 : 0, plan.tables);
+            scan.isFiltering = scan.part.map().isFiltering();
+            scan.isGrouping = scan.part.map().getTupleCount() > 1;
+        }
+        verifyNoOverflow(isSafe);
+        variableParts.sort((first, second) -> Double.compare(first.passRate, second.passRate));
+    }
+
+    /** Resolves the site and the date once, and scans the rows in vectors. */
+    private void scanRows(int start, int end) {
+        long constantTuples = 0;
+        for (PartScan scan : partScans) {
+            if (scan.part.isConstant()) {
+                int tuple = scan.entries[(int) cursor.constants[scan.part.constantInput()]];
+                if (tuple < 0) {
+                    return;
+                }
+                constantTuples = GroupTable.addConstantTuple(constantTuples, tuple);
+            }
+        }
+        long[] codes = ScanCursor.borrowVector();
+        long[] keys = ScanCursor.borrowVector();
+        startRun(constantTuples, keys);
+        for (int row = start; row < end; row += ScanCursor.VECTOR_SIZE) {
+            cursor.selectRange(row, Math.min(ScanCursor.VECTOR_SIZE, end - row));
+            narrowSelection(codes);
+            if (cursor.count > 0) {
+                addSelection(codes, keys);
+            }
+        }
+        ScanCursor.returnVector(keys);
+        ScanCursor.returnVector(codes);
+    }
+
+    private void narrowSelection(long[] codes) {
+        for (PartScan scan : variableParts) {
+            int rowCount = cursor.count;
+            scan.isNarrowing = scan.isFiltering && scan.passRate <= maxNarrowingPassRate;
+            if (scan.isNarrowing && rowCount > 0) {
+                cursor.retainRows(scan.part.codes(), scan.part.map().getFlags(), codes);
+                scan.recordPassRate(cursor.count, rowCount);
+            }
+        }
+    }
+
+    final void verifySize(long byteCount) {
+        if (byteCount > plan.maxBytes) {
+            throw new UnsupportedAggregationException(
+                    "Groups or a dictionary exceed the memory limit: byteCount=%d, maxBytes=%d"
+                            .formatted(byteCount, plan.maxBytes));
+        }
+    }
+}
