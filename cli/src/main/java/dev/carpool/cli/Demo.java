@@ -25,10 +25,10 @@ import java.util.function.ToLongFunction;
 
 /** One trace against two fresh clusters: the first plans each query alone, and the second shares transfers. */
 final class Demo {
-    private static final int TRACE_SECONDS = 3600;
-    private static final int SPEED = 180;
+    private static final int TRACE_SECONDS = 3 * 3600;
+    private static final int SPEED = 300;
     private static final double WRITE_MULTIPLIER = 0.08;
-    private static final int SNAPSHOT_INTERVAL_MS = 2000;
+    private static final int SNAPSHOT_INTERVAL_MS = 1000;
     /** With fewer cores, the demo has fewer nodes and queries, since every node is a JVM of its own. */
     private static final int FULL_SIZE_CORE_COUNT = 8;
 
@@ -43,8 +43,13 @@ final class Demo {
     private final Consumer<String> output;
     private final int coreCount = Runtime.getRuntime().availableProcessors();
     private final boolean isFullSize = coreCount >= FULL_SIZE_CORE_COUNT;
+
+    private final int queriesPerHour = Math.clamp(50L * coreCount, 150, 700);
+
+    /** Retention pays in proportion to the queries for each row, so the stores shrink with the trace. */
     private final Chain chain = new Chain(
-            new ChainSpec(isFullSize ? 4 : 2, 1, 400, 1000, isFullSize ? 1500 : 800, ChainSpec.DEFAULT_END_DATE, 1));
+            new ChainSpec(isFullSize ? 4 : 2, 1, 400, 300, queriesPerHour / 15, ChainSpec.DEFAULT_END_DATE, 1));
+
     private final long startNanos = System.nanoTime();
 
     Demo(Path directory, Consumer<String> output) {
@@ -58,13 +63,13 @@ final class Demo {
         printProgress("Generating %d stores and a warehouse with %d days of sales"
                 .formatted(chain.getSpec().storeCount(), chain.getSpec().dayCount()));
         long rowCount = new DataGenerator(chain.getSpec(), dataDirectory).generateSites(Set.of(), _ -> {});
-        int queriesPerHour = Math.clamp(60L * coreCount, 200, 1000);
+
         List<TraceQuery> trace = WorkloadGenerator.generate(
                 chain,
                 new WorkloadSpec(
                         WorkloadSpec.Kind.MIXED, QueryTemplate.Group.STANDARD, TRACE_SECONDS, queriesPerHour, 1, 1));
         printProgress(
-                "%,d rows. The workload has %,d dashboard and analyst queries with bursts: one hour, replayed in %d s"
+                "%,d rows. The workload has %,d dashboard and analyst queries with bursts: three hours, replayed in %d s"
                         .formatted(rowCount, trace.size(), TRACE_SECONDS / SPEED));
         Run unshared = runCluster("none", trace);
         Run shared = runCluster("full", trace);
@@ -148,6 +153,12 @@ final class Demo {
                 unshared,
                 shared,
                 report -> report.bytes().getTotal());
+        printRow(
+                "  of which after the second hour",
+                unshared,
+                shared,
+                report -> report.bytes().getTotal()
+                        - report.hourlyBytes().get(1).bytes().getTotal());
         double ratio = (double) unshared.report().bytes().getTotal()
                 / shared.report().bytes().getTotal();
         output.accept("%nSharing saved %.0f%% of the bytes on site links (a factor of %.1f)."
