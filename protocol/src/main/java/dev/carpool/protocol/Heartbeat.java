@@ -11,6 +11,7 @@ import java.util.stream.Collectors;
  * {@code nextWindowId} that are not in {@code openWindowIds}.
  *
  * @param announcedVersion the version that queries will use next, or 0. The hub advances {@code sites} to it.
+ * @param sitesOfOtherHubs the sites that new windows read at other hubs
  * @param outageNanosBySite how long each unavailable site has been so. The hub keeps it for the next leader.
  */
 public record Heartbeat(
@@ -19,6 +20,7 @@ public record Heartbeat(
         long nextWindowId,
         long announcedVersion,
         IntRanges sites,
+        IntRanges sitesOfOtherHubs,
         Map<Integer, Long> outageNanosBySite) {
     /** After a longer time without a heartbeat, a site may have returned and failed again. */
     private static final Duration MAX_OUTAGE_REPORT_AGE = Duration.ofSeconds(10);

@@ -124,6 +124,13 @@ final class HubMonitor {
         return connectedSites.isEmpty() ? Map.of() : Placement.assignSites(topology, connectedSites);
     }
 
+    /** Returns no site while a new leader still waits for the first replies. */
+    IntRanges getSitesOfOtherHubs(String hub) {
+        return isReady()
+                ? topology.getSiteIds().subtract(assignSites(Set.of()).getOrDefault(hub, IntRanges.EMPTY))
+                : IntRanges.EMPTY;
+    }
+
     boolean haveAllReached(long announcedVersion) {
         return streamLiveHubs().allMatch(hub -> hub.reachedVersion == announcedVersion);
     }

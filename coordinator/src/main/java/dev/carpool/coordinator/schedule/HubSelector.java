@@ -33,12 +33,12 @@ final class HubSelector {
 
     /**
      * Removes and returns the slow and the returning hubs whose work can move without a second transfer of retained data,
-     * while enough remain to store each result twice. Excluded hubs come first, so that two slow hubs do not alternate.
+     * while enough remain to store each result twice. Live hubs come last, so that no hub returns only to displace another.
      */
     List<HubState> removeAvoidedHubs(List<HubState> candidates, Topology topology) {
         List<HubState> removed = new ArrayList<>();
         for (HubState hub : candidates.stream()
-                .sorted(Comparator.comparing(each -> !each.isExcluded))
+                .sorted(Comparator.comparing(each -> each.isLive))
                 .toList()) {
             if ((slowHubs.isSlow(hub.name, loop.getNanos()) || isReturningInBurst(hub))
                     && candidates.size() > RESULT_COPY_COUNT

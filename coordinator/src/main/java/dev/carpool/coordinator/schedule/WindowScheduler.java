@@ -415,6 +415,7 @@ final class WindowScheduler implements QueryScheduler {
                     nextWindowId,
                     announcer.getAnnouncedVersion(),
                     announcer.getSites(hub),
+                    monitor.getSitesOfOtherHubs(hub),
                     monitor.getOutages().getNanosBySite(loop.getNanos()));
         }
 

@@ -90,6 +90,22 @@ class WindowSchedulerTest {
     }
 
     @Test
+    void tellsAHubThatItsSitesHaveMovedButNotBecauseOfANewLeader() {
+        TestingHubs.Hub hub = simulation.hubs.hubs.get("hub-1");
+        simulation.replaceLeader();
+        for (int step = 0; step < 20; step++) {
+            simulation.runFor(Duration.ofMillis(50));
+            assertThat(hub.lastHeartbeat.sitesOfOtherHubs().intersects(IntRanges.of(3, 6)))
+                    .isFalse();
+        }
+
+        delayLink(simulation, "hub-1", Duration.ofSeconds(3));
+
+        assertThat(hub.lastHeartbeat.sitesOfOtherHubs().containsAll(IntRanges.of(3, 6)))
+                .isTrue();
+    }
+
+    @Test
     void usesAReturningHubOnlyAfterTheBurst() {
         simulation.runFor(SECOND);
         simulation.hubs.crashHub("hub-1");

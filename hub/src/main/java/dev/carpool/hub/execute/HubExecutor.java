@@ -195,6 +195,7 @@ public final class HubExecutor implements AutoCloseable {
 
     private Heartbeat.Reply handleHeartbeat(Heartbeat request, RpcCall call) {
         windows.applyHeartbeat(request);
+        store.setSitesOfOtherHubs(request.sitesOfOtherHubs());
         versions.announceVersion(request.announcedVersion(), request.sites());
         long nowNanos = nanoClock.getAsLong();
         ReceivedHeartbeat previous = lastHeartbeat;

@@ -20,6 +20,9 @@ public interface AggregateStore {
      */
     List<CoverLease> acquire(List<CoverDemand> covers, long version);
 
+    /** Stops the background transfers of these sites, which the hubs that read them would repeat. */
+    default void setSitesOfOtherHubs(IntRanges siteIds) {}
+
     /** Closes a version at those sites of which the hub holds data, and copies their changes. It never fails. */
     CompletableFuture<?> advanceSites(IntRanges sites, long version);
 

@@ -144,6 +144,11 @@ public final class HubStore implements AggregateStore, AutoCloseable {
     }
 
     @Override
+    public void setSitesOfOtherHubs(IntRanges siteIds) {
+        sites.getSites().forEach(site -> site.materializer().setReadByOtherHub(siteIds.contains(site.store().siteId)));
+    }
+
+    @Override
     public List<Slice> getRetained() {
         return sites.getRetainedSlices();
     }

@@ -46,6 +46,8 @@ final class Materializer {
     private final Queue<Runnable> pendingMisses = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean hasNewMiss = new AtomicBoolean();
     private volatile OptionalLong failureNanos = OptionalLong.empty();
+    private volatile boolean isReadByOtherHub;
+    private volatile CompletableFuture<Boolean> backgroundAbandoned = new CompletableFuture<>();
 
     /** Columns of a table on some dates. */
     record ColumnRange(String table, Set<String> columnNames, IntRanges dates) {}
@@ -122,6 +124,14 @@ final class Materializer {
         }
     }
 
+    /** Every heartbeat calls it, so the next call cancels a transfer that starts during this one. */
+    void setReadByOtherHub(boolean isRead) {
+        isReadByOtherHub = isRead;
+        if (isRead) {
+            backgroundAbandoned.complete(true);
+        }
+    }
+
     /** Passes the recent misses to the policy, and blocks while it transfers the columns that have become due. */
     void materializeDueColumns() {
         if (!hasNewMiss.getAndSet(false)) {
@@ -131,7 +141,7 @@ final class Materializer {
             runWithBackoff(miss);
         }
         SiteState state = site.getState();
-        if (isSuspended() || state.headVersion() == 0) {
+        if (isSuspended() || isReadByOtherHub || state.headVersion() == 0) {
             return;
         }
         List<ColumnPart> dueParts = new ArrayList<>();
@@ -144,7 +154,8 @@ final class Materializer {
             dueParts.addAll(site.policy.selectDueParts(estimateTogether(state, missedParts)));
             List<ColumnPart> parts = estimateTogether(state, dueParts);
             if (diskBudget.hasSpaceForColumns(ColumnPart.sumBytes(parts))) {
-                fetcher.fetchParts(parts, new ReadContext(state.headVersion(), List.of()), new CompletableFuture<>());
+                backgroundAbandoned = new CompletableFuture<>();
+                fetcher.fetchParts(parts, new ReadContext(state.headVersion(), List.of()), backgroundAbandoned);
             } else {
                 site.policy.forgetParts(dueParts);
             }

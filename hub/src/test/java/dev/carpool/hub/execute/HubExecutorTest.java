@@ -201,14 +201,16 @@ class HubExecutorTest {
 
     @Test
     void rejectsAnOlderTermAndDropsItsWindows() {
-        Heartbeat heartbeat = new Heartbeat(TERM + 1, List.of(), 0, 0, IntRanges.EMPTY, Map.of());
+        Heartbeat heartbeat = new Heartbeat(TERM + 1, List.of(), 0, 0, IntRanges.EMPTY, IntRanges.EMPTY, Map.of());
         call("hub-2", HubMethods.HEARTBEAT, heartbeat);
         hubs.get("hub-2").clockOffsetNanos = TimeUnit.SECONDS.toNanos(6);
         call("hub-2", HubMethods.HEARTBEAT, heartbeat);
 
         assertThat(runForFailure(1, SUM_SQL).code()).isEqualTo(ErrorCode.CANNOT_CONNECT_NOW);
         assertThatThrownBy(() -> call(
-                        "hub-2", HubMethods.HEARTBEAT, new Heartbeat(TERM, List.of(), 0, 0, IntRanges.EMPTY, Map.of())))
+                        "hub-2",
+                        HubMethods.HEARTBEAT,
+                        new Heartbeat(TERM, List.of(), 0, 0, IntRanges.EMPTY, IntRanges.EMPTY, Map.of())))
                 .extracting(error -> CarpoolException.from(error).getCode())
                 .isEqualTo(ErrorCode.CANNOT_CONNECT_NOW);
     }
@@ -303,7 +305,7 @@ class HubExecutorTest {
     void reportsAnAnnouncedVersionOnceItsSitesHaveAdvanced() throws InterruptedException {
         TestingHub hub = hubs.get("hub-1");
         hub.readGate = new CompletableFuture<>();
-        Heartbeat heartbeat = new Heartbeat(TERM, List.of(1L), 2, 8, IntRanges.of(1, 2), Map.of());
+        Heartbeat heartbeat = new Heartbeat(TERM, List.of(1L), 2, 8, IntRanges.of(1, 2), IntRanges.EMPTY, Map.of());
         assertThat(call("hub-1", HubMethods.HEARTBEAT, heartbeat).reachedVersion())
                 .isZero();
 

@@ -181,14 +181,7 @@ class HubStoreTest {
         try (CoverLease lease = hub.acquire(slice, List.of(slice), 1)) {
             CompletableFuture<FragmentCells> read = lease.read(new WindowPlan.FragmentPlan(slice, 0));
             CompletableFuture<?> transfer = hub.gateway.firstColumnTransfer.join();
-            Materializer.Miss miss = hub.store
-                    .getSites()
-                    .getSite(1)
-                    .materializer()
-                    .createMiss(
-                            List.of(new Materializer.ColumnRange("sales", Set.of("day"), IntRanges.ALL)),
-                            0,
-                            new ReadContext(1, List.of(2L)));
+            Materializer.Miss miss = createMiss();
             CompletableFuture<Boolean> abandoned = new CompletableFuture<>();
             Thread consumer = Thread.startVirtualThread(() -> miss.materializeColumns(abandoned));
             while (abandoned.getNumberOfDependents() == 0) {
@@ -201,6 +194,43 @@ class HubStoreTest {
             hub.verifyCells(read, slice, 1);
             assertThat(transfer).isCompleted();
         }
+    }
+
+    @Test
+    @Timeout(60)
+    void copiesNoColumnsInTheBackgroundWhileAnotherHubReadsTheSite() throws InterruptedException {
+        startHub(TestingHub.ADAPTIVE);
+        hub.verifyRead(new Slice(TestingDefinitions.TOTAL, SITES, IntRanges.ALL), 1);
+        Materializer materializer = hub.store.getSites().getSite(1).materializer();
+        Runnable copyColumns = () -> {
+            createMiss().recordTransfer(1_000_000);
+            materializer.materializeDueColumns();
+        };
+        hub.gateway.columnGate = new CompletableFuture<>();
+        Thread background = Thread.startVirtualThread(copyColumns);
+        CompletableFuture<?> transfer = hub.gateway.firstColumnTransfer.join();
+
+        hub.store.setSitesOfOtherHubs(IntRanges.of(1));
+        background.join();
+        hub.gateway.columnGate.complete(true);
+        copyColumns.run();
+        assertThat(transfer).isCancelled();
+        assertThat(hub.gateway.columnRequests).isEmpty();
+
+        hub.store.setSitesOfOtherHubs(IntRanges.of(2));
+        copyColumns.run();
+        assertThat(hub.gateway.columnRequests).hasSize(1);
+    }
+
+    private Materializer.Miss createMiss() {
+        return hub.store
+                .getSites()
+                .getSite(1)
+                .materializer()
+                .createMiss(
+                        List.of(new Materializer.ColumnRange("sales", Set.of("day"), IntRanges.ALL)),
+                        0,
+                        new ReadContext(1, List.of(2L)));
     }
 
     @ParameterizedTest
