@@ -107,7 +107,7 @@ public final class ClusterSettings {
             define("hub.pool_mib", ofMebibytes(1), "60% of the heap", _ -> getHeapMib() * 60 / 100);
     public static final Setting<Long> HUB_MAX_FRAGMENT_MIB = define("hub.max_fragment_mib", ofMebibytes(0), "512");
     public static final Setting<Integer> HUB_MIN_PARTITIONED_CELLS =
-            define("hub.min_partitioned_cells", ofInteger(0), "1000000");
+            define("hub.min_partitioned_cells", ofInteger(0), "2000000");
     public static final Setting<Duration> HUB_HIGH_WATER_INTERVAL =
             define("hub.high_water_interval_s", ofSeconds(1), "20");
 

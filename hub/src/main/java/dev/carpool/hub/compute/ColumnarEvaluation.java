@@ -44,13 +44,22 @@ final class ColumnarEvaluation {
         this.maxAggregationBytes = maxAggregationBytes;
     }
 
-    /** All calls must have the same fragment. */
-    void addSites(ScanSource source, AggregateDefinition fragment, List<SiteBlocks> siteBlocks) {
+    /**
+     * All calls must have the same fragment. The scans are planned on a worker, because virtual threads run in the order of
+     * their arrival, and the plans of a burst would delay every call that the hub receives meanwhile.
+     */
+    void addSites(ScanSource source, AggregateDefinition fragment, Stream<SiteBlocks> siteBlocks) {
+        tasks.runStageFirst(List.of(siteBlocks), blocks -> planScans(source, fragment, blocks.toList()))
+                .forEach(sites::addAll);
+    }
+
+    private static List<SiteScan> planScans(
+            ScanSource source, AggregateDefinition fragment, List<SiteBlocks> siteBlocks) {
         FragmentScan scan = new FragmentScan(source, fragment, siteBlocks);
         long[] costs = scan.announceReads(siteBlocks);
-        for (int index = 0; index < costs.length; index++) {
-            sites.add(new SiteScan(scan, siteBlocks.get(index), costs[index]));
-        }
+        return IntStream.range(0, costs.length)
+                .mapToObj(index -> new SiteScan(scan, siteBlocks.get(index), costs[index]))
+                .toList();
     }
 
     /** Returns the sites that {@link #run} has left to DuckDB. */

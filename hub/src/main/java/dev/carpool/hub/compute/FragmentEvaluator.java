@@ -193,9 +193,7 @@ public final class FragmentEvaluator implements AutoCloseable {
             evaluation.addSites(
                     source,
                     fragment,
-                    request.cells().stream()
-                            .map(input -> source.listBlocks(input.siteId(), input.cells()))
-                            .toList());
+                    request.cells().stream().map(input -> source.listBlocks(input.siteId(), input.cells())));
         }
         List<byte[]> chunks = new ArrayList<>();
         if (!request.rows().isEmpty()) {
@@ -235,9 +233,7 @@ public final class FragmentEvaluator implements AutoCloseable {
         evaluation.addSites(
                 source,
                 fragment,
-                request.rows().stream()
-                        .map(input -> source.listBlocks(input.siteId(), input.getRows(table)))
-                        .toList());
+                request.rows().stream().map(input -> source.listBlocks(input.siteId(), input.getRows(table))));
     }
 
     private List<byte[]> evaluateInSql(

@@ -65,7 +65,7 @@ public final class WorkerPool implements AutoCloseable {
     public record Priority(boolean isInteractive, long arrivalNanos, long baseRowCount) {}
 
     private static final class TaskQueue {
-        final Queue<Task<?>> waiting = new PriorityQueue<>(Comparator.comparingLong(Task::rank));
+        final Queue<QueuedWork<?>> waiting = new PriorityQueue<>(Comparator.comparingLong(QueuedWork::rank));
         int runningCount;
 
         int countTasks() {
@@ -73,7 +73,7 @@ public final class WorkerPool implements AutoCloseable {
         }
     }
 
-    private record Task<T>(TaskQueue queue, long rank, Supplier<T> work, CompletableFuture<T> result) {
+    private record QueuedWork<T>(TaskQueue queue, long rank, Supplier<T> work, CompletableFuture<T> result) {
         void run() {
             try {
                 result.complete(work.get());
@@ -163,7 +163,7 @@ public final class WorkerPool implements AutoCloseable {
 
     @Override
     public void close() {
-        List<Task<?>> abandoned = new ArrayList<>();
+        List<QueuedWork<?>> abandoned = new ArrayList<>();
         synchronized (this) {
             threads.shutdownNow();
             for (TaskQueue queue : List.of(interactive, bulk)) {
@@ -183,7 +183,7 @@ public final class WorkerPool implements AutoCloseable {
         if (threads.isShutdown()) {
             throw new RejectedExecutionException("The worker pool is closed");
         }
-        Task<T> task = new Task<>(getCallerQueue(), rank, work, new CompletableFuture<>());
+        QueuedWork<T> task = new QueuedWork<>(getCallerQueue(), rank, work, new CompletableFuture<>());
         task.queue().waiting.add(task);
         startWorkers();
         return task.result();
@@ -197,10 +197,10 @@ public final class WorkerPool implements AutoCloseable {
 
     @GuardedBy("this")
     private void startWorkers() {
-        for (Task<?> next = pollTask(); next != null; next = pollTask()) {
-            Task<?> first = next;
+        for (QueuedWork<?> next = pollTask(); next != null; next = pollTask()) {
+            QueuedWork<?> first = next;
             threads.execute(() -> {
-                for (Task<?> task = first; task != null; task = finishTask(task)) {
+                for (QueuedWork<?> task = first; task != null; task = finishTask(task)) {
                     task.run();
                 }
             });
@@ -208,16 +208,16 @@ public final class WorkerPool implements AutoCloseable {
     }
 
     /** Returns the next task for the same thread. */
-    private synchronized @Nullable Task<?> finishTask(Task<?> task) {
+    private synchronized @Nullable QueuedWork<?> finishTask(QueuedWork<?> task) {
         task.queue().runningCount--;
         return pollTask();
     }
 
     /** Removes a task that may start, and counts it as running. */
     @GuardedBy("this")
-    private @Nullable Task<?> pollTask() {
+    private @Nullable QueuedWork<?> pollTask() {
         int limit = getWorkerCount();
-        Task<?> task = interactive.runningCount < limit ? interactive.waiting.poll() : null;
+        QueuedWork<?> task = interactive.runningCount < limit ? interactive.waiting.poll() : null;
         if (task == null && bulk.runningCount < Math.max(limit - interactive.runningCount, Math.ceilDiv(limit, 4))) {
             task = bulk.waiting.poll();
         }

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  * partitions of them from all the others, so no hub receives or hashes more than its share.
  */
 final class PartitionedMerge {
-    /** A partition of this size runs on one thread for about 0.1 s. */
+    /** A partition of this size runs on one thread for about 0.2 s. */
     private static final long PARTITION_CELLS = 1_000_000;
 
     private static final int MAX_PARTITIONS_PER_HUB = 8;
