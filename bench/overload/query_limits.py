@@ -76,6 +76,19 @@ def check_million_rows(cluster: LocalCluster) -> str:
     return str(first_page["query_id"])
 
 
+def check_raw_row_quota(cluster: LocalCluster) -> None:
+    """A user may have 64 unfinished queries for many raw rows."""
+    statements = [f"{MILLION_ROWS_SQL} AND receipt_id > -{index}" for index in range(80)]
+    with measure_case(cluster, "80 simultaneous queries for raw rows") as figures, ThreadPoolExecutor(80) as pool:
+        responses = list(pool.map(lambda sql: cluster.send_request("coordinator-1", "/v1/queries", {"sql": sql}, 90), statements))
+        start = time.monotonic()
+        other = describe_outcome(cluster.run_query("SELECT count(*) + 1 FROM sales"))
+        figures.update(statuses=Counter(status for status, _ in responses), other=other, other_s=round(time.monotonic() - start, 2))
+        for status, body in responses:
+            if status == 202:
+                cluster.send_request("coordinator-1", f"/v1/queries/{body['query_id']}", method="DELETE")
+
+
 def check_failing_expression(cluster: LocalCluster) -> None:
     template = "SELECT sum(net_amount {} (line_number - 1)) + {} FROM sales WHERE sale_date > '2026-11-30'"
     statements = [template.format("/" if index == 150 else "*", index) for index in range(CONSUMER_COUNT)]
@@ -151,6 +164,7 @@ def main() -> None:
         check_failing_expression(cluster)
         check_cancellation(cluster)
         check_stalled_clients(cluster, check_million_rows(cluster))
+        check_raw_row_quota(cluster)
         print_figures("memory", peak_memory_mib=cluster.get_peak_memory_mib())
 
 
