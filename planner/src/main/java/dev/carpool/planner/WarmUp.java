@@ -31,6 +31,7 @@ import java.util.stream.Stream;
 public final class WarmUp {
     private static final int WINDOW_COUNT = 8;
     private static final int WINDOW_SIZE = 250;
+    private static final String HUB_NAME = "warm-up";
     private static final int DAY_COUNT = 400;
     private static final IntRanges SITES = IntRanges.range(1, 33);
 
@@ -120,11 +121,11 @@ public final class WarmUp {
         Map<String, TableStatistics> parts =
                 catalog.tables().stream().collect(Collectors.toMap(TableSchema::name, _ -> part));
         List<SiteLink> links = SITES.stream()
-                .mapToObj(siteId -> new SiteLink(siteId, "", 100, 0, List.of("hub")))
+                .mapToObj(siteId -> new SiteLink(siteId, "", 100, 0, List.of(HUB_NAME)))
                 .toList();
         return new ClusterView(
-                new Topology(List.of(), List.of(new NodeAddress("hub", "", 0, 0, "")), links, 1000),
-                Map.of("hub", IntRanges.range(0, SITES.getEnd(0))),
+                new Topology(List.of(), List.of(new NodeAddress(HUB_NAME, "", 0, 0, "")), links, 1000),
+                Map.of(HUB_NAME, IntRanges.range(0, SITES.getEnd(0))),
                 SITES.stream().boxed().collect(Collectors.toMap(siteId -> siteId, _ -> parts)));
     }
 

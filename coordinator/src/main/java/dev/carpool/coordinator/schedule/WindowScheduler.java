@@ -293,10 +293,25 @@ final class WindowScheduler implements QueryScheduler {
             announcer.recordDemand();
         }
         announcer.runStep();
-        boolean isBurst = loads.isBurst(queries.size())
-                || queries.stream().allMatch(query -> loads.isBurst(loads.getRunnableCount(query.request.userName())));
-        tracker.createWindows(queries, isBurst)
+        tracker.createWindows(queries, isBurst(queries))
                 .forEach(window -> resolver.resolve(window, this::planWindow, tracker::failAttempt));
+    }
+
+    /** A few queries that read no site also overtake their own user's burst. */
+    private boolean isBurst(List<PendingQuery> queries) {
+        boolean overtakesBurst = queries.stream()
+                        .allMatch(query ->
+                                query.stages.getCurrent().query().fragments().isEmpty())
+                && !loads.isBurst(queries.size()
+                        + openWindows.values().stream()
+                                .map(window -> window.placed.plan)
+                                .filter(plan -> plan.fragments().isEmpty())
+                                .mapToInt(plan -> plan.queries().size())
+                                .sum());
+        return !overtakesBurst
+                && (loads.isBurst(queries.size())
+                        || queries.stream()
+                                .allMatch(query -> loads.isBurst(loads.getRunnableCount(query.request.userName()))));
     }
 
     private void planWindow(Window resolved) {

@@ -300,6 +300,23 @@ class WindowSchedulerTest {
     }
 
     @Test
+    void onlyAFewQueriesWithoutFragmentsOvertakeTheirUsersBurst() {
+        simulation.hubs.transferTime = Duration.ofSeconds(20);
+        IntStream.range(0, 200).forEach(index -> simulation.submit("SELECT " + index, Sites.ALL));
+        for (int index = 0; index < 80; index++) {
+            simulation.submit(
+                    new CompiledQuery(List.of(), "SELECT -" + index, Map.of(), List.of()), ExplainMode.NONE, 0);
+            simulation.runFor(Duration.ofMillis(100));
+        }
+
+        assertThat(simulation.hubs.hubs.values().stream()
+                        .flatMap(hub -> hub.windows.values().stream())
+                        .filter(window -> !window.request.isBurst()))
+                .hasSize(50)
+                .allMatch(window -> window.plan.fragments().isEmpty());
+    }
+
+    @Test
     void gathersABurstThatArrivesOneQueryAtATime() {
         simulation.runFor(SECOND);
         for (int index = 0; index < 200; index++) {
