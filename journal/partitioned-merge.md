@@ -22,7 +22,7 @@ needs 4 to 7 CPU seconds and receives 63 MB. These are extrapolations; no run at
 | One query for each hash partition, through the planner | Not built. Each hub would roll its cover up once for each partition. |
 | An exchange between the hubs, chosen from the actual cell counts | **Chosen.** It also serves joins and groupings by customer. |
 
-The exchange adds work in total, so it starts at 4 million cells. That threshold was not swept. A repeated query compares
+The exchange adds work in total, so it started at 4 million cells ([now 2](merge-cost.md)). That threshold was not swept. A repeated query compares
 digests first, and skips the exchange if no cell has changed.
 
 Percentiles needed nothing: a hub sends one count for each distinct value, however many sites it has.
