@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The terms of all groups in one array, with those of a group adjacent so that a row touches one cache line. Zero is the
@@ -114,16 +115,17 @@ final class Accumulators {
     /**
      * Adds the cursor's rows.
      *
+     * @param runs null unless each row stands for its run
      * @param onlyPosition the position of every row whose position is not 0; otherwise 0
      */
-    void addRows(ScanCursor cursor, int siteId, long[] positions, int onlyPosition) {
+    void addRows(ScanCursor cursor, @Nullable RunSelection runs, int siteId, long[] positions, int onlyPosition) {
         long[] vector = ScanCursor.borrowVector();
         for (int index = 0; index < terms.size(); index++) {
             Term term = terms.get(index);
             if (term.kind() == Measure.Kind.COUNT_DISTINCT && lastValueOffsets[index] == 0) {
                 addToDistinctSet(cursor, siteId, index, positions);
             } else if (term.kind() != Measure.Kind.SUM || onlyPosition > 0) {
-                term.arguments().getFirst().evaluate(cursor, vector);
+                evaluateTerm(cursor, runs, index, vector);
                 switch (term.kind()) {
                     case SUM, COUNT -> values[onlyPosition + index] += sumAccepted(vector, positions, cursor.count);
                     case MIN -> addExtremes(values, index, positions, vector, -1, cursor.count);
@@ -135,7 +137,7 @@ final class Accumulators {
         }
         ScanCursor.returnVector(vector);
         for (int first = 0; onlyPosition == 0 && first < sumTerms.length; first += MAX_FUSED_SUMS) {
-            addSums(cursor, positions, first, Math.min(MAX_FUSED_SUMS, sumTerms.length - first));
+            addSums(cursor, runs, positions, first, Math.min(MAX_FUSED_SUMS, sumTerms.length - first));
         }
     }
 
@@ -166,11 +168,19 @@ final class Accumulators {
         return result;
     }
 
-    private void addSums(ScanCursor cursor, long[] positions, int first, int sumCount) {
+    private void evaluateTerm(ScanCursor cursor, @Nullable RunSelection runs, int termIndex, long[] output) {
+        if (runs == null) {
+            terms.get(termIndex).arguments().getFirst().evaluate(cursor, output);
+        } else {
+            runs.evaluateTerm(termIndex, output);
+        }
+    }
+
+    private void addSums(ScanCursor cursor, @Nullable RunSelection runs, long[] positions, int first, int sumCount) {
         long[][] vectors = new long[sumCount][];
         for (int index = 0; index < sumCount; index++) {
             vectors[index] = ScanCursor.borrowVector();
-            terms.get(sumTerms[first + index]).arguments().getFirst().evaluate(cursor, vectors[index]);
+            evaluateTerm(cursor, runs, sumTerms[first + index], vectors[index]);
         }
         ScatteredSums.add(
                 values, positions, cursor.count, vectors, Arrays.copyOfRange(sumTerms, first, first + sumCount));

@@ -15,13 +15,14 @@ import java.util.function.Predicate;
  */
 public final class Aggregation extends BlockScan {
     private static final int BATCH_ROWS = 131_072;
+    private static final int MIN_ROWS_FOR_RUNS = 64;
 
     private final Accumulators accumulators;
     private final GroupTable groups;
     private final boolean hasDateKey;
     private long constantTuples;
 
-    /** The outer part of every key of the current run, or -1 if the plan has number keys. */
+    /** The outer part of every key of the current range, or -1 if the plan has number keys. */
     private long constantKey = -1;
 
     Aggregation(AggregationPlan plan, Predicate<String> isClustered) {
@@ -72,10 +73,11 @@ public final class Aggregation extends BlockScan {
     void startBlock(int rowCount, int dateCount) {
         verifyNoOverflow(accumulators.addBounds(cursor, rowCount));
         groups.reserve(rowCount, hasDateKey ? dateCount : 0);
+        runSelection = rowCount < MIN_ROWS_FOR_RUNS ? null : RunSelection.find(plan.steps, cursor);
     }
 
     @Override
-    void startRun(long constantTuples, long[] scratch) {
+    void startRange(long constantTuples, long[] scratch) {
         this.constantTuples = constantTuples;
         if (plan.steps.numberKeys().isEmpty()) {
             groups.startKeys(constantTuples, new long[0][], 1, scratch);
@@ -105,7 +107,7 @@ public final class Aggregation extends BlockScan {
         groups.findGroups(keys, count);
         codes[0] = isOneGroup ? constantKey : -1;
         groups.findGroups(codes, 1);
-        accumulators.addRows(cursor, siteId, keys, (int) codes[0]);
+        accumulators.addRows(cursor, runSelection, siteId, keys, (int) codes[0]);
     }
 
     private void startNumberKeys(long[] keys) {

@@ -5,6 +5,7 @@ import dev.carpool.core.aggregate.DateRanges;
 import dev.carpool.storage.columnar.AggregationPlan.KeyPart;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Passes the rows of blocks through a plan's filters, one vector at a time. It is not thread-safe. */
 abstract class BlockScan {
@@ -17,6 +18,11 @@ abstract class BlockScan {
     final List<PartScan> variableParts = new ArrayList<>();
 
     int siteId = -1;
+
+    /** Null to scan the current block by row. */
+    @Nullable
+    RunSelection runSelection;
+
     private final double maxNarrowingPassRate;
 
     /** The state of a key part. */
@@ -64,7 +70,7 @@ abstract class BlockScan {
     abstract void startBlock(int rowCount, int dateCount);
 
     /** Prepares for rows whose constant parts have a result of {@link GroupTable#addConstantTuple}. */
-    void startRun(long constantTuples, long[] scratch) {}
+    void startRange(long constantTuples, long[] scratch) {}
 
     /** Consumes the cursor's rows. It may overwrite both vectors. */
     abstract void addSelection(long[] codes, long[] keys);
@@ -157,12 +163,24 @@ abstract class BlockScan {
         }
         long[] codes = ScanCursor.borrowVector();
         long[] keys = ScanCursor.borrowVector();
-        startRun(constantTuples, keys);
-        for (int row = start; row < end; row += ScanCursor.VECTOR_SIZE) {
-            cursor.selectRange(row, Math.min(ScanCursor.VECTOR_SIZE, end - row));
-            narrowSelection(codes);
-            if (cursor.count > 0) {
-                addSelection(codes, keys);
+        startRange(constantTuples, keys);
+        RunSelection runs = runSelection;
+        if (runs == null) {
+            for (int row = start; row < end; row += ScanCursor.VECTOR_SIZE) {
+                cursor.selectRange(row, Math.min(ScanCursor.VECTOR_SIZE, end - row));
+                narrowSelection(codes);
+                if (cursor.count > 0) {
+                    addSelection(codes, keys);
+                }
+            }
+        } else {
+            runs.startRange(start, end);
+            while (runs.selectNextRuns()) {
+                narrowSelection(codes);
+                if (cursor.count > 0) {
+                    runs.findRunEnds();
+                    addSelection(codes, keys);
+                }
             }
         }
         ScanCursor.returnVector(keys);

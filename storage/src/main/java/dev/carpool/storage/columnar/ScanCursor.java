@@ -30,6 +30,13 @@ final class ScanCursor {
         this.tables = tables;
     }
 
+    /** Creates a cursor that shares the block and the constants of another. */
+    ScanCursor(ScanCursor other) {
+        columns = other.columns;
+        constants = other.constants;
+        tables = other.tables;
+    }
+
     static long[] borrowVector() {
         long[] vector = FREE_VECTORS.get().poll();
         return vector == null ? new long[VECTOR_SIZE] : vector;
@@ -45,6 +52,19 @@ final class ScanCursor {
         isRange = true;
     }
 
+    /** Returns the array that lists the selected rows, unless they are a range. */
+    int[] getRowList() {
+        if (rows.length == 0) {
+            rows = new int[VECTOR_SIZE];
+        }
+        return rows;
+    }
+
+    void selectListedRows(int rowCount) {
+        count = rowCount;
+        isRange = false;
+    }
+
     /** Writes an input's integer for each selected row to the start of output. */
     void read(int inputIndex, long[] output) {
         if (isRange) {
@@ -56,9 +76,7 @@ final class ScanCursor {
 
     /** Keeps the selected rows whose code has the flag 1. */
     void retainRows(RowFunction codeFunction, byte[] flags, long[] codes) {
-        if (rows.length == 0) {
-            rows = new int[VECTOR_SIZE];
-        }
+        rows = getRowList();
         int keptCount = (isRange && codeFunction instanceof RowFunction.Input(int inputIndex))
                 ? columns[inputIndex].selectFlaggedRows(start, count, flags, rows)
                 : -1;

@@ -146,8 +146,10 @@ class ColumnAggregatorTest {
                     .start());
         }
         int siteId = 0;
-        for (int rowCount : new int[] {1, 40, 3000, 700, 1500}) {
-            ColumnBlock block = addRows(++siteId, rowCount, seed, SMALL_AMOUNT_SQL);
+        for (int rowCount : new int[] {1, 40, 3000, 700, 1500, 6000}) {
+            Block block = rowCount < 6000
+                    ? addRows(++siteId, rowCount, seed, SMALL_AMOUNT_SQL)
+                    : addRuns(++siteId, rowCount, seed);
             for (int index = 0; index < rollups.size(); index++) {
                 aggregations.get(index).add(block, dates.get(index));
             }
@@ -271,14 +273,34 @@ class ColumnAggregatorTest {
         return new Call(name, template, List.of(arguments), type, false);
     }
 
+    /** Returns a block that stores every column but the amount in runs, which differ between the columns. */
+    private Block addRuns(int siteId, int rowCount, int seed) {
+        ColumnBlock rows = addRows(siteId, rowCount, seed, "nullif(i * i % 101 - 50, 14) * 0.01", 7);
+        List<PackedColumn> columns = layout.getNames().stream()
+                .map(rows.getStoredColumns()::get)
+                .map(column -> {
+                    long[] values = column.getStoredValues();
+                    RunBitmap runs = RunBitmap.findRuns(values);
+                    return runs == null
+                            ? column
+                            : PackedColumn.pack(runs.selectRunValues(values), column.dictionary, runs);
+                })
+                .toList();
+        return new ColumnBlock(siteId, rows.getDateRuns(), layout.getNames(), columns);
+    }
+
     /** Inserts a site's rows, and returns them as a block. In amountSql, h is a hash of the row. */
     private ColumnBlock addRows(int siteId, int rowCount, int seed, String amountSql) {
+        return addRows(siteId, rowCount, seed, amountSql, 1);
+    }
+
+    private ColumnBlock addRows(int siteId, int rowCount, int seed, String amountSql, int runLength) {
         database.execute("""
                 INSERT INTO sales SELECT %1$d, DATE '1970-01-01' + (h // 3 %% 12)::INTEGER, nullif(h // 7 %% if(%1$d = 5, 2, 320), 9),
                     nullif('c' || h // 13 %% 4, 'c0'), nullif(h // 17 %% 90, 3) * 100000000 - 5, %4$s,
                     nullif(h // 19 %% 12 - 4, 7), ['0', '-0', 'NaN', '1.5', NULL][h // 23 %% 5 + 1]::DOUBLE,
                     [1, 1, -1, 2][h // 29 %% 4 + 1]
-                FROM (SELECT (hash(i, %1$d, %3$d) %% 1000000007)::BIGINT AS h FROM range(%2$d) t(i))""".formatted(siteId, rowCount, seed, amountSql));
+                FROM (SELECT i, (hash(i // %5$d, %1$d, %3$d) %% 1000000007)::BIGINT AS h FROM range(%2$d) t(i))""".formatted(siteId, rowCount, seed, amountSql, runLength));
         List<ColumnBatch> batches = new ArrayList<>();
         database.run(connection -> ChunkIo.exportBatches(
                 connection,

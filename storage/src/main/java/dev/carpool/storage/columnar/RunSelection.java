@@ -1,0 +1,186 @@
+package dev.carpool.storage.columnar;
+
+import dev.carpool.core.aggregate.Measure;
+import dev.carpool.storage.columnar.AggregationPlan.KeyPart;
+import dev.carpool.storage.columnar.AggregationPlan.Term;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets a scan take each run of rows with equal keys and filter operands, such as the lines of a receipt, for one row. The
+ * cursor selects the first rows of the runs. No run crosses a multiple of the vector size. It is not thread-safe.
+ */
+final class RunSelection {
+
+    private final ScanCursor cursor;
+    private final ScanCursor rowCursor;
+    private final List<RunBitmap> bitmaps;
+    private final List<Term> terms;
+
+    /** The terms whose arguments have one value in each run. */
+    private final BitSet constantTerms;
+
+    /** A bit for the first row of each run, and one after the last run. Bit 0 stands for the row origin. */
+    private BitSet starts = new BitSet();
+
+    /** The row after each selected run. */
+    private final int[] ends = new int[ScanCursor.VECTOR_SIZE];
+
+    private int origin;
+    private int nextRow;
+    private int endRow;
+
+    private RunSelection(ScanCursor cursor, List<RunBitmap> bitmaps, List<Term> terms, BitSet constantTerms) {
+        this.cursor = cursor;
+        this.bitmaps = bitmaps;
+        this.terms = terms;
+        this.constantTerms = constantTerms;
+        rowCursor = new ScanCursor(cursor);
+    }
+
+    /** Returns null unless the cursor's block stores every operand of the keys, filters and distinct counts in runs. */
+    static @Nullable RunSelection find(AggregationPlan.Steps steps, ScanCursor cursor) {
+        List<RunBitmap> bitmaps = new ArrayList<>();
+        for (KeyPart part : steps.parts()) {
+            if (!part.isConstant() && !collectBitmaps(part.codes(), cursor, bitmaps)) {
+                return null;
+            }
+        }
+        if (!steps.numberKeys().stream().allMatch(key -> collectBitmaps(key, cursor, bitmaps))) {
+            return null;
+        }
+        BitSet constantTerms = new BitSet();
+        for (int index = 0; index < steps.terms().size(); index++) {
+            Term term = steps.terms().get(index);
+            List<RunBitmap> termBitmaps = new ArrayList<>();
+            if (term.arguments().stream().allMatch(argument -> collectBitmaps(argument, cursor, termBitmaps))) {
+                constantTerms.set(index);
+                bitmaps.addAll(termBitmaps);
+            } else if (term.kind() == Measure.Kind.COUNT_DISTINCT) {
+                return null;
+            }
+        }
+        return new RunSelection(cursor, bitmaps, steps.terms(), constantTerms);
+    }
+
+    /** Divides the rows from start, inclusive, to end into runs. */
+    void startRange(int start, int end) {
+        origin = start - start % ScanCursor.VECTOR_SIZE;
+        nextRow = start;
+        endRow = end;
+        long[] words = new long[Math.ceilDiv(end - origin, Long.SIZE)];
+        for (RunBitmap bitmap : bitmaps) {
+            for (int index = 0; index < words.length; index++) {
+                words[index] |= bitmap.getWords()[origin / Long.SIZE + index];
+            }
+        }
+        for (int index = 0; index < words.length; index += ScanCursor.VECTOR_SIZE / Long.SIZE) {
+            words[index] |= 1;
+        }
+        starts = BitSet.valueOf(words);
+        starts.set(end - origin);
+    }
+
+    /** Moves the cursor to the next vector of runs. Returns false if the range has none left. */
+    boolean selectNextRuns() {
+        int[] rows = cursor.getRowList();
+        int count = 0;
+        for (; count < rows.length && nextRow < endRow; nextRow = getRunEnd(nextRow)) {
+            rows[count++] = nextRow;
+        }
+        cursor.selectListedRows(count);
+        return count > 0;
+    }
+
+    /** Prepares {@link #evaluateTerm}, after the filters have narrowed the cursor. */
+    void findRunEnds() {
+        int[] rows = cursor.getRowList();
+        for (int index = 0; index < cursor.count; index++) {
+            ends[index] = getRunEnd(rows[index]);
+        }
+    }
+
+    /** Writes the value that each selected run contributes to a term with one argument. */
+    void evaluateTerm(int termIndex, long[] output) {
+        Term term = terms.get(termIndex);
+        if (!constantTerms.get(termIndex)) {
+            reduceRuns(term, output);
+            return;
+        }
+        term.arguments().getFirst().evaluate(cursor, output);
+        if (term.kind() == Measure.Kind.SUM) {
+            int[] rows = cursor.getRowList();
+            for (int index = 0; index < cursor.count; index++) {
+                output[index] *= ends[index] - rows[index];
+            }
+        }
+    }
+
+    private void reduceRuns(Term term, long[] output) {
+        int[] rows = cursor.getRowList();
+        long[] values = ScanCursor.borrowVector();
+        int index = 0;
+        while (index < cursor.count) {
+            int first = rows[index];
+            int end = Math.min(endRow, first - first % ScanCursor.VECTOR_SIZE + ScanCursor.VECTOR_SIZE);
+            rowCursor.selectRange(first, end - first);
+            term.arguments().getFirst().evaluate(rowCursor, values);
+            if (term.kind() == Measure.Kind.SUM) {
+                computePrefixSums(values, end - first);
+                output[index] = values[ends[index] - first - 1];
+                for (index++; index < cursor.count && rows[index] < end; index++) {
+                    output[index] = values[ends[index] - first - 1] - values[rows[index] - first - 1];
+                }
+            } else {
+                long sign = term.kind() == Measure.Kind.MIN ? -1 : 1;
+                for (; index < cursor.count && rows[index] < end; index++) {
+                    output[index] = findExtreme(values, rows[index] - first, ends[index] - first, sign);
+                }
+            }
+        }
+        ScanCursor.returnVector(values);
+    }
+
+    private int getRunEnd(int row) {
+        return origin + starts.nextSetBit(row - origin + 1);
+    }
+
+    /** Adds the runs of a function's inputs. Returns false if one is stored by row. */
+    private static boolean collectBitmaps(RowFunction function, ScanCursor cursor, List<RunBitmap> bitmaps) {
+        return switch (function) {
+            case RowFunction.Constant _ -> true;
+            case RowFunction.Input input -> {
+                RunBitmap runs = cursor.columns[input.inputIndex()].runs;
+                yield runs != null && bitmaps.add(runs);
+            }
+            case RowFunction.Mapped mapped ->
+                mapped.isConstant() || collectBitmaps(new RowFunction.Input(mapped.inputIndex()), cursor, bitmaps);
+            case RowFunction.Unary unary -> collectBitmaps(unary.operand(), cursor, bitmaps);
+            case RowFunction.Binary binary ->
+                collectBitmaps(binary.left(), cursor, bitmaps) && collectBitmaps(binary.right(), cursor, bitmaps);
+            case RowFunction.Choice choice ->
+                collectBitmaps(choice.condition(), cursor, bitmaps)
+                        && collectBitmaps(choice.ifTrue(), cursor, bitmaps)
+                        && collectBitmaps(choice.otherwise(), cursor, bitmaps);
+        };
+    }
+
+    private static void computePrefixSums(long[] values, int count) {
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            sum += values[index];
+            values[index] = sum;
+        }
+    }
+
+    /** NULL is its own negation, and less than every number. */
+    private static long findExtreme(long[] values, int start, int end, long sign) {
+        long extreme = PackedColumn.NULL;
+        for (int index = start; index < end; index++) {
+            extreme = Math.max(extreme, values[index] * sign);
+        }
+        return extreme * sign;
+    }
+}
