@@ -18,7 +18,7 @@ import java.util.Set;
  */
 final class SharedViews implements Sized {
     private static final int MAX_VIEW_COUNT = 512;
-    private static final int MAX_DEFINITION_BYTES = 4096;
+    private static final int MAX_VIEW_BYTES = 5120;
     private static final int MAX_COMMON_SUM_COUNT = 6;
 
     /** A view that has never been built is a candidate for fragments with other keys once this many fragments have proposed it. */
@@ -49,7 +49,7 @@ final class SharedViews implements Sized {
     }
 
     synchronized void proposeView(View proposal) {
-        if (proposal.getByteCount() <= MAX_DEFINITION_BYTES) {
+        if (proposal.getByteCount() <= MAX_VIEW_BYTES) {
             entriesByViewId.merge(
                     proposal.id, new Entry(proposal, 1), (old, _) -> new Entry(proposal, old.proposalCount() + 1));
         }

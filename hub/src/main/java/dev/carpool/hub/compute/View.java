@@ -10,11 +10,13 @@ import dev.carpool.core.expression.Expression.Literal;
 import dev.carpool.storage.columnar.Sized;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 
 /** A definition whose cells are cached for each block. It is thread-safe. */
 final class View implements Sized {
     private static final AtomicLong NEXT_ID = new AtomicLong();
+    private static final int BLOCK_HASH_BITS = 13;
     private static final int BYTES_PER_EXPRESSION_NODE = 96;
 
     /** With fewer rows for each cell, reading a summary saves too little to pay for its memory. */
@@ -33,6 +35,9 @@ final class View implements Sized {
     private final long keyBits;
     private final long measureBits;
 
+    /** A Bloom filter of the blocks that have been summarized. A read tries many views, and this is cheaper than a cache miss. */
+    private final AtomicLongArray blockBits = new AtomicLongArray((1 << BLOCK_HASH_BITS) / Long.SIZE);
+
     private volatile double cellsPerRow;
 
     @GuardedBy("this")
@@ -44,7 +49,7 @@ final class View implements Sized {
     View(AggregateDefinition definition, @Nullable Column date) {
         this.definition = definition;
         isDated = date != null && definition.keys().contains(date);
-        byteCount = estimateBytes(definition);
+        byteCount = estimateBytes(definition) + (long) Long.BYTES * blockBits.length();
         keyBits = computeBloomFilter(definition.keys());
         measureBits = computeBloomFilter(definition.measures());
     }
@@ -52,11 +57,21 @@ final class View implements Sized {
     /** A summary by date of a whole block serves any of its dates. */
     @Nullable
     Summary findSummary(ComputeCaches caches, Split split) {
-        Summary summary = isMeasured() ? caches.findSummary(getSharedKey(split)) : null;
-        if (summary == null && isMeasured() && isDated && !split.summaryDates().equals(split.span())) {
+        int bit = hashBlockId(split.blockId());
+        if ((blockBits.get(bit / Long.SIZE) & (1L << bit)) == 0) {
+            return null;
+        }
+        Summary summary = caches.findSummary(getSharedKey(split));
+        if (summary == null && isDated && !split.summaryDates().equals(split.span())) {
             summary = caches.findSummary(new Summary.Key(split.blockId(), id, split.summaryDates()));
         }
         return summary;
+    }
+
+    void putSummary(ComputeCaches caches, Summary summary) {
+        int bit = hashBlockId(summary.key().blockId());
+        blockBits.accumulateAndGet(bit / Long.SIZE, 1L << bit, (word, mask) -> word | mask);
+        caches.putSummary(summary);
     }
 
     /** Returns the key of the summary that serves a split, and as many others as possible. */
@@ -104,6 +119,10 @@ final class View implements Sized {
     @Override
     public long getByteCount() {
         return byteCount;
+    }
+
+    private static int hashBlockId(Object blockId) {
+        return (blockId.hashCode() * 0x9E3779B9) >>> (Integer.SIZE - BLOCK_HASH_BITS);
     }
 
     private static long computeBloomFilter(List<?> elements) {

@@ -96,7 +96,7 @@ final class ViewReader {
         ColumnBlock cells = plan.aggregateBlock(block, dates).finishBlock(1);
         if (view.recordSummary(rowCount, cells.getRowCount())) {
             Summary.Key key = new Summary.Key(split.blockId(), view.id, dates);
-            caches.putSummary(new Summary(key, cells, references, new AtomicLong()));
+            view.putSummary(caches, new Summary(key, cells, references, new AtomicLong()));
         }
         return cells;
     }

@@ -498,7 +498,10 @@ class FragmentEvaluatorTest {
         List<String> keys = Stream.generate(() -> choose(KEYS.subList(0, random.nextBoolean() ? 8 : KEYS.size())))
                 .limit(random.nextInt(4))
                 .distinct()
-                .toList();
+                .collect(Collectors.toCollection(ArrayList::new));
+        if (random.nextInt(10) == 0) {
+            keys.addAll(List.of("s.receipt", "s.line"));
+        }
         List<String> outputs = new ArrayList<>(keys);
         List<String> measures = MEASURES.subList(0, random.nextBoolean() ? 6 : MEASURES.size());
         for (int remaining = 1 + random.nextInt(3); remaining > 0; remaining--) {

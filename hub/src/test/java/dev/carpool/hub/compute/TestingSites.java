@@ -46,7 +46,7 @@ final class TestingSites implements AutoCloseable {
             CREATE TABLE suppliers (supplier integer PRIMARY KEY, country text);
             CREATE TABLE products (product integer PRIMARY KEY, category text, supplier integer, list_price numeric(8, 2));
             CREATE TABLE stock (site_id integer NOT NULL, product integer NOT NULL, on_hand numeric(12, 3), PRIMARY KEY (site_id, product));
-            CREATE TABLE sales (site_id integer NOT NULL, receipt bigint NOT NULL, day date NOT NULL, sold_at timestamp NOT NULL,
+            CREATE TABLE sales (site_id integer NOT NULL, receipt bigint NOT NULL, day date, sold_at timestamp NOT NULL,
                 customer bigint, channel text, product integer NOT NULL, promotion integer, quantity numeric(9, 3) NOT NULL,
                 amount numeric(10, 2) NOT NULL, discount numeric(10, 2), ratio double precision, wide numeric(30, 2),
                 line integer NOT NULL, PRIMARY KEY (site_id, receipt, line));""";
@@ -90,6 +90,7 @@ final class TestingSites implements AutoCloseable {
                 INSERT INTO products SELECT range, nullif('k' || range % 7, 'k0'), range % 6, range * 0.37 FROM range(38);
                 INSERT INTO stock SELECT a.range, b.range, hash(a.range, b.range) % 4 FROM range(1, 5) a, range(35) b;""");
         insertReceipts(1600, 0, SEGMENT_COUNT * SEGMENT_DATE_COUNT);
+        database.execute("UPDATE sales SET day = NULL WHERE day = DATE '1970-01-01' + " + FIRST_DATE);
         for (String table : SITE_TABLES) {
             database.execute("CREATE TABLE held_%1$s AS FROM %1$s".formatted(table));
             for (int siteId = 1; siteId <= SITE_COUNT; siteId++) {
@@ -113,6 +114,7 @@ final class TestingSites implements AutoCloseable {
                 UPDATE sales SET customer = 3, product = 2 WHERE hash(receipt, product, %1$d) %% 900 = 2;
                 UPDATE sales SET day = day + 10 WHERE hash(receipt, product, %1$d) %% 1500 = 3 AND site_id > 1;
                 UPDATE sales SET channel = 'ch1', customer = NULL WHERE hash(receipt, product, %1$d) %% 300 = 4;
+                UPDATE sales SET day = NULL WHERE hash(receipt, product, %1$d) %% 1500 = 5 AND site_id > 1;
                 UPDATE stock SET on_hand = 3 - on_hand WHERE hash(site_id, product, %1$d) %% 40 = 0""".formatted(random.nextInt()));
         int product = random.nextInt(40);
         switch (random.nextInt(6)) {
@@ -167,7 +169,7 @@ final class TestingSites implements AutoCloseable {
                                 snapshot.getRelationSql(prefix + table),
                                 siteId,
                                 table.equals("sales")
-                                        ? DateRanges.toPredicateSql(new ColumnSchema("day", SqlType.DATE, false), dates)
+                                        ? DateRanges.toPredicateSql(new ColumnSchema("day", SqlType.DATE, true), dates)
                                         : "true");
         String sourceSql = switch (definition.source()) {
             case Source.Table table -> tableSql.apply(table.name());
@@ -245,8 +247,10 @@ final class TestingSites implements AutoCloseable {
                         getDateName(key) == null
                                 ? "true"
                                 : DateRanges.toPredicateSql(
-                                        new ColumnSchema("day", SqlType.DATE, false),
-                                        IntRanges.range(start, start + SEGMENT_DATE_COUNT)));
+                                        new ColumnSchema("day", SqlType.DATE, true),
+                                        IntRanges.range(
+                                                index == 0 ? DateRanges.NULL_DATE : start,
+                                                start + SEGMENT_DATE_COUNT)));
     }
 
     private List<Column> getColumns(SiteTable key) {

@@ -144,10 +144,12 @@ final class Accumulators {
     /** Returns the ascending numbers of the groups, other than 0, that are not in their initial state. */
     int[] findNonEmptyGroups() {
         int[] groups = new int[usedGroupCount];
+        // Unless rows have weights, every non-empty group has a positive row count.
+        int testedCount = terms.getFirst().arguments().getFirst().equals(FunctionCompiler.ONE) ? 1 : stride;
         int count = 0;
         for (int group = 1; group < groups.length; group++) {
-            long bits = 0;
-            for (int offset = 0; offset < stride; offset++) {
+            long bits = values[group * stride];
+            for (int offset = 1; offset < testedCount; offset++) {
                 bits |= values[group * stride + offset];
             }
             groups[count] = group;

@@ -1,5 +1,6 @@
 package dev.carpool.storage.columnar;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.IntStream;
 
@@ -68,18 +69,19 @@ public final class ChangedCodes implements Sized {
     /** Scans a block. */
     public Rows findRows(Block block) {
         PackedColumn column = block.getColumn(form);
-        BitSet selected = (BitSet) codes.clone();
-        selected.set(codeCount, Math.max(codeCount, (int) column.maximum) + 1);
-        long[] words = selected.toLongArray();
+        byte[] flags = new byte[Math.max(Math.max(codeCount, codes.length()), (int) column.maximum + 1)];
+        codes.stream().forEach(code -> flags[code] = 1);
+        Arrays.fill(flags, codeCount, flags.length, (byte) 1);
+        ScanCursor cursor = new ScanCursor(1, null);
+        cursor.columns[0] = column;
+        RowFunction input = new RowFunction.Input(0);
         IntStream.Builder found = IntStream.builder();
         long[] vector = ScanCursor.borrowVector();
         for (int start = 0; start < block.getRowCount(); start += vector.length) {
-            int count = Math.min(vector.length, block.getRowCount() - start);
-            column.readRange(start, count, vector);
-            for (int index = findNext(words, vector, 0, count);
-                    index < count;
-                    index = findNext(words, vector, index + 1, count)) {
-                found.add(start + index);
+            cursor.selectRange(start, Math.min(vector.length, block.getRowCount() - start));
+            cursor.retainRows(input, flags, vector);
+            for (int index = 0; index < cursor.count; index++) {
+                found.add(cursor.getRowList()[index]);
             }
         }
         ScanCursor.returnVector(vector);
@@ -92,15 +94,5 @@ public final class ChangedCodes implements Sized {
     @Override
     public long getByteCount() {
         return 64L + codes.size() / Byte.SIZE;
-    }
-
-    private static int findNext(long[] words, long[] vector, int start, int count) {
-        for (int index = start; index < count; index++) {
-            int code = (int) vector[index];
-            if ((words[code >>> 6] & (1L << code)) != 0) {
-                return index;
-            }
-        }
-        return count;
     }
 }

@@ -18,7 +18,7 @@ final class GroupTable {
     private static final double MAX_KEY = 0x1p62;
 
     /** Clearing and inspecting this many accumulators costs about as much as hashing one row's key. */
-    private static final int DENSE_VALUES_PER_ROW = 6;
+    private static final int DENSE_VALUES_PER_ROW = 4;
 
     private final List<KeyPart> parts;
     private final Accumulators accumulators;
@@ -161,9 +161,11 @@ final class GroupTable {
             keys[row] = index == null ? groups[row] - 1 : index.getValue(groups[row], 0);
         }
         int[][] digits = new int[parts.size() + 1][];
+        int[] zeros = new int[groups.length];
         for (int part = parts.size(); part >= 0; part--) {
-            digits[part] = new int[groups.length];
+            digits[part] = zeros;
             if (part == parts.size() ? outerIndex.size() > 1 : weights[part + 1] > weights[part]) {
+                digits[part] = new int[groups.length];
                 removeDigits(keys, weights[part], digits[part]);
             }
         }

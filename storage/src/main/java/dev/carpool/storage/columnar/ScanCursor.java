@@ -52,7 +52,7 @@ final class ScanCursor {
         isRange = true;
     }
 
-    /** Returns the array that lists the selected rows, unless they are a range. */
+    /** Returns the array that lists the selected rows. {@link #selectRange} does not update it. */
     int[] getRowList() {
         if (rows.length == 0) {
             rows = new int[VECTOR_SIZE];

@@ -70,14 +70,15 @@ public final class ValueDictionary {
     /** Replaces numbers by their codes. It holds the lock only to look up the distinct values. */
     void encodeNumbers(long[] values) {
         long[] distinctValues = LongIndex.replaceWithIndexes(values);
-        synchronized (this) {
-            Arrays.setAll(
-                    distinctValues,
-                    index -> distinctValues[index] == PackedColumn.NULL ? addNull() : addNumber(distinctValues[index]));
-        }
+        encodeDistinctNumbers(distinctValues);
         for (int row = 0; row < values.length; row++) {
             values[row] = distinctValues[(int) values[row]];
         }
+    }
+
+    /** Like {@link #encodeNumbers}, but it holds the lock for every value. */
+    synchronized void encodeDistinctNumbers(long[] values) {
+        Arrays.setAll(values, index -> values[index] == PackedColumn.NULL ? addNull() : addNumber(values[index]));
     }
 
     /** Returns the values of codes. Decimals are text if one of them exceeds 64 bits. */
