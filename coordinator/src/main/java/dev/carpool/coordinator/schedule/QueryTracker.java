@@ -117,7 +117,9 @@ final class QueryTracker {
             if (!query.stages.getKeyAttempts().stream().allMatch(attempt -> attempt.isValidUnder(membership))) {
                 query.stages.discardKeys();
             }
+            // An EXPLAIN starts again, because its stage ends with a plan, which an inherited run lacks.
             takeover.takeRun(query.request.queryId(), membership)
+                    .filter(_ -> query.stages.getCurrent().purpose() instanceof Stage.Answer)
                     .ifPresentOrElse(run -> awaitEarlierRun(query, run), () -> planned.add(query));
         }
         long newestVersion = planned.stream()

@@ -684,6 +684,19 @@ class WindowSchedulerTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"PLAN, 1", "ANALYZE, 6"})
+    void newLeaderAnswersAnExplainWhoseTextWasRunning(ExplainMode mode, int secondsBeforeElection) {
+        simulation.hubs.transferTime = Duration.ofSeconds(5);
+        Submission query = simulation.submit(TestingSimulation.createQuery("SELECT 1", Sites.ALL, "a"), mode, 0);
+        simulation.runFor(Duration.ofSeconds(secondsBeforeElection));
+        simulation.replaceLeader();
+        simulation.runFor(Duration.ofSeconds(20));
+
+        assertThat(query.outcome).isCompleted();
+        assertThat(simulation.getAnswer(query).residualSql()).isNotEqualTo("SELECT 1");
+    }
+
+    @ParameterizedTest
     @CsvSource({"true, 5, 1", "false, 6, 2"})
     void addedSiteRestartsAQueryOnlyIfItJoinsItsSnapshot(
             boolean isVersionAnswered, int expectedSiteCount, int expectedWindowCount) {
