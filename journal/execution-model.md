@@ -101,3 +101,15 @@ at the first coordinator restore, which never saw 300 unfinished queries.
 
 - That 35,000 RPCs were a large cost. Removing them changed the hubs' CPU by about as much as two runs differ.
 - That moving residuals to one thread cut the hubs' CPU from 29 to 17 s. The old code also takes 17 to 20 s once its JVM is warm.
+
+## A simulation failure that its seed did not replay
+
+`SchedulerSimulationTest` once left a query unfinished, and then passed with the same 27 seeds. The planner chooses among
+equally loaded merge hubs by the hash of a query's fragments, which contained the identity hashes of two enums. Those depend on
+what the JVM ran before, so a seed gave another history after other tests. With value hashes, four JVMs with different
+`-XX:hashCode` modes gave the same histories.
+
+About 400 further seeds showed the symptom in 4. An `EXPLAIN` ends with a query that returns its text. A new leader inherited that run
+while its own copy of the query was still at the first stage, so it received a result that no stage awaited, and the query
+waited for its timeout. Only the answer stage now inherits a run. The original history was not recovered, so that this bug
+caused it is an inference.

@@ -4,6 +4,7 @@ import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expressions;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
@@ -53,5 +54,11 @@ public record Measure(Kind kind, List<Expression> arguments, List<Expression> fi
 
     public Stream<Expression> streamExpressions() {
         return Stream.concat(arguments.stream(), filter.stream());
+    }
+
+    /** Equal in every JVM, unlike an enum's, because the planner chooses a query's merge hub by it. */
+    @Override
+    public int hashCode() {
+        return Objects.hash(kind.name(), arguments, filter);
     }
 }

@@ -187,4 +187,10 @@ public record SqlType(
     public boolean isExactNumber() {
         return isInteger() || (kind == Kind.NUMERIC && scale != VARIABLE_SCALE);
     }
+
+    /** Equal in every JVM, unlike an enum's, because the planner chooses a query's merge hub by it. */
+    @Override
+    public int hashCode() {
+        return Objects.hash(kind.name(), precision, scale, String.valueOf(elementKind), encodedType);
+    }
 }
