@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 
 /**
- * The leader's liveness probe. It also closes the windows whose release was lost: those with an id below
+ * The leader's liveness probe. It also closes the windows whose release was lost, or that have replaced the hub: those with an id below
  * {@code nextWindowId} that are not in {@code openWindowIds}.
  *
  * @param announcedVersion the version that queries will use next, or 0. The hub advances {@code sites} to it.

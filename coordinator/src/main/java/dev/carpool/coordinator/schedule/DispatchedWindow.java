@@ -80,6 +80,7 @@ final class DispatchedWindow implements Attempt.Execution {
     private final List<Integer> releasedFragments = new ArrayList<>();
     private final List<Integer> releasedCovers = new ArrayList<>();
     private EventLoop.@Nullable Timer releaseTimer;
+    private int pendingReassignmentCount;
 
     /** What the windows of one scheduler share. */
     record Context(
@@ -140,6 +141,11 @@ final class DispatchedWindow implements Attempt.Execution {
 
     boolean hasReplaced(String hub) {
         return replacements.containsKey(hub);
+    }
+
+    /** A replaced hub would go on with the transfers that its standbys repeat, so it closes the window once no hub reads from it. */
+    boolean shouldStayOpenAt(String hub) {
+        return !hasReplaced(hub) || pendingReassignmentCount > 0 || !informedHubs.containsAll(openedHubs);
     }
 
     /** Moves a hub's sites and residuals to other hubs. If none is left, the attempts fail. */
@@ -288,13 +294,17 @@ final class DispatchedWindow implements Attempt.Execution {
         ReassignSites request = new ReassignSites(context.term, placed.windowId, new TreeMap<>(replacements));
         for (String hub : openedHubs) {
             if (informedHubs.add(hub)) {
+                pendingReassignmentCount++;
                 context.calls.send(
                         hub,
                         HubMethods.REASSIGN_SITES,
                         request,
                         CONTROL_TIMEOUT,
-                        _ -> {},
-                        failure -> handleCallFailure(hub, failure, run -> run.hubs.contains(hub)));
+                        _ -> pendingReassignmentCount--,
+                        failure -> {
+                            pendingReassignmentCount--;
+                            handleCallFailure(hub, failure, run -> run.hubs.contains(hub));
+                        });
             }
         }
     }

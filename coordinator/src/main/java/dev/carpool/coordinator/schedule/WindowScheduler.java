@@ -423,10 +423,12 @@ final class WindowScheduler implements QueryScheduler {
     private final class Events implements HubMonitor.Listener, DispatchedWindow.Listener {
         @Override
         public Heartbeat createHeartbeat(String hub) {
+            Stream<Long> windowIds = openWindows.values().stream()
+                    .filter(window -> window.shouldStayOpenAt(hub))
+                    .map(window -> window.placed.windowId);
             return new Heartbeat(
                     term,
-                    Stream.concat(openWindows.keySet().stream(), takeover.streamWindowIds())
-                            .toList(),
+                    Stream.concat(windowIds, takeover.streamWindowIds()).toList(),
                     nextWindowId,
                     announcer.getAnnouncedVersion(),
                     announcer.getSites(hub),

@@ -156,6 +156,21 @@ class WindowSchedulerTest {
         assertThat(getLiveHubs()).containsExactly("hub-1", "hub-3");
     }
 
+    @Test
+    void closesARunningWindowAtAReplacedHubOnly() {
+        simulation.hubs.transferTime = Duration.ofSeconds(30);
+        Submission submission = simulation.submit("SELECT 1", Sites.ALL);
+        simulation.runFor(SECOND);
+        assertThat(simulation.hubs.hubs.get("hub-1").windows).hasSize(1);
+
+        delayLink(simulation, "hub-1", Duration.ofSeconds(4));
+
+        assertThat(simulation.hubs.hubs.get("hub-1").windows).isEmpty();
+        simulation.runFor(Duration.ofSeconds(31));
+        assertThat(submission.outcome).isCompleted();
+        assertThat(simulation.scheduler.getWindows(0)).hasSize(1);
+    }
+
     private static void delayLink(TestingSimulation simulation, String hub, Duration duration) {
         simulation.hubs.hubs.get(hub).linkDelay = Duration.ofMillis(300);
         simulation.runFor(duration);
