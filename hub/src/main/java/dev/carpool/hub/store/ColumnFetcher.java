@@ -15,8 +15,10 @@ import dev.carpool.storage.transfer.ColumnTransferDecoder;
 import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.protocol.ColumnRequest;
 import io.micrometer.core.instrument.Metrics;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -37,6 +39,12 @@ final class ColumnFetcher {
     /** A longer transfer compresses better, and a shorter one is usable sooner and takes less spool and memory. */
     private static final long MAX_TRANSFER_BYTES = 16 << 20;
 
+    /**
+     * A payload has no standby copy until it is decoded, which can take a whole burst. So only this many background
+     * transfers run at once, which bounds the bytes that a hub's failure repeats. One is decoded while the next arrives.
+     */
+    private static final int MAX_BACKGROUND_TRANSFERS = 2;
+
     private final StoreServices services;
     private final ColumnEstimator estimator;
     private final SiteStore site;
@@ -44,7 +52,13 @@ final class ColumnFetcher {
     @GuardedBy("this")
     private final Map<ColumnRequest, RunningTransfer> transfers = new HashMap<>();
 
-    private record RunningTransfer(CompletableFuture<Long> result, TransferConsumers consumers) {}
+    /** The results of the latest background transfers, oldest first. */
+    @GuardedBy("this")
+    private final Deque<CompletableFuture<Long>> backgroundResults = new ArrayDeque<>();
+
+    /** The request is sent once {@code start} has completed. */
+    private record RunningTransfer(
+            CompletableFuture<Boolean> start, CompletableFuture<Long> result, TransferConsumers consumers) {}
 
     private record ColumnStep(List<String> givenColumns, List<String> addedColumns) {}
 
@@ -96,7 +110,10 @@ final class ColumnFetcher {
                             && transfer.getKey().ranges().stream().anyMatch(entry.getKey()::intersects))
                     .map(Map.Entry::getValue)
                     .toList();
-            overlapping.forEach(transfer -> transfer.consumers().addConsumer());
+            for (RunningTransfer transfer : overlapping) {
+                transfer.consumers().addConsumer();
+                transfer.start().complete(true);
+            }
             awaited.addAll(overlapping);
             if (overlapping.isEmpty() && context.version() <= state.headVersion()) {
                 addRanges(state.getTable(table), entry.getKey(), entry.getValue(), context.version(), rangesByStep);
@@ -112,13 +129,36 @@ final class ColumnFetcher {
                         ranges.stream().map(RequestedDates::dates).toList());
                 TransferConsumers consumers = new TransferConsumers();
                 consumers.addConsumer();
-                awaited.add(new RunningTransfer(
-                        StoreServices.startTask(() -> runTransfer(state, request, ranges, context, consumers)),
-                        consumers));
-                transfers.put(request, awaited.getLast());
+                CompletableFuture<Boolean> start = new CompletableFuture<>();
+                RunningTransfer transfer = new RunningTransfer(
+                        start,
+                        StoreServices.startTask(() -> {
+                            CompletableFuture.anyOf(start, consumers.abandoned).join();
+                            return consumers.abandoned.isDone()
+                                    ? 0
+                                    : runTransfer(state, request, ranges, context, consumers);
+                        }),
+                        consumers);
+                scheduleStart(transfer, context.queryIds().isEmpty());
+                awaited.add(transfer);
+                transfers.put(request, transfer);
             }
         }
         return awaited;
+    }
+
+    @GuardedBy("this")
+    private void scheduleStart(RunningTransfer transfer, boolean isBackground) {
+        if (isBackground) {
+            backgroundResults.addLast(transfer.result());
+        }
+        if (backgroundResults.size() > MAX_BACKGROUND_TRANSFERS) {
+            var _ = backgroundResults
+                    .removeFirst()
+                    .whenComplete((_, _) -> transfer.start().complete(true));
+        } else {
+            transfer.start().complete(true);
+        }
     }
 
     /** The segments may have been divided since the parts were estimated, so the dates can span several. */

@@ -23,6 +23,7 @@ import dev.carpool.hub.store.AggregateStore.CoverLease;
 import dev.carpool.hub.store.AggregateStore.FragmentCells;
 import dev.carpool.hub.store.StoreSettings.Materialization;
 import dev.carpool.hub.store.TestingGateway.Fetch;
+import dev.carpool.hub.store.policy.ColumnPart;
 import dev.carpool.hub.store.table.TableReplica;
 import dev.carpool.storage.segment.ColumnBatches;
 import dev.carpool.transport.codec.ChunkCodec;
@@ -39,6 +40,7 @@ import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -220,6 +222,43 @@ class HubStoreTest {
         hub.store.setSitesOfOtherHubs(IntRanges.of(2));
         copyColumns.run();
         assertThat(hub.gateway.columnRequests).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    @Timeout(60)
+    void thirdBackgroundTransferWaitsUnlessAQueryNeedsIt(boolean isNeeded) throws InterruptedException {
+        startHub(TestingHub.AGGREGATES);
+        hub.verifyRead(new Slice(TestingDefinitions.TOTAL, SITES, IntRanges.ALL), 1);
+        ColumnFetcher fetcher = new ColumnFetcher(
+                hub.services,
+                new ColumnEstimator(hub.services),
+                hub.store.getSites().getSite(1).store());
+        // Ranges with different columns are separate transfers.
+        List<ColumnPart> parts = List.of(
+                new ColumnPart("sales", "day", IntRanges.of(0), 1),
+                new ColumnPart("sales", "day", IntRanges.of(1), 1),
+                new ColumnPart("sales", "product", IntRanges.of(1), 1),
+                new ColumnPart("sales", "day", IntRanges.of(2), 1),
+                new ColumnPart("sales", "amount", IntRanges.of(2), 1));
+        Function<List<Long>, CompletableFuture<Void>> startFetch = queryIds -> CompletableFuture.runAsync(
+                () -> fetcher.fetchParts(parts, new ReadContext(1, queryIds), new CompletableFuture<>()),
+                Thread::startVirtualThread);
+        hub.gateway.columnGate = new CompletableFuture<>();
+
+        CompletableFuture<Void> background = startFetch.apply(List.of());
+        hub.gateway.sentColumnRequests.take();
+        hub.gateway.sentColumnRequests.take();
+        assertThat(hub.gateway.sentColumnRequests.poll(100, TimeUnit.MILLISECONDS))
+                .isNull();
+        if (isNeeded) {
+            var _ = startFetch.apply(List.of(2L));
+            hub.gateway.sentColumnRequests.take();
+        }
+        hub.gateway.columnGate.complete(true);
+        background.join();
+
+        assertThat(hub.gateway.columnRequests).hasSize(3);
     }
 
     private Materializer.Miss createMiss() {

@@ -32,9 +32,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
@@ -56,6 +58,9 @@ final class TestingGateway implements SiteGateway, ReferenceStore {
     final CompletableFuture<Boolean> firstFetch = new CompletableFuture<>();
     final CompletableFuture<CompletableFuture<Transfer>> firstColumnTransfer = new CompletableFuture<>();
     final List<ColumnRequest> columnRequests = new CopyOnWriteArrayList<>();
+
+    /** The column requests that have been sent, whether or not they have passed {@link #columnGate}. */
+    final BlockingQueue<ColumnRequest> sentColumnRequests = new LinkedBlockingQueue<>();
 
     /** The encoded bytes of all aggregates, columns and change logs. */
     final AtomicLong byteCount = new AtomicLong();
@@ -131,6 +136,7 @@ final class TestingGateway implements SiteGateway, ReferenceStore {
             return new Transfer(sources.incarnations.get(siteId), countBytes(chunks));
         });
         firstColumnTransfer.complete(result);
+        sentColumnRequests.add(request);
         return result;
     }
 

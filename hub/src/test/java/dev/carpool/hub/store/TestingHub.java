@@ -53,6 +53,7 @@ final class TestingHub implements AutoCloseable {
     final AtomicLong usableDiskBytes = new AtomicLong(1L << 40);
     final LiveCatalog catalog = LiveCatalog.from(TestingDefinitions.CATALOG);
     final TestingGateway gateway;
+    final StoreServices services;
     final HubStore store;
     private final TestingSources sources;
     private final Database database = Database.openInMemory();
@@ -63,19 +64,17 @@ final class TestingHub implements AutoCloseable {
     TestingHub(TestingSources sources, StoreSettings settings, Path directory) {
         this.sources = sources;
         gateway = new TestingGateway(sources, SITES, database, nanos::get);
-        store = new HubStore(
-                new StoreServices(
-                        catalog,
-                        settings,
-                        database,
-                        gateway,
-                        gateway,
-                        workers,
-                        evaluator,
-                        nanos::get,
-                        InstantSource.fixed(Instant.EPOCH)),
-                directory,
-                usableDiskBytes::get);
+        services = new StoreServices(
+                catalog,
+                settings,
+                database,
+                gateway,
+                gateway,
+                workers,
+                evaluator,
+                nanos::get,
+                InstantSource.fixed(Instant.EPOCH));
+        store = new HubStore(services, directory, usableDiskBytes::get);
     }
 
     static StoreSettings createSettings(Materialization materialization, long budgetBytes, Duration timeout) {
