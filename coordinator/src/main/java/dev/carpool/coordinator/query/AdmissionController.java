@@ -59,10 +59,17 @@ final class AdmissionController {
                 Duration.ofNanos(nowNanos - load.timeNanos), queryCount, observed.finishedCount - load.finishedCount);
         load = observed;
         backlog = estimator.estimateBacklog(queryCount);
-        if (backlog.compareTo(maxBacklog) <= 0) {
+        boolean isExcessive = backlog.compareTo(maxBacklog) > 0;
+        boolean isGrowing = false;
+        // The detector waits for a whole backlog to finish, so it starts before the backlog is excessive.
+        if (isExcessive || backlog.compareTo(targetBacklog) > 0) {
+            isGrowing = detector.observeExcess(observed);
+        } else {
             detector.reset();
+        }
+        if (!isExcessive) {
             isOverloaded &= nowNanos - refusedAtNanos < OverloadDetector.BURST_NANOS;
-        } else if (detector.observeExcess(observed) || isOverloaded) {
+        } else if (isGrowing || isOverloaded) {
             isOverloaded = true;
             refusedAtNanos = nowNanos;
         }
@@ -73,6 +80,10 @@ final class AdmissionController {
         return isOverloaded
                 ? Math.max(MIN_CAPACITY, (int) estimator.estimateQueryCount(targetBacklog))
                 : Integer.MAX_VALUE;
+    }
+
+    synchronized boolean isOverloaded() {
+        return isOverloaded;
     }
 
     synchronized Duration getBacklog() {

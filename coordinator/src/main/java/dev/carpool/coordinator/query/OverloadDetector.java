@@ -43,13 +43,13 @@ final class OverloadDetector {
         burstQueryCount = settings.get(ClusterSettings.ADMISSION_BURST_QUERIES);
     }
 
-    /** Records that the backlog is within its limit. */
+    /** Records that the backlog is within its target. */
     void reset() {
         cohort = null;
         queryCounts.clear();
     }
 
-    /** Records that the backlog exceeds its limit, and returns whether that proves an overload. */
+    /** Records that the backlog exceeds its target, and returns whether it grows as in an overload. */
     boolean observeExcess(AdmissionController.Load load) {
         List<Long> queryIds = load.activeQueryIds();
         int queryCount = queryIds.size() - load.blockedCount();

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,10 +34,11 @@ final class QueryRunner implements AutoCloseable {
             CompilerPool compiler,
             QueryScheduler.Factory schedulerFactory,
             InstantSource clock,
-            Duration retention) {
+            Duration retention,
+            BooleanSupplier isOverloaded) {
         this.log = log;
         this.compiler = compiler;
-        this.precompiler = new Precompiler(log, compiler);
+        this.precompiler = new Precompiler(log, compiler, isOverloaded);
         this.schedulerFactory = schedulerFactory;
         this.clock = clock;
         this.expiry = new ExpirySchedule(retention);

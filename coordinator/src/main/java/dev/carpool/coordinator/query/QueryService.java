@@ -79,7 +79,7 @@ public final class QueryService implements AutoCloseable {
         admission = new AdmissionController(settings, log.getTable()::getActiveSlotsByUser, createLoad(log, 0));
         compiler = new CompilerPool(config.catalog());
         Duration retention = settings.get(ClusterSettings.QUERY_RETENTION);
-        runner = new QueryRunner(log, compiler, schedulerFactory, clock, retention);
+        runner = new QueryRunner(log, compiler, schedulerFactory, clock, retention, admission::isOverloaded);
         rawRowAdmission = new RawRowAdmission(config.name(), log, runner, peers);
         reports = new SchedulerReports(config.name(), log, runner, peers, admission::getBacklog);
         Metrics.gauge(

@@ -106,6 +106,15 @@ class AdmissionControllerTest {
     }
 
     @Test
+    void warmClusterRefusesAGrowingBacklogWithinTwentyFiveSeconds() {
+        for (int second = 0; second < 25; second++) {
+            submitQueries("heavy", 250);
+            runSecond(100);
+        }
+        assertThat(submitQueries("heavy", 1)).isZero();
+    }
+
+    @Test
     void fewExpensiveQueriesAreAnOverloadToo() {
         for (int second = 0; second < 300; second++) {
             submitQueries("heavy", 20);
