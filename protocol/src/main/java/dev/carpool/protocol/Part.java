@@ -23,12 +23,31 @@ public record Part(
      * The cells whose values in the columns {@code keyIndexes} hash to {@code index}, of {@code count} partitions.
      *
      * @param readIndexes the columns that must keep their values
+     * @param filter null to keep all cells
      */
-    public record Partition(List<Integer> keyIndexes, List<Integer> readIndexes, int index, int count) {
+    public record Partition(
+            Format format,
+            List<Integer> keyIndexes,
+            List<Integer> readIndexes,
+            @Nullable KeySource filter,
+            int index,
+            int count) {
         public Partition withIndex(int newIndex) {
-            return new Partition(keyIndexes, readIndexes, newIndex, count);
+            return new Partition(format, keyIndexes, readIndexes, filter, newIndex, count);
         }
     }
+
+    /** What the chunks of a partition hold. */
+    public enum Format {
+        CELLS,
+        /** Each value of the only key, with the distinct rows of the other read columns. */
+        DISTINCT_VALUES,
+        /** A set of the hashes of each key column. There is only one such partition. */
+        KEY_HASHES
+    }
+
+    /** The key columns of another input. A cell may be left out if no cell of these fragments has the same key. */
+    public record KeySource(List<Integer> fragmentIndexes, List<Integer> keyIndexes) {}
 
     public Part withPartition(@Nullable Partition newPartition) {
         return new Part(hub, fragmentIndex, sites, newPartition);

@@ -253,6 +253,28 @@ class ReductionTest {
         assertThat(residual == null ? List.of() : residual.steps()).hasSize(stepCount);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            true | SELECT count(DISTINCT item_id) FROM sales
+            true | SELECT count(DISTINCT item_id), count(*) FROM sales WHERE amount > 1e9
+            true | SELECT day, code, count(DISTINCT bonus), sum(amount), max(code) FROM sales GROUP BY 1, 2
+            true | SELECT code, day, bonus > 1, count(DISTINCT item_id) FROM sales GROUP BY 1, 2, 3
+            true | SELECT date_trunc('week', day)::date, count(DISTINCT item_id) FROM sales GROUP BY 1
+            true | SELECT date_trunc('month', day)::text, count(DISTINCT item_id) FROM sales GROUP BY date_trunc('month', day)
+            true | SELECT family, count(DISTINCT bonus) FROM sales JOIN items USING (item_id) GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 2
+            false | SELECT count(DISTINCT code) FROM sales
+            false | SELECT sum(DISTINCT item_id) FROM sales
+            true | SELECT count(DISTINCT item_id) FILTER (WHERE bonus > 0), count(*) FROM sales
+            false | SELECT day, count(DISTINCT item_id) FILTER (WHERE bonus > 0) FROM sales GROUP BY 1
+            false | SELECT item_id % 3, count(DISTINCT item_id) FROM sales GROUP BY 1
+            false | SELECT weight, count(DISTINCT item_id) FROM sales GROUP BY 1
+            """)
+    void countsDistinctIntegersOnTheScan(boolean isDistinctCount, String sql) {
+        PartitionedResidual residual = databases.assertSameRows(sql).partitioning();
+        assertThat(residual != null && residual.steps().getFirst().isDistinctCount())
+                .isEqualTo(isDistinctCount);
+    }
+
     private static String choose(Random random, String... options) {
         return options[random.nextInt(options.length)];
     }

@@ -203,19 +203,33 @@ public final class TestingDatabases implements AutoCloseable {
     private static String toPartitionSql(PartitionedResidual.Step step, CompiledQuery query, int partition) {
         List<String> inputs = new ArrayList<>();
         for (PartitionedResidual.Input input : step.inputs()) {
-            List<Column> columns = Cells.getColumns(
-                    query.fragments().get(input.fragmentIndex()).definition());
-            String keysSql = input.keyIndexes().stream()
-                    .map(index -> "CAST(" + columns.get(index).name() + " AS VARCHAR)")
-                    .collect(Collectors.joining(", "));
-            inputs.add("%s AS (FROM main.%s WHERE hash(%s) %% 3 = %d)"
+            String keysSql = toKeysSql(query, input);
+            // Like a hub, it drops the cells whose key a required input lacks.
+            String filterSql = step.inputs().stream()
+                    .filter(other -> other.isRequired() && !keysSql.isEmpty())
+                    .map(other -> " AND hash(%s) IN (SELECT hash(%s) FROM main.%s)"
+                            .formatted(
+                                    keysSql,
+                                    toKeysSql(query, other),
+                                    SqlText.quoteIdentifier(CompiledQuery.getFragmentName(other.fragmentIndex()))))
+                    .collect(Collectors.joining());
+            inputs.add("%s AS (FROM main.%s WHERE hash(%s) %% 3 = %d%s)"
                     .formatted(
                             SqlText.quoteIdentifier(CompiledQuery.getFragmentName(inputs.size())),
                             SqlText.quoteIdentifier(CompiledQuery.getFragmentName(input.fragmentIndex())),
                             keysSql.isEmpty() ? "rowid" : keysSql,
-                            partition));
+                            partition,
+                            filterSql));
         }
         return "WITH " + String.join(", ", inputs) + " " + step.sql();
+    }
+
+    private static String toKeysSql(CompiledQuery query, PartitionedResidual.Input input) {
+        List<Column> columns =
+                Cells.getColumns(query.fragments().get(input.fragmentIndex()).definition());
+        return input.keyIndexes().stream()
+                .map(index -> "CAST(" + columns.get(index).name() + " AS VARCHAR)")
+                .collect(Collectors.joining(", "));
     }
 
     public KeySet findKeys(Reduction reduction) {

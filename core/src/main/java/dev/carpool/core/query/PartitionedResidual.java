@@ -10,14 +10,20 @@ import java.util.List;
  *     fragments one more for each step, with the union of that step's results.
  */
 public record PartitionedResidual(List<Step> steps, String finalSql, List<Integer> finalFragmentIndexes) {
-    /** A SELECT of the given columns, which reads input {@code i} as fragment {@code i}, and reference tables. */
-    public record Step(List<Input> inputs, String sql, List<Column> columns) {}
+    /**
+     * A SELECT of the given columns, which reads input {@code i} as fragment {@code i}, and reference tables.
+     *
+     * @param isDistinctCount whether it groups its only input by the other read columns than its one integer key, and returns
+     *     those columns and the number of distinct keys. A hub computes that without SQL.
+     */
+    public record Step(List<Input> inputs, String sql, List<Column> columns, boolean isDistinctCount) {}
 
     /**
      * One fragment of the query.
      *
      * @param keyIndexes the columns whose equal values must be in one partition; empty if any partitioning is valid
      * @param readIndexes the columns that the step reads
+     * @param isRequired whether the cells of the other inputs matter only if this input has a cell with the same key
      */
-    public record Input(int fragmentIndex, List<Integer> keyIndexes, List<Integer> readIndexes) {}
+    public record Input(int fragmentIndex, List<Integer> keyIndexes, List<Integer> readIndexes, boolean isRequired) {}
 }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -49,14 +50,30 @@ final class HubWindow {
         openedAtNanos = services.resources().nanoClock().getAsLong();
         plan = request.decodePlan();
         cache = new PartCache(services.parts());
-        reader = new PartReader(request, plan, services, cache);
+        reader = new PartReader(request, plan, services, cache, this::fetchKeyHashes);
         fetcher = new PartFetcher(request, services, reader, cache, failover);
         sender = new PartSender(reader, services.resources().memory());
     }
 
     /** Returns an input's parts under the window's first site assignment. */
     List<Part> getParts(RunQuery.Input input) {
-        return input.fragmentIndexes().stream()
+        return getFragmentParts(input.fragmentIndexes());
+    }
+
+    /** The sets of hashes have a small fixed size, so they need no reserved memory. */
+    private CompletableFuture<List<byte[]>> fetchKeyHashes(Part.KeySource source) {
+        Part.Partition hashes =
+                new Part.Partition(Part.Format.KEY_HASHES, source.keyIndexes(), source.keyIndexes(), null, 0, 1);
+        List<Part> parts = getFragmentParts(source.fragmentIndexes()).stream()
+                .map(part -> part.withPartition(hashes))
+                .toList();
+        return fetcher.awaitParts(List.of(parts))
+                .thenCompose(fetcher::loadChunks)
+                .thenApply(List::getFirst);
+    }
+
+    private List<Part> getFragmentParts(List<Integer> fragmentIndexes) {
+        return fragmentIndexes.stream()
                 .flatMap(index -> new Part(
                                 "", index, plan.fragments().get(index).slice().sites(), null)
                         .splitAmong(request.siteAssignment()).stream())

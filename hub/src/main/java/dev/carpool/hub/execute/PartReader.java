@@ -12,8 +12,6 @@ import dev.carpool.protocol.Failure;
 import dev.carpool.protocol.OpenWindow;
 import dev.carpool.protocol.Part;
 import dev.carpool.protocol.RunQuery;
-import dev.carpool.transport.codec.ChunkCodec;
-import dev.carpool.transport.codec.ChunkPartitioner;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -25,7 +23,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,6 +38,8 @@ final class PartReader {
     private final OpenWindow.Plan plan;
     private final HubWindow.Services services;
     private final PartCache cache;
+
+    private final PartPartitioner partitioner;
     private final long arrivalNanos = System.nanoTime();
 
     @GuardedBy("this")
@@ -48,11 +48,17 @@ final class PartReader {
     @GuardedBy("this")
     private final BitSet releasedCovers = new BitSet();
 
-    PartReader(OpenWindow window, OpenWindow.Plan plan, HubWindow.Services services, PartCache cache) {
+    PartReader(
+            OpenWindow window,
+            OpenWindow.Plan plan,
+            HubWindow.Services services,
+            PartCache cache,
+            Function<Part.KeySource, CompletableFuture<List<byte[]>>> keyHashFetcher) {
         this.window = window;
         this.plan = plan;
         this.services = services;
         this.cache = cache;
+        partitioner = new PartPartitioner(plan, services.resources().workers(), getPriority(0), keyHashFetcher);
         acquireLeases(window.siteAssignment().getOrDefault(services.hubName(), IntRanges.EMPTY));
     }
 
@@ -71,8 +77,7 @@ final class PartReader {
         return cache.getCells(
                         first,
                         () -> readPart(part.withPartition(null))
-                                .thenCompose(whole -> WorkerPool.callWithPriority(
-                                        getPriority(0), () -> partitionCells(whole, partition))))
+                                .thenCompose(whole -> partitioner.partitionCells(whole, partition)))
                 .thenApply(partitions -> partitions.get(partition.index()));
     }
 
@@ -164,31 +169,6 @@ final class PartReader {
             LOG.info("A shared transfer failed: fragment_index={}, cause={}", fragmentIndex, cause.message());
         }
         return new Replies.FailureException(reported);
-    }
-
-    private CompletableFuture<List<PartCells>> partitionCells(PartCells whole, Part.Partition partition) {
-        WorkerPool workers = services.resources().workers();
-        return Replies.collectAll(ChunkPartitioner.groupChunks(whole.chunks(), partition.count()).stream()
-                        .map(chunks -> workers.submit(
-                                whole.profile().cellCount(),
-                                () -> ChunkPartitioner.partitionChunks(
-                                        chunks, partition.keyIndexes(), partition.readIndexes(), partition.count())))
-                        .toList())
-                .thenApply(groups -> IntStream.range(0, partition.count())
-                        .mapToObj(index -> collectPartition(whole, partition.withIndex(index), groups))
-                        .toList());
-    }
-
-    private static PartCells collectPartition(
-            PartCells whole, Part.Partition partition, List<List<List<byte[]>>> groups) {
-        List<byte[]> chunks = groups.stream()
-                .flatMap(group -> group.get(partition.index()).stream())
-                .toList();
-        return PartCells.create(
-                whole.part().withPartition(partition),
-                chunks,
-                whole.freshness(),
-                new RunQuery.InputProfile(ChunkCodec.getRowCount(chunks), 0, 0, 0));
     }
 
     private static Slice restrictSites(Slice slice, IntRanges sites) {

@@ -7,10 +7,12 @@ import dev.carpool.protocol.HubCaller;
 import dev.carpool.protocol.Part;
 import dev.carpool.protocol.RunPartition;
 import dev.carpool.protocol.RunQuery;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Both ends of running a step of a {@link PartitionedResidual}. Each hub that holds cells of the step pulls some
@@ -19,6 +21,9 @@ import java.util.stream.Stream;
 final class PartitionedMerge {
     /** A partition of this size runs on one thread for about 0.2 s. */
     private static final long PARTITION_CELLS = 1_000_000;
+
+    /** A distinct count takes about a quarter of that time for a partition of this size. */
+    private static final long DISTINCT_PARTITION_CELLS = 3_000_000;
 
     private static final int MAX_PARTITIONS_PER_HUB = 8;
 
@@ -56,14 +61,22 @@ final class PartitionedMerge {
         // An aggregate without keys returns a row even if it has no input.
         List<String> hubs = sourceHubs.isEmpty() ? List.of(hubName) : sourceHubs;
         long cellCount = countPartitionedCells(step, announced);
+        long partitionCellCount = step.isDistinctCount() ? DISTINCT_PARTITION_CELLS : PARTITION_CELLS;
+        Part.Format format = step.isDistinctCount() ? Part.Format.DISTINCT_VALUES : Part.Format.CELLS;
         int partitionCount = hubs.size()
-                * Math.clamp(Math.ceilDiv(cellCount, hubs.size() * PARTITION_CELLS), 1, MAX_PARTITIONS_PER_HUB);
+                * Math.clamp(Math.ceilDiv(cellCount, hubs.size() * partitionCellCount), 1, MAX_PARTITIONS_PER_HUB);
         return Replies.concatenateAll(IntStream.range(0, partitionCount)
                 .mapToObj(index -> {
                     List<List<Part>> parts = step.inputs().stream()
                             .map(input -> selectParts(
                                     announced.get(input.fragmentIndex()),
-                                    new Part.Partition(input.keyIndexes(), input.readIndexes(), index, partitionCount),
+                                    new Part.Partition(
+                                            format,
+                                            input.keyIndexes(),
+                                            input.readIndexes(),
+                                            findFilter(request, step, input, announced),
+                                            index,
+                                            partitionCount),
                                     hubs))
                             .toList();
                     return callPartition(
@@ -107,9 +120,31 @@ final class PartitionedMerge {
     static long countPartitionedCells(PartitionedResidual.Step step, List<List<PartCells>> announced) {
         return step.inputs().stream()
                 .filter(input -> !input.keyIndexes().isEmpty())
-                .flatMap(input -> announced.get(input.fragmentIndex()).stream())
+                .mapToLong(input -> countCells(input, announced))
+                .sum();
+    }
+
+    private static long countCells(PartitionedResidual.Input input, List<List<PartCells>> announced) {
+        return announced.get(input.fragmentIndex()).stream()
                 .mapToLong(cells -> cells.profile().cellCount())
                 .sum();
+    }
+
+    /** Returns the keys of the smallest required input, if that has less than half as many cells as {@code target}. */
+    private static Part.@Nullable KeySource findFilter(
+            RunQuery request,
+            PartitionedResidual.Step step,
+            PartitionedResidual.Input target,
+            List<List<PartCells>> announced) {
+        return step.inputs().stream()
+                .filter(input -> input.isRequired()
+                        && !input.keyIndexes().isEmpty()
+                        && input.keyIndexes().size() == target.keyIndexes().size())
+                .min(Comparator.comparingLong(input -> countCells(input, announced)))
+                .filter(input -> 2 * countCells(input, announced) < countCells(target, announced))
+                .map(input -> new Part.KeySource(
+                        request.inputs().get(input.fragmentIndex()).fragmentIndexes(), input.keyIndexes()))
+                .orElse(null);
     }
 
     /** Cells that may be in any partition are in the first one of their own hub. */

@@ -89,7 +89,7 @@ final class ResidualRunner {
         Statement statement = new Statement(
                 request.inputs(), request.referenceTables(), request.step().sql(), types);
         List<byte[]> result = new ArrayList<>();
-        executeStatement(statement, version, chunks, references, query, batch -> {
+        Consumer<ColumnBatch> consumer = batch -> {
             result.add(ChunkCodec.encode(batch, Compression.FAST));
             if (ChunkCodec.getByteCount(result) > maxResultSize) {
                 throw new CarpoolException(
@@ -97,7 +97,12 @@ final class ResidualRunner {
                         "A partial result exceeds result.max_mib=%d; add a filter, an aggregate or a LIMIT"
                                 .formatted(maxResultSize >> 20));
             }
-        });
+        };
+        if (request.step().isDistinctCount()) {
+            DistinctCounter.countValues(chunks.getFirst(), types.subList(0, types.size() - 1), consumer);
+        } else {
+            executeStatement(statement, version, chunks, references, query, consumer);
+        }
         return result;
     }
 

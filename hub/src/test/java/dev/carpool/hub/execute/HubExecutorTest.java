@@ -260,10 +260,11 @@ class HubExecutorTest {
         openWindow(2, IntRanges.of(siteId));
         PartitionedResidual.Step step = new PartitionedResidual.Step(
                 List.of(
-                        new PartitionedResidual.Input(0, List.of(0), List.of(0)),
-                        new PartitionedResidual.Input(0, List.of(), List.of(0))),
+                        new PartitionedResidual.Input(0, List.of(0), List.of(0), false),
+                        new PartitionedResidual.Input(0, List.of(), List.of(0), false)),
                 "SELECT count(DISTINCT row_count), (SELECT count(*) FROM \"$fragment1\") FROM \"$fragment0\"",
-                List.of(new Column("c0", SqlType.BIGINT), new Column("c1", SqlType.BIGINT)));
+                List.of(new Column("c0", SqlType.BIGINT), new Column("c1", SqlType.BIGINT)),
+                false);
         String finalSql = "SELECT sum(c0) || ' ' || sum(c1) FROM \"$fragment1\"";
         partitioning = new RunQuery.Partitioning(new PartitionedResidual(List.of(step), finalSql, List.of(1)), 0);
         TestingHub failedHub = hubs.get("hub-2");

@@ -43,7 +43,7 @@ final class FragmentBuilder {
     /** Doubles represent all decimals of at most this many digits distinctly. */
     private static final int MAX_DOUBLE_DIGITS = 15;
 
-    private static final Set<String> WHOLE_DAY_TRUNCATIONS =
+    static final Set<String> WHOLE_DAY_TRUNCATIONS =
             Set.of("date_trunc_week", "date_trunc_month", "date_trunc_quarter", "date_trunc_year");
 
     private final Catalog catalog;

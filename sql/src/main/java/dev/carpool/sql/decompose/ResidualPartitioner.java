@@ -1,5 +1,6 @@
 package dev.carpool.sql.decompose;
 
+import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Cells;
 import dev.carpool.core.aggregate.Fragment;
 import dev.carpool.core.catalog.Catalog;
@@ -97,19 +98,59 @@ public final class ResidualPartitioner {
 
     private Optional<Relation> splitLimit(Sort sort) {
         long rowCount = sort.limit() + sort.offset();
-        if (sort.limit() < 0 || rowCount < 0) {
+        if (sort.limit() < 0 || rowCount < 0 || isDistinctCountOfFewGroups(sort.input())) {
             return Optional.empty();
         }
         return findKeys(sort.input(), List.of(), false)
-                .flatMap(keys -> addStep(new Sort(sort.input(), sort.keys(), rowCount, 0), keys))
+                .flatMap(keys -> addStep(new Sort(sort.input(), sort.keys(), rowCount, 0), keys, false))
                 .map(rows -> new Sort(rows, sort.keys(), sort.limit(), sort.offset()));
     }
 
+    /** The merge hub can rank such groups itself, so they need not be partitioned by their keys, which is slower. */
+    private boolean isDistinctCountOfFewGroups(Relation relation) {
+        if (relation instanceof Project || relation instanceof Filter) {
+            return isDistinctCountOfFewGroups(Relations.getInputs(relation).getFirst());
+        }
+        return relation instanceof Aggregate aggregate
+                && isSplittable(aggregate)
+                && new DistinctCountPushdown(allocator, this::getFragmentKeys).hasFewGroups(aggregate);
+    }
+
+    private static boolean isSplittable(Aggregate aggregate) {
+        return Relations.isPlainGroupBy(aggregate)
+                && aggregate.calls().stream().allMatch(ResidualPartitioner::isMergeable);
+    }
+
     private Optional<Relation> splitAggregate(Aggregate aggregate) {
-        if (!Relations.isPlainGroupBy(aggregate)
-                || !aggregate.calls().stream().allMatch(ResidualPartitioner::isMergeable)) {
+        if (!isSplittable(aggregate)) {
             return Optional.empty();
         }
+        return new DistinctCountPushdown(allocator, this::getFragmentKeys)
+                .rewriteAggregate(aggregate, this::addDistinctCountStep)
+                .or(() -> splitCalls(aggregate));
+    }
+
+    private Map<Column, Expression> getFragmentKeys(Scan scan) {
+        Map<Column, Expression> keys = new LinkedHashMap<>();
+        if (fragmentNames.contains(scan.name())) {
+            AggregateDefinition definition =
+                    fragments.get(fragmentNames.indexOf(scan.name())).definition();
+            for (int index = 0; index < definition.keys().size(); index++) {
+                Expression key = definition.keys().get(index);
+                Relations.findScanColumn(
+                                scan, Cells.getKeyColumn(definition, index).name())
+                        .ifPresent(column -> keys.put(column, key));
+            }
+        }
+        return keys;
+    }
+
+    private Optional<Relation> addDistinctCountStep(Aggregate count) {
+        return findKeys(count.input(), count.calls().getFirst().arguments(), true)
+                .flatMap(keys -> addStep(count, keys, true));
+    }
+
+    private Optional<Relation> splitCalls(Aggregate aggregate) {
         // Distinct counts add across partitions of their argument.
         List<List<Expression>> requirements = aggregate.calls().stream()
                 .filter(call -> call.isDistinct() && !IDEMPOTENT_CALLS.contains(call.name()))
@@ -128,7 +169,7 @@ public final class ResidualPartitioner {
                 partials.entrySet().stream()
                         .map(entry -> new Assignment(entry.getValue(), entry.getKey()))
                         .toList());
-        return keys.flatMap(found -> addStep(partial, found))
+        return keys.flatMap(found -> addStep(partial, found, false))
                 .map(rows -> Relations.createAggregate(
                         rows,
                         aggregate.keys().stream()
@@ -152,7 +193,7 @@ public final class ResidualPartitioner {
     }
 
     /** Returns a scan of the step's results, unless the step needs no exchange of cells or cannot run by itself. */
-    private Optional<Relation> addStep(Relation partial, Map<Scan, List<Integer>> keys) {
+    private Optional<Relation> addStep(Relation partial, Map<Scan, List<Integer>> keys, boolean isDistinctCount) {
         List<Column> output = partial.getOutput().stream().distinct().toList();
         if (keys.values().stream().allMatch(List::isEmpty)
                 || output.isEmpty()
@@ -182,15 +223,35 @@ public final class ResidualPartitioner {
                     .sorted()
                     .toList();
             inputs.add(new PartitionedResidual.Input(
-                    fragmentNames.indexOf(scan.name()), Objects.requireNonNull(keys.get(scan)), readIndexes));
+                    fragmentNames.indexOf(scan.name()),
+                    Objects.requireNonNull(keys.get(scan)),
+                    readIndexes,
+                    requiresRows(partial, scan)));
         }
-        steps.add(new PartitionedResidual.Step(inputs, sql, columns));
+        steps.add(new PartitionedResidual.Step(inputs, sql, columns, isDistinctCount));
         return Optional.of(new Scan(
                 name,
                 IntStream.range(0, output.size())
                         .mapToObj(index -> new ScanColumn(
                                 output.get(index), columns.get(index).name()))
                         .toList()));
+    }
+
+    /**
+     * Returns whether the rows of other scans have no effect on a step while one scan has none. An aggregate without keys
+     * returns a row regardless, but that can only be the step's own, which needs none of them either.
+     */
+    private static boolean requiresRows(Relation relation, Scan scan) {
+        return switch (relation) {
+            case Scan other -> other.equals(scan);
+            case Filter _, Project _, Aggregate _, Sort _ ->
+                requiresRows(Relations.getInputs(relation).getFirst(), scan);
+            case Relation.Apply apply -> requiresRows(apply.input(), scan);
+            case Join join ->
+                (join.kind() != JoinKind.FULL && requiresRows(join.left(), scan))
+                        || (join.kind() == JoinKind.INNER && requiresRows(join.right(), scan));
+            default -> false;
+        };
     }
 
     private static Relation renameScans(Relation relation, List<Scan> scans) {

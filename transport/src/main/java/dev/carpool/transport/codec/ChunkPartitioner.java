@@ -15,14 +15,14 @@ public final class ChunkPartitioner {
 
     private ChunkPartitioner() {}
 
-    /** Divides chunks into the arguments of {@link #partitionChunks}, each with enough rows for a chunk in every partition. */
-    public static List<List<byte[]>> groupChunks(List<byte[]> chunks, int partitionCount) {
+    /** Divides chunks into the inputs of {@link #partitionBatches}, each with {@code minRowCount} rows and enough for a chunk in every partition. */
+    public static List<List<byte[]>> groupChunks(List<byte[]> chunks, int partitionCount, int minRowCount) {
         List<List<byte[]>> groups = new ArrayList<>();
         long missingRowCount = 0;
         for (byte[] chunk : chunks) {
             if (missingRowCount <= 0) {
                 groups.add(new ArrayList<>());
-                missingRowCount = (long) MIN_OUTPUT_ROWS * partitionCount;
+                missingRowCount = Math.max(minRowCount, (long) MIN_OUTPUT_ROWS * partitionCount);
             }
             groups.getLast().add(chunk);
             missingRowCount -= ChunkCodec.getRowCount(chunk);
@@ -33,12 +33,12 @@ public final class ChunkPartitioner {
     /**
      * Returns at most one chunk for each partition, with {@link Compression#FAST}.
      *
-     * @param chunks at least one
+     * @param batches at least one
      * @param readIndexes the columns that keep their values; the other fixed-width ones become 0, which takes no space
      */
-    public static List<List<byte[]>> partitionChunks(
-            List<byte[]> chunks, List<Integer> keyIndexes, List<Integer> readIndexes, int partitionCount) {
-        ColumnBatch batch = ColumnBatch.concatenate(ChunkCodec.decodeAll(chunks));
+    public static List<List<byte[]>> partitionBatches(
+            List<ColumnBatch> batches, List<Integer> keyIndexes, List<Integer> readIndexes, int partitionCount) {
+        ColumnBatch batch = ColumnBatch.concatenate(batches);
         return Arrays.stream(groupRows(orderRows(batch, keyIndexes), computeHashes(batch, keyIndexes), partitionCount))
                 .map(rows -> rows.length == 0 ? List.<byte[]>of() : List.of(encodeRows(batch, rows, readIndexes)))
                 .toList();
@@ -62,7 +62,7 @@ public final class ChunkPartitioner {
     }
 
     /** NULL hashes as 0, in either representation. */
-    private static long[] computeHashes(ColumnBatch batch, List<Integer> keyIndexes) {
+    public static long[] computeHashes(ColumnBatch batch, List<Integer> keyIndexes) {
         long[] hashes = new long[batch.rowCount()];
         for (int keyIndex : keyIndexes) {
             ColumnVector column = batch.columns().get(keyIndex);

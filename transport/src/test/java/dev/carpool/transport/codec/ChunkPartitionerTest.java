@@ -28,7 +28,8 @@ class ChunkPartitionerTest {
                         List.of(new ColumnVector.Texts(new ArrayList<>(labels)), new ColumnVector.Longs(keys, nulls))),
                 Compression.FAST);
 
-        List<List<byte[]>> partitions = ChunkPartitioner.partitionChunks(List.of(chunk), List.of(1), List.of(0, 1), 20);
+        List<List<byte[]>> partitions =
+                ChunkPartitioner.partitionBatches(List.of(ChunkCodec.decode(chunk)), List.of(1), List.of(0, 1), 20);
 
         List<String> actualLabels = new ArrayList<>();
         Map<Long, Integer> partitionsByKey = new HashMap<>();
@@ -61,8 +62,9 @@ class ChunkPartitionerTest {
                 Compression.FAST);
 
         List<byte[]> group =
-                ChunkPartitioner.groupChunks(List.of(chunk, chunk), 1).getFirst();
-        List<byte[]> partition = ChunkPartitioner.partitionChunks(group, List.of(0), List.of(0, 2), 1)
+                ChunkPartitioner.groupChunks(List.of(chunk, chunk), 1, 0).getFirst();
+        List<byte[]> partition = ChunkPartitioner.partitionBatches(
+                        ChunkCodec.decodeAll(group), List.of(0), List.of(0, 2), 1)
                 .getFirst();
 
         assertThat(ChunkCodec.decode(partition.getFirst()).columns())

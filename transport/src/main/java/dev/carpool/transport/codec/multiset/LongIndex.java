@@ -34,7 +34,7 @@ public final class LongIndex {
         return size;
     }
 
-    long getValue(int index) {
+    public long getValue(int index) {
         return values[index];
     }
 

@@ -1,0 +1,82 @@
+package dev.carpool.hub.execute;
+
+import dev.carpool.transport.codec.ChunkCodec;
+import dev.carpool.transport.codec.ChunkPartitioner;
+import dev.carpool.transport.codec.ColumnBatch;
+import dev.carpool.transport.codec.ColumnVector;
+import dev.carpool.transport.codec.Compression;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Drops cells that cannot match another input of a join, before they are partitioned and sent. It has a Bloom filter with
+ * one hash function for each key column, since one column of a composite key has far fewer values than the whole key.
+ */
+final class KeyFilter {
+    private static final int HASH_BITS = 19;
+
+    private static final int WORD_COUNT = (1 << HASH_BITS) / Long.SIZE;
+
+    /** The most selective one is first. */
+    private final List<ColumnFilter> columns;
+
+    private record ColumnFilter(int columnIndex, BitSet hashes) {}
+
+    /** Creates the filter of some columns from the results of {@link #encodeHashes} on as many columns of the other input. */
+    KeyFilter(List<byte[]> encodedHashes, List<Integer> keyIndexes) {
+        List<ColumnFilter> filters = keyIndexes.stream()
+                .map(index -> new ColumnFilter(index, new BitSet()))
+                .toList();
+        for (byte[] chunk : encodedHashes) {
+            List<ColumnVector> words = ChunkCodec.decode(chunk).columns();
+            for (int index = 0; index < filters.size(); index++) {
+                filters.get(index).hashes().or(BitSet.valueOf(((ColumnVector.Longs) words.get(index)).getValues()));
+            }
+        }
+        columns = filters.stream()
+                .sorted(Comparator.comparingInt(filter -> filter.hashes().cardinality()))
+                .toList();
+    }
+
+    /** Returns a chunk with the bits of a Bloom filter for each key column of some cells. */
+    static byte[] encodeHashes(List<byte[]> chunks, List<Integer> keyIndexes) {
+        long[][] words = new long[keyIndexes.size()][WORD_COUNT];
+        for (byte[] chunk : chunks) {
+            ColumnBatch cells = ChunkCodec.decode(chunk);
+            for (int index = 0; index < words.length; index++) {
+                for (long hash : ChunkPartitioner.computeHashes(cells, List.of(keyIndexes.get(index)))) {
+                    words[index][toBitIndex(hash) / Long.SIZE] |= 1L << toBitIndex(hash);
+                }
+            }
+        }
+        return ChunkCodec.encode(
+                new ColumnBatch(
+                        WORD_COUNT,
+                        Arrays.stream(words)
+                                .<ColumnVector>map(ColumnVector.Longs::of)
+                                .toList()),
+                Compression.FAST);
+    }
+
+    /** Returns a superset of the cells whose keys the other input has. */
+    ColumnBatch filterRows(ColumnBatch cells) {
+        ColumnBatch kept = cells;
+        for (ColumnFilter column : columns) {
+            long[] hashes = ChunkPartitioner.computeHashes(kept, List.of(column.columnIndex()));
+            int[] rows = new int[hashes.length];
+            int rowCount = 0;
+            for (int row = 0; row < hashes.length; row++) {
+                rows[rowCount] = row;
+                rowCount += column.hashes().get(toBitIndex(hashes[row])) ? 1 : 0;
+            }
+            kept = rowCount == rows.length ? kept : kept.selectRows(Arrays.copyOf(rows, rowCount));
+        }
+        return kept;
+    }
+
+    private static int toBitIndex(long hash) {
+        return (int) (hash >>> Integer.SIZE) & ((1 << HASH_BITS) - 1);
+    }
+}

@@ -1,0 +1,51 @@
+package dev.carpool.hub.execute;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.carpool.transport.codec.ChunkCodec;
+import dev.carpool.transport.codec.ChunkPartitioner;
+import dev.carpool.transport.codec.ColumnBatch;
+import dev.carpool.transport.codec.ColumnVector;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class KeyFilterTest {
+    @Test
+    void keepsTheKeysOfEveryHubAndFewOthers() {
+        List<byte[]> hashes = Stream.of(createCells(1000, 1500), createCells(70_000, 70_500))
+                .map(cells -> KeyFilter.encodeHashes(ChunkCodec.encodeFast(List.of(cells)), List.of(0, 1)))
+                .toList();
+        ColumnBatch target = createCells(0, 100_000);
+
+        ColumnBatch kept = new KeyFilter(hashes, List.of(1, 0))
+                .filterRows(new ColumnBatch(target.rowCount(), target.columns().reversed()));
+
+        assertThat(((ColumnVector.Longs) kept.columns().getFirst()).getValues())
+                .contains(LongStream.concat(LongStream.range(1000, 1500), LongStream.range(70_000, 70_500))
+                        .toArray())
+                .hasSizeLessThan(2000);
+    }
+
+    @Test
+    void leavesEmptyPartitionsIfTheOtherInputIsEmpty() {
+        ColumnBatch kept = new KeyFilter(List.of(), List.of(1)).filterRows(createCells(0, 100));
+
+        assertThat(ChunkPartitioner.partitionBatches(List.of(kept, kept), List.of(1), List.of(0, 1), 2))
+                .containsExactly(List.of(), List.of());
+    }
+
+    private static ColumnBatch createCells(int start, int end) {
+        List<@Nullable String> texts = new ArrayList<>();
+        IntStream.range(start, end).forEach(value -> texts.add(value % 7 == 0 ? null : "text " + value % 7));
+        return new ColumnBatch(
+                end - start,
+                List.of(
+                        new ColumnVector.Texts(texts),
+                        ColumnVector.Longs.of(LongStream.range(start, end).toArray())));
+    }
+}
