@@ -3,7 +3,6 @@ package dev.carpool.hub.compute;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.SqlText;
 import dev.carpool.core.aggregate.AggregateDefinition;
-import dev.carpool.core.aggregate.Cells;
 import dev.carpool.core.aggregate.DateRanges;
 import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.aggregate.Source;
@@ -28,18 +27,22 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * Sites with random commits. The table {@code sales} has their current rows, and {@code held_sales} has the rows of their
  * segments. The same holds for {@code stock}.
+ *
+ * <p>Site 1 has segments of several vectors. The dates of site 3's segments interleave. Site 4 has several blocks in a
+ * segment, which share dates, and no cluster column. The last dates are in no segment.
  */
 final class TestingSites implements AutoCloseable {
     static final int SITE_COUNT = 4;
     static final int FIRST_DATE = 20_000;
     static final int DATE_COUNT = 70;
-    private static final int SEGMENT_DATE_COUNT = 9;
-    private static final int SEGMENT_COUNT = 7;
+    private static final int HELD_DATE_COUNT = 63;
+    private static final ColumnSchema DAY = new ColumnSchema("day", SqlType.DATE, true);
     private static final List<String> SITE_TABLES = List.of("sales", "stock");
     private static final String SCHEMA = """
             CREATE TABLE sites (site_id integer PRIMARY KEY, region text);
@@ -49,7 +52,8 @@ final class TestingSites implements AutoCloseable {
             CREATE TABLE sales (site_id integer NOT NULL, receipt bigint NOT NULL, day date, sold_at timestamp NOT NULL,
                 customer bigint, channel text, product integer NOT NULL, promotion integer, quantity numeric(9, 3) NOT NULL,
                 amount numeric(10, 2) NOT NULL, discount numeric(10, 2), ratio double precision, wide numeric(30, 2),
-                line integer NOT NULL, PRIMARY KEY (site_id, receipt, line));""";
+                line integer NOT NULL, delay interval, PRIMARY KEY (site_id, receipt, line));
+            CREATE TABLE visits (site_id integer NOT NULL, date_key bigint, amount integer);""";
 
     final Database database = Database.open(new Database.Options(null, 1, 1024, null));
     final Catalog catalog = SchemaParser.parse(SCHEMA, Set.of("sites", "suppliers", "products"), Settings.EMPTY);
@@ -89,14 +93,16 @@ final class TestingSites implements AutoCloseable {
                 INSERT INTO suppliers SELECT range, nullif('c' || range % 3, 'c2') FROM range(5);
                 INSERT INTO products SELECT range, nullif('k' || range % 7, 'k0'), range % 6, range * 0.37 FROM range(38);
                 INSERT INTO stock SELECT a.range, b.range, hash(a.range, b.range) % 4 FROM range(1, 5) a, range(35) b;""");
-        insertReceipts(1600, 0, SEGMENT_COUNT * SEGMENT_DATE_COUNT);
+        insertReceipts(1000, 0, HELD_DATE_COUNT);
+        // A view by date is cached only if it has several rows for each cell.
+        insertReceipts(2400, 29, 4);
         database.execute("UPDATE sales SET day = NULL WHERE day = DATE '1970-01-01' + " + FIRST_DATE);
         for (String table : SITE_TABLES) {
             database.execute("CREATE TABLE held_%1$s AS FROM %1$s".formatted(table));
             for (int siteId = 1; siteId <= SITE_COUNT; siteId++) {
                 SiteTable key = new SiteTable(siteId, table);
                 segments.put(key, new ArrayList<>());
-                for (int index = 0; index < (table.equals("sales") ? SEGMENT_COUNT : 1); index++) {
+                for (int index = 0; index < (table.equals("sales") ? getSegmentCount(siteId) : 1); index++) {
                     segments.get(key).add(readRange(key, index));
                 }
             }
@@ -115,34 +121,9 @@ final class TestingSites implements AutoCloseable {
                 UPDATE sales SET day = day + 10 WHERE hash(receipt, product, %1$d) %% 1500 = 3 AND site_id > 1;
                 UPDATE sales SET channel = 'ch1', customer = NULL WHERE hash(receipt, product, %1$d) %% 300 = 4;
                 UPDATE sales SET day = NULL WHERE hash(receipt, product, %1$d) %% 1500 = 5 AND site_id > 1;
+                UPDATE sales SET ratio = if(ratio = 0, -ratio, ratio), delay = INTERVAL 24 HOURS WHERE hash(receipt, product, %1$d) %% 300 = 6;
                 UPDATE stock SET on_hand = 3 - on_hand WHERE hash(site_id, product, %1$d) %% 40 = 0""".formatted(random.nextInt()));
-        int product = random.nextInt(40);
-        switch (random.nextInt(6)) {
-            case 0 ->
-                changeReference(
-                        "products.category",
-                        "UPDATE products SET category = 'k%d' WHERE product = %d"
-                                .formatted(random.nextInt(9), product));
-            case 1 ->
-                changeReference(
-                        "products.supplier",
-                        "UPDATE products SET supplier = %d WHERE product = %d".formatted(random.nextInt(6), product));
-            case 2 ->
-                changeReference(
-                        "products",
-                        "DELETE FROM products WHERE product = %d; INSERT OR REPLACE INTO products VALUES (39, 'k1', 1, %d)"
-                                .formatted(product, product));
-            case 3 ->
-                changeReference(
-                        "sites.region",
-                        "UPDATE sites SET region = 'r%d' WHERE site_id = %d"
-                                .formatted(random.nextInt(3), 1 + random.nextInt(SITE_COUNT)));
-            case 4 ->
-                changeReference(
-                        "suppliers.country",
-                        "UPDATE suppliers SET country = 'c%d' WHERE supplier = 1".formatted(random.nextInt(4)));
-            default -> {}
-        }
+        changeReferences();
         for (String table : SITE_TABLES) {
             SiteTable key = new SiteTable(1 + random.nextInt(SITE_COUNT), table);
             int index = random.nextInt(segments.get(key).size());
@@ -160,42 +141,89 @@ final class TestingSites implements AutoCloseable {
         return new Snapshot(version, rows, Map.copyOf(changeVersions));
     }
 
-    /** Returns a SELECT of one site's cells, from the site tables whose names have a prefix. */
-    String getCellsSql(AggregateDefinition definition, int siteId, IntRanges dates, Snapshot snapshot, String prefix) {
+    /** Returns a SELECT of the cells of some sites, from the site tables whose names have a prefix. */
+    String getCellsSql(
+            AggregateDefinition definition, IntRanges siteIds, IntRanges dates, Snapshot snapshot, String prefix) {
         UnaryOperator<String> tableSql = table -> !SITE_TABLES.contains(table)
                 ? snapshot.getRelationSql(table)
-                : "(FROM %s WHERE site_id = %d AND %s)"
+                : "(FROM %s WHERE %s)"
                         .formatted(
                                 snapshot.getRelationSql(prefix + table),
-                                siteId,
-                                table.equals("sales")
-                                        ? DateRanges.toPredicateSql(new ColumnSchema("day", SqlType.DATE, true), dates)
-                                        : "true");
+                                table.equals("sales") ? DateRanges.toPredicateSql(DAY, dates) : "true");
         String sourceSql = switch (definition.source()) {
-            case Source.Table table -> tableSql.apply(table.name());
-            case Source.Derived derived -> derived.toSql(tableSql);
+            case Source.Table table ->
+                "SELECT *, site_id AS \"$site\" FROM %s WHERE site_id IN %s"
+                        .formatted(
+                                tableSql.apply(table.name()),
+                                siteIds.stream().boxed().toList());
+            case Source.Derived derived ->
+                siteIds.stream()
+                        .mapToObj(siteId -> getDerivedSql(derived, siteId, tableSql))
+                        .collect(Collectors.joining(" UNION ALL "));
         };
+        // Only with a weight does the SQL count distinct values within each site.
         return "FROM (%s) WHERE row_count > 0"
-                .formatted(Rollup.fromRows(definition, null)
-                        .toSql(
-                                "(SELECT *, %d AS \"%s\" FROM %s)".formatted(siteId, Cells.SITE.name(), sourceSql),
-                                catalog,
-                                tableSql));
+                .formatted(Rollup.fromRows(definition, Segment.WEIGHT)
+                        .toSql("(SELECT *, 1 AS \"$weight\" FROM (%s))".formatted(sourceSql), catalog, tableSql));
+    }
+
+    private static String getDerivedSql(Source.Derived derived, int siteId, UnaryOperator<String> tableSql) {
+        return "SELECT *, %d AS \"$site\" FROM %s"
+                .formatted(
+                        siteId,
+                        derived.toSql(table -> SITE_TABLES.contains(table)
+                                ? "(FROM %s WHERE site_id = %d)".formatted(tableSql.apply(table), siteId)
+                                : tableSql.apply(table)));
     }
 
     Segment readSegment(String sql, List<Column> columns, String dateName) {
-        return readSegment(sql, columns, new SegmentWriter(columns, dateName));
+        return readSegment(sql, columns, new SegmentWriter(columns, dateName), 1);
     }
 
-    private Segment readSegment(String sql, List<Column> columns, SegmentWriter writer) {
-        database.run(connection -> ChunkIo.exportBatches(
-                connection, sql, columns.stream().map(Column::type).toList(), writer::add));
+    private Segment readSegment(String sql, List<Column> columns, SegmentWriter writer, int blockCount) {
+        for (int block = 0; block < blockCount; block++) {
+            String blockSql =
+                    blockCount == 1 ? sql : "FROM (%s) r WHERE hash(r) %% %d = %d".formatted(sql, blockCount, block);
+            database.run(connection -> ChunkIo.exportBatches(
+                    connection, blockSql, columns.stream().map(Column::type).toList(), writer::add));
+            writer.finishBlock();
+        }
         return writer.finish();
     }
 
-    private void changeReference(String unit, String sql) {
-        database.execute(sql);
-        changeVersions.put(unit, version);
+    private void changeReferences() {
+        changeReference(
+                0.8,
+                "products.category",
+                "UPDATE products SET category = 'k%d' WHERE product = %d"
+                        .formatted(random.nextInt(9), random.nextInt(40)));
+        changeReference(
+                0.6,
+                "products.supplier",
+                "UPDATE products SET supplier = %d WHERE product = %d"
+                        .formatted(random.nextInt(8), random.nextInt(40)));
+        changeReference(
+                0.3,
+                "products",
+                "DELETE FROM products WHERE product = %1$d; INSERT OR REPLACE INTO products VALUES (39, 'k1', 1, %1$d)"
+                        .formatted(random.nextInt(40)));
+        changeReference(
+                0.3,
+                "sites.region",
+                "UPDATE sites SET region = 'r%d' WHERE site_id = %d"
+                        .formatted(random.nextInt(3), 1 + random.nextInt(SITE_COUNT)));
+        changeReference(
+                0.3,
+                "suppliers.country",
+                "UPDATE suppliers SET country = 'c%d' WHERE supplier = %d"
+                        .formatted(random.nextInt(4), random.nextInt(5)));
+    }
+
+    private void changeReference(double probability, String unit, String sql) {
+        if (random.nextDouble() < probability) {
+            database.execute(sql);
+            changeVersions.put(unit, version);
+        }
     }
 
     /** Receipt numbers grow with the date at the sites with odd ids only. */
@@ -203,11 +231,12 @@ final class TestingSites implements AutoCloseable {
         database.execute("""
                 INSERT INTO sales
                 SELECT site_id, receipt // 4 + site_id %% 2 * 1000 * (day - DATE '2024-01-01'), day,
-                     day + to_minutes(CAST(h %% 1400 AS INTEGER)),
+                     day + to_seconds(CAST(h %% 86400 AS INTEGER)),
                     CASE WHEN h %% 3 > 0 THEN (h %% 83) * 1000000007 END, nullif('ch' || h %% 4, 'ch3'), product,
                     CASE WHEN product %% 5 = 0 THEN product + week(day) END, quantity, quantity * (product + 1) * 1.25,
-                    CASE WHEN g %% 7 > 0 THEN g %% 3 END, (g %% 5) / 4,
-                    CASE WHEN g %% 997 = 0 THEN 100000000000000000000 ELSE g %% 9 * 10000000000000000 END, line
+                    CASE WHEN g %% 7 > 0 THEN g %% 3 END, CAST(['0', '-0', 'NaN', '0.25', NULL][CAST(g %% 5 + 1 AS INTEGER)] AS DOUBLE),
+                    CASE WHEN g %% 997 = 0 THEN 100000000000000000000 ELSE g %% 9 * 10000000000000000 END, line,
+                    CAST(['1 day', '24 hours', '5 minutes', NULL][CAST(g // 5 %% 4 + 1 AS INTEGER)] AS INTERVAL)
                 FROM (
                     SELECT *, 1 + receipt %% 4 AS site_id, hash(receipt, %1$d) AS h, hash(h + line) AS g, g %% 40 * (g // 40 %% 2) + g // 80 %% 2 AS product,
                         CASE WHEN g %% 31 = 0 THEN -1 WHEN g %% 11 = 0 THEN g %% 1000 / 1000 ELSE 1 END AS quantity,
@@ -222,17 +251,21 @@ final class TestingSites implements AutoCloseable {
                 getColumns(key),
                 key.siteId() < SITE_COUNT
                         ? new SegmentWriter(getColumns(key), catalog.getTable(key.table()))
-                        : new SegmentWriter(getColumns(key), getDateName(key)));
+                        : new SegmentWriter(getColumns(key), getDateName(key)),
+                key.siteId() < SITE_COUNT ? 1 : 2);
     }
 
     private Segment readChanges(SiteTable key) {
         String namesSql = getColumns(key).stream()
                 .map(column -> SqlText.quoteIdentifier(column.name()))
                 .collect(Collectors.joining(", "));
+        String groupingSql = getColumns(key).stream()
+                .map(column -> column.type().toGroupingSql(SqlText.quoteIdentifier(column.name())))
+                .collect(Collectors.joining(", "));
         Segment changes = readSegment(
                 """
                 SELECT sum(weight), %1$s FROM (SELECT 1 AS weight, * FROM %2$s UNION ALL SELECT -1, * FROM held_%2$s)
-                WHERE site_id = %3$d GROUP BY %1$s HAVING sum(weight) <> 0""".formatted(namesSql, key.table(), key.siteId()),
+                WHERE site_id = %3$d GROUP BY %4$s HAVING sum(weight) <> 0""".formatted(namesSql, key.table(), key.siteId(), groupingSql),
                 Stream.concat(Stream.of(Segment.WEIGHT), getColumns(key).stream())
                         .toList(),
                 getDateName(key));
@@ -240,17 +273,18 @@ final class TestingSites implements AutoCloseable {
     }
 
     private static String getRangeSql(SiteTable key, int index) {
-        int start = FIRST_DATE + index * SEGMENT_DATE_COUNT;
+        int segmentCount = getSegmentCount(key.siteId());
+        IntRanges dates = IntRanges.from(IntStream.range(0, HELD_DATE_COUNT)
+                        .filter(day -> index
+                                == (key.siteId() == 3 ? day / 3 % segmentCount : day * segmentCount / HELD_DATE_COUNT))
+                        .map(day -> FIRST_DATE + day))
+                .union(index == 0 ? IntRanges.of(DateRanges.NULL_DATE) : IntRanges.EMPTY);
         return "site_id = %d AND %s"
-                .formatted(
-                        key.siteId(),
-                        getDateName(key) == null
-                                ? "true"
-                                : DateRanges.toPredicateSql(
-                                        new ColumnSchema("day", SqlType.DATE, true),
-                                        IntRanges.range(
-                                                index == 0 ? DateRanges.NULL_DATE : start,
-                                                start + SEGMENT_DATE_COUNT)));
+                .formatted(key.siteId(), getDateName(key) == null ? "true" : DateRanges.toPredicateSql(DAY, dates));
+    }
+
+    private static int getSegmentCount(int siteId) {
+        return siteId == 3 ? 7 : siteId == 1 ? 2 : 3;
     }
 
     private List<Column> getColumns(SiteTable key) {

@@ -10,24 +10,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Operations on lists of batches with the same columns. */
 public final class ColumnBatches {
-    private static final int MAX_COALESCED_ROWS = 131_072;
 
     private ColumnBatches() {}
 
     public static long countRows(List<ColumnBatch> batches) {
         return batches.stream().mapToLong(ColumnBatch::rowCount).sum();
-    }
-
-    /** Concatenates consecutive small batches, so that repeated merges do not accumulate them. */
-    public static List<ColumnBatch> coalesce(List<ColumnBatch> batches) {
-        List<List<ColumnBatch>> groups = new ArrayList<>();
-        for (ColumnBatch batch : batches) {
-            if (groups.isEmpty() || countRows(groups.getLast()) + batch.rowCount() > MAX_COALESCED_ROWS) {
-                groups.add(new ArrayList<>());
-            }
-            groups.getLast().add(batch);
-        }
-        return groups.stream().map(ColumnBatches::concatenate).toList();
     }
 
     /** Returns a text, or the digits of an unscaled decimal. */

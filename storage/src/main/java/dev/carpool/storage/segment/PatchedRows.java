@@ -125,10 +125,10 @@ public final class PatchedRows {
         return removed;
     }
 
+    /** A segment may surround the dates without having one of them, and then need not have the columns that are read. */
     private static IntStream findBlocks(Segment segment, IntRanges dates) {
         return IntStream.range(0, segment.getBlockCount())
-                .filter(block ->
-                        !segment.getDateRuns(block).getSpan().intersect(dates).isEmpty());
+                .filter(block -> segment.getDateRuns(block).countRows(dates) > 0);
     }
 
     private static ColumnBatch readBlock(

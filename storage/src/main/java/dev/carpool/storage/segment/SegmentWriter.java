@@ -87,10 +87,15 @@ public final class SegmentWriter {
         }
     }
 
-    public Segment finish() {
+    /** Ends the current block, so that later rows start another. */
+    public void finishBlock() {
         if (pendingRowCount > 0) {
             writeBlock();
         }
+    }
+
+    public Segment finish() {
+        finishBlock();
         SegmentHeader header = new SegmentHeader(
                 ID_GENERATOR.nextLong(), columns, dateIndex, clusterIndex, List.copyOf(blocks), bodyLength);
         byte[] headerBytes = header.toBytes();

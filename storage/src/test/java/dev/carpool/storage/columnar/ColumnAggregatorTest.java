@@ -220,6 +220,20 @@ class ColumnAggregatorTest {
         }
     }
 
+    /** The dictionary also has the values of the rows that the filter rejects. */
+    @Test
+    void errorOnAFilteredDictionaryValueIsUnsupported() {
+        Expression key = createCall("f", "CAST(CAST({0} AS TINYINT) AS INTEGER)", SqlType.INTEGER, PRODUCT);
+        AggregateDefinition definition = new AggregateDefinition(
+                new Source.Table("sales"), List.of(compare(PRODUCT, "<", "100")), List.of(key), List.of());
+        ColumnBlock block = addRows(1, 100, 1, SMALL_AMOUNT_SQL);
+        Aggregation aggregation =
+                aggregator.plan(Rollup.fromRows(definition, null), layout, null).start();
+
+        assertThatThrownBy(() -> aggregation.add(block, IntRanges.ALL))
+                .isInstanceOf(UnsupportedAggregationException.class);
+    }
+
     @Test
     void groupsBeyondTheMemoryLimitAreUnsupported() {
         Aggregation aggregation = new ColumnAggregator(database, CATALOG, 1 << 20, 10_000)
