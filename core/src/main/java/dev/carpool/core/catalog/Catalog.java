@@ -3,7 +3,9 @@ package dev.carpool.core.catalog;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -59,5 +61,21 @@ public interface Catalog {
                 .filter(table -> table.name().equals(tableName))
                 .flatMap(table -> table.columns().stream())
                 .anyMatch(column -> column.name().equals(columnName));
+    }
+
+    /** Throws if a table or column, given by table name, has been dropped or widened. */
+    default void checkCurrent(Map<String, ? extends Collection<String>> columnsByTable) {
+        CatalogSnapshot catalog = getSnapshot();
+        columnsByTable.forEach((table, columns) -> {
+            List<String> outdated = columns.stream()
+                    .filter(column -> !catalog.isCurrent(table, column))
+                    .toList();
+            if (!catalog.isCurrent(table) || !outdated.isEmpty()) {
+                throw new CarpoolException(
+                        ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "catalog_version=%d lacks table \"%s\" or its columns %s"
+                                .formatted(catalog.version(), table, outdated));
+            }
+        });
     }
 }

@@ -197,7 +197,7 @@ final class PayloadProducer {
         switch (request) {
             case Advance advance
             when isReferenceSite -> {
-                store.checkCurrent(advance.changeColumns());
+                store.getCatalog().checkCurrent(advance.changeColumns());
                 checkNoBackfill();
             }
             case SiteRequest.CopyReferenceTables _ -> checkNoBackfill();

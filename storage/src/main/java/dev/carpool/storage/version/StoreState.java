@@ -65,6 +65,10 @@ record StoreState(
         return progress.lastChangeVersions().getOrDefault(table, VersionedStore.IMPORT_VERSION);
     }
 
+    boolean hasCommits(String table) {
+        return getLastChangeVersion(table) > VersionedStore.IMPORT_VERSION;
+    }
+
     /** Returns the state of a history that starts at {@code version}, which is also its high-water mark. */
     StoreState withIncarnation(Incarnation newIncarnation, long version, @Nullable String sourcePosition) {
         Progress newProgress = new Progress(version, Map.of(), sourcePosition);

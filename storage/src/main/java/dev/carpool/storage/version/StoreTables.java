@@ -116,6 +116,29 @@ final class StoreTables {
         return changeCounts.computeIfAbsent(table, name -> new AtomicLong()).get();
     }
 
+    /** Returns whether {@code catalog} has every column of the tables. */
+    boolean areColumnsCurrent(CatalogSnapshot catalog) {
+        return getTables().stream()
+                .map(VersionedTable::getSchema)
+                .allMatch(table ->
+                        table.columns().stream().allMatch(column -> catalog.isCurrent(table.name(), column.name())));
+    }
+
+    List<TableSchema> findEmptyTables() {
+        return getTables().stream()
+                .filter(table -> !state.hasCommits(table.getSchema().name())
+                        && database.query("SELECT 1 FROM %s LIMIT 1".formatted(table.getLiveSql()), _ -> true)
+                                .isEmpty())
+                .map(VersionedTable::getSchema)
+                .toList();
+    }
+
+    long countHistoryRows() {
+        return getTables().stream()
+                .mapToLong(table -> database.queryLong("SELECT count(*) FROM " + table.getHistorySql()))
+                .sum();
+    }
+
     /** Returns the latest keys, oldest first. */
     Map<UUID, IdempotencyKey> readIdempotencyKeys(int maxCount) {
         Map<UUID, IdempotencyKey> keys = new LinkedHashMap<>();
