@@ -68,7 +68,7 @@ final class AdmissionController {
             detector.reset();
         }
         if (!isExcessive) {
-            isOverloaded &= nowNanos - refusedAtNanos < OverloadDetector.BURST_NANOS;
+            isOverloaded &= nowNanos - refusedAtNanos < OverloadDetector.GROWTH_PERIOD_NANOS;
         } else if (isGrowing || isOverloaded) {
             isOverloaded = true;
             refusedAtNanos = nowNanos;

@@ -18,18 +18,18 @@ final class OverloadDetector {
     /** A cohort has finished when at most this share of it is active. */
     private static final double MAX_STRAGGLER_SHARE = 0.1;
 
-    /** Growth by this factor within a burst period is an overload once a cohort outlasts the cold start. */
+    /** Growth by this factor within a growth period is an overload once a cohort outlasts the cold start. */
     private static final double RAPID_GROWTH_FACTOR = 1.1;
 
     /** The period over which a backlog must grow to be an overload. */
-    static final long BURST_NANOS = Duration.ofSeconds(15).toNanos();
+    static final long GROWTH_PERIOD_NANOS = Duration.ofSeconds(15).toNanos();
 
     /** How long a growing backlog may wait for its first transfers. */
     private static final long COLD_START_NANOS = Duration.ofSeconds(90).toNanos();
 
     private final long burstQueryCount;
 
-    /** The query counts of the last burst period, by their time since the backlog became excessive. */
+    /** The query counts of the last growth period, by their time since the backlog became excessive. */
     private final NavigableMap<Long, Integer> queryCounts = new TreeMap<>();
 
     private long excessStartNanos;
@@ -63,7 +63,7 @@ final class OverloadDetector {
         }
         long elapsedNanos = load.timeNanos() - excessStartNanos;
         queryCounts.put(elapsedNanos, queryCount);
-        queryCounts.headMap(elapsedNanos - BURST_NANOS).clear();
+        queryCounts.headMap(elapsedNanos - GROWTH_PERIOD_NANOS).clear();
 
         long ageNanos = load.timeNanos() - cohort.startNanos;
         int remainingCount = countIdsThrough(queryIds, cohort.lastQueryId) - load.blockedCount();
@@ -72,7 +72,7 @@ final class OverloadDetector {
         }
         boolean isOverload;
         // The delay lets the queue shrink if a transfer has just released the cohort and the queries after it.
-        if (ageNanos >= BURST_NANOS && load.timeNanos() - cohortActiveAtNanos >= BURST_NANOS / 3) {
+        if (ageNanos >= GROWTH_PERIOD_NANOS && load.timeNanos() - cohortActiveAtNanos >= GROWTH_PERIOD_NANOS / 3) {
             isOverload = queryCount > cohort.queryCount && isGrowing(1);
             cohort = latest;
         } else {
@@ -81,16 +81,16 @@ final class OverloadDetector {
         return isOverload || queryCount > burstQueryCount;
     }
 
-    /** Whether the queue grew by the factor within the burst period, and also grew in each third of that period. */
+    /** Whether the queue grew by the factor within the growth period, and also grew in each third of that period. */
     private boolean isGrowing(double factor) {
         long nowNanos = queryCounts.lastKey();
         for (int index = 0; index < 3; index++) {
-            if (getQueryCountAt(nowNanos - index * BURST_NANOS / 3)
-                    <= getQueryCountAt(nowNanos - (index + 1) * BURST_NANOS / 3)) {
+            if (getQueryCountAt(nowNanos - index * GROWTH_PERIOD_NANOS / 3)
+                    <= getQueryCountAt(nowNanos - (index + 1) * GROWTH_PERIOD_NANOS / 3)) {
                 return false;
             }
         }
-        return getQueryCountAt(nowNanos) > factor * getQueryCountAt(nowNanos - BURST_NANOS);
+        return getQueryCountAt(nowNanos) > factor * getQueryCountAt(nowNanos - GROWTH_PERIOD_NANOS);
     }
 
     private int getQueryCountAt(long elapsedNanos) {

@@ -1,5 +1,7 @@
 package dev.carpool.coordinator.schedule;
 
+import dev.carpool.coordinator.schedule.QueryScheduler.ExplainMode;
+import dev.carpool.coordinator.schedule.QueryScheduler.ScheduledQuery;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.Catalog;
@@ -12,20 +14,17 @@ import dev.carpool.protocol.Failure;
 import dev.carpool.protocol.Heartbeat;
 import dev.carpool.protocol.HubCaller;
 import dev.carpool.protocol.RunQuery;
-import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.UncheckedIOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -42,7 +41,6 @@ final class WindowScheduler implements QueryScheduler {
     private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
 
     private final long term;
-    private final SchedulerOptions options;
     private final Environment environment;
     private final EventLoop loop;
     private final HubCalls calls;
@@ -58,12 +56,9 @@ final class WindowScheduler implements QueryScheduler {
     private final PlannerQueue planner;
 
     private final DispatchedWindow.Context dispatchContext;
-    private final WindowHistory history;
-    private final SavingsHistory savings = new SavingsHistory();
-    private final List<Gauge> gauges;
+    private final SchedulerReporter reporter;
     private final Map<Long, DispatchedWindow> openWindows = new LinkedHashMap<>();
     private final Map<Long, PendingQuery> pendingQueries = new ConcurrentHashMap<>();
-    private final AtomicLong estimatedSharedBytes = new AtomicLong();
     private long nextWindowId;
 
     private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
@@ -94,10 +89,8 @@ final class WindowScheduler implements QueryScheduler {
     WindowScheduler(
             long term, Membership membership, SchedulerOptions options, Planner planner, Environment environment) {
         this.term = term;
-        this.options = options;
         this.environment = environment;
         loop = environment.loop;
-        history = new WindowHistory(environment.metrics);
         Topology topology = membership.getPlannedTopology();
         Events events = new Events();
         calls = new HubCalls(loop, environment.hubs);
@@ -122,7 +115,7 @@ final class WindowScheduler implements QueryScheduler {
 
         dispatchContext = new DispatchedWindow.Context(
                 term, options, loop, environment.random, calls, monitor, this.planner, events);
-        gauges = registerGauges();
+        reporter = new SchedulerReporter(loop, options, versions, monitor, tracker, environment.metrics);
         // Ids that start from the clock do not repeat those of an earlier scheduler.
         nextWindowId = loop.getEpochMicros();
         loop.execute(() -> {
@@ -191,44 +184,28 @@ final class WindowScheduler implements QueryScheduler {
 
     @Override
     public List<PlacedWindow.Summary> getWindows(long queryId) {
-        return history.getWindows().stream()
-                .filter(window -> queryId == 0 || window.containsQuery(queryId))
-                .map(PlacedWindow::summarize)
-                .toList();
+        return reporter.getWindows(queryId);
     }
 
     @Override
     public List<SavingsHistory.Sample> getSavings() {
-        return savings.getSamples(sampleSavings());
+        return reporter.getSavings();
     }
 
     @Override
     public Optional<WindowDetail> findWindowPlan(long windowId) {
-        return history.getWindows().stream()
-                .filter(window -> window.windowId == windowId)
-                .findFirst()
-                .map(WindowDetail::from);
+        return reporter.findWindowPlan(windowId);
     }
 
     @Override
     public Map<String, ?> getStatus() {
-        ClusterStatus cluster = monitor.getStatus();
-        Map<String, Object> status = new LinkedHashMap<>();
-        status.put("sharing", options.sharing().name().toLowerCase(Locale.ROOT));
-        status.put("snapshot_version", versions.getCurrentVersion());
-
-        status.put("hubs", cluster.describeHubs());
-        status.put(
-                "sites",
-                cluster.describeSites(
-                        monitor.getTraffic(), monitor.getOutages(), loop.getNanos(), loop.getEpochMicros() / 1000));
-        return status;
+        return reporter.getStatus();
     }
 
     @Override
     public void close() {
         closed.complete(true);
-        gauges.forEach(environment.metrics::remove);
+        reporter.close();
         loop.execute(() -> {
             calls.abandonAll();
             environment.onClose.run();
@@ -236,33 +213,9 @@ final class WindowScheduler implements QueryScheduler {
         pendingQueries.values().forEach(query -> query.outcome.cancel(false));
     }
 
-    /** Only the leader has these gauges. */
-    private List<Gauge> registerGauges() {
-        return Stream.of(
-                        Gauge.builder(
-                                "carpool.hubs.live", () -> monitor.getStatus().countLiveHubs()),
-                        Gauge.builder(
-                                "carpool.sites.disconnected",
-                                () -> monitor.getStatus().countDisconnectedSites()),
-                        Gauge.builder(
-                                "carpool.sites.stalled",
-                                () -> monitor.getStatus().getStalledSites().getSize()))
-                .map(builder -> builder.register(environment.metrics))
-                .toList();
-    }
-
-    private SavingsHistory.Sample sampleSavings() {
-        return new SavingsHistory.Sample(
-                loop.getEpochMicros() / 1000,
-                tracker.getAnswerCount(),
-                monitor.getTraffic().getObservedByteCount(),
-                tracker.getUnsharedBytes(),
-                estimatedSharedBytes.get());
-    }
-
     private void runTick() {
         loop.schedule(TICK_INTERVAL, this::runTick);
-        savings.addIfDue(loop.getNanos(), sampleSavings());
+        reporter.recordSavingsIfDue();
         announcer.runStep();
         tracker.getRawRowQuota().checkTimeouts();
         closeWindowIfDue();
@@ -321,7 +274,7 @@ final class WindowScheduler implements QueryScheduler {
         if (window.attempts().isEmpty()) {
             if (window.reusedQueryCount() > 0) {
                 WindowPlan plan = new WindowPlan(List.of(), List.of(), List.of(), Map.of());
-                history.add(new PlacedWindow(nextWindowId++, window, plan, catalog, loop));
+                reporter.recordWindow(new PlacedWindow(nextWindowId++, window, plan, catalog, loop));
             }
             return;
         }
@@ -336,7 +289,6 @@ final class WindowScheduler implements QueryScheduler {
         }
         Map<Attempt, QueryDemand> demands = new LinkedHashMap<>();
         for (Attempt attempt : window.attempts()) {
-
             demands.put(attempt, attempt.toDemand());
             IntRanges sites = attempt.getSites();
             attempt.members.forEach(query -> query.requiredSites = sites);
@@ -389,7 +341,6 @@ final class WindowScheduler implements QueryScheduler {
     private void dispatchWindow(Window window, WindowPlan plan) {
         PlacedWindow placed = new PlacedWindow(nextWindowId++, window, plan, catalog, loop);
         if (window.attempts().getFirst().key.explainMode() == ExplainMode.PLAN) {
-
             window.attempts()
                     .forEach(attempt ->
                             tracker.completeExplain(attempt, ExplainText.createQuery(placed, attempt, null)));
@@ -402,8 +353,7 @@ final class WindowScheduler implements QueryScheduler {
             bisectWindow(window, e);
             return;
         }
-        history.add(placed);
-        plan.covers().forEach(cover -> estimatedSharedBytes.addAndGet(cover.estimatedBytes()));
+        reporter.recordWindow(placed);
         window.attempts().forEach(tracker::markPlanned);
         openWindows.put(placed.windowId, dispatched);
         dispatched.start(window.attempts());

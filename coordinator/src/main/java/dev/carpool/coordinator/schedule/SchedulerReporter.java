@@ -1,0 +1,115 @@
+package dev.carpool.coordinator.schedule;
+
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+
+/**
+ * What a {@link WindowScheduler} reports through the HTTP API and the metrics. No scheduling decision depends on it.
+ * The event loop records, and any thread may read.
+ */
+final class SchedulerReporter implements AutoCloseable {
+    private final EventLoop loop;
+    private final SchedulerOptions options;
+    private final VersionSequence versions;
+    private final HubMonitor monitor;
+    private final QueryTracker tracker;
+    private final MeterRegistry metrics;
+    private final WindowHistory history;
+    private final SavingsHistory savings = new SavingsHistory();
+    private final AtomicLong estimatedSharedBytes = new AtomicLong();
+    private final List<Gauge> gauges;
+
+    SchedulerReporter(
+            EventLoop loop,
+            SchedulerOptions options,
+            VersionSequence versions,
+            HubMonitor monitor,
+            QueryTracker tracker,
+            MeterRegistry metrics) {
+        this.loop = loop;
+        this.options = options;
+        this.versions = versions;
+        this.monitor = monitor;
+        this.tracker = tracker;
+        this.metrics = metrics;
+        history = new WindowHistory(metrics);
+        gauges = registerGauges();
+    }
+
+    void recordWindow(PlacedWindow window) {
+        history.add(window);
+        window.plan.covers().forEach(cover -> estimatedSharedBytes.addAndGet(cover.estimatedBytes()));
+    }
+
+    void recordSavingsIfDue() {
+        savings.addIfDue(loop.getNanos(), sampleSavings());
+    }
+
+    List<PlacedWindow.Summary> getWindows(long queryId) {
+        return history.getWindows().stream()
+                .filter(window -> queryId == 0 || window.containsQuery(queryId))
+                .map(PlacedWindow::summarize)
+                .toList();
+    }
+
+    List<SavingsHistory.Sample> getSavings() {
+        return savings.getSamples(sampleSavings());
+    }
+
+    Optional<WindowDetail> findWindowPlan(long windowId) {
+        return history.getWindows().stream()
+                .filter(window -> window.windowId == windowId)
+                .findFirst()
+                .map(WindowDetail::from);
+    }
+
+    Map<String, ?> getStatus() {
+        ClusterStatus cluster = monitor.getStatus();
+        Map<String, Object> status = new LinkedHashMap<>();
+        status.put("sharing", options.sharing().name().toLowerCase(Locale.ROOT));
+        status.put("snapshot_version", versions.getCurrentVersion());
+
+        status.put("hubs", cluster.describeHubs());
+        status.put(
+                "sites",
+                cluster.describeSites(
+                        monitor.getTraffic(), monitor.getOutages(), loop.getNanos(), loop.getEpochMicros() / 1000));
+        return status;
+    }
+
+    @Override
+    public void close() {
+        gauges.forEach(metrics::remove);
+    }
+
+    /** Only the leader has these gauges. */
+    private List<Gauge> registerGauges() {
+        return Stream.of(
+                        Gauge.builder(
+                                "carpool.hubs.live", () -> monitor.getStatus().countLiveHubs()),
+                        Gauge.builder(
+                                "carpool.sites.disconnected",
+                                () -> monitor.getStatus().countDisconnectedSites()),
+                        Gauge.builder(
+                                "carpool.sites.stalled",
+                                () -> monitor.getStatus().getStalledSites().getSize()))
+                .map(builder -> builder.register(metrics))
+                .toList();
+    }
+
+    private SavingsHistory.Sample sampleSavings() {
+        return new SavingsHistory.Sample(
+                loop.getEpochMicros() / 1000,
+                tracker.getAnswerCount(),
+                monitor.getTraffic().getObservedByteCount(),
+                tracker.getUnsharedBytes(),
+                estimatedSharedBytes.get());
+    }
+}
