@@ -128,7 +128,7 @@ class ChunkIoTest {
                 "FROM range(700000)",
                 List.of(SqlType.BIGINT),
                 Compression.COMPACT,
-                chunk -> batches.add(ChunkCodec.decode(ChunkCodec.toFastChunk(chunk))));
+                chunk -> batches.add(ChunkCodec.decode(chunk)));
         long nextValue = 0;
         for (ColumnBatch batch : batches) {
             assertThat(((ColumnVector.Longs) batch.columns().getFirst()).get(0)).isEqualTo(nextValue);

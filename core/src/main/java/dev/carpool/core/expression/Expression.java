@@ -16,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Expression {
     SqlType type();
 
+    default boolean isCall(String functionName) {
+        return this instanceof Call call && call.name().equals(functionName);
+    }
+
     /** Returns the direct subexpressions. */
     default List<Expression> getChildren() {
         return switch (this) {

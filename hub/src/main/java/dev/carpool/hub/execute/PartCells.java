@@ -1,5 +1,6 @@
 package dev.carpool.hub.execute;
 
+import dev.carpool.core.Checksums;
 import dev.carpool.hub.link.Freshness;
 import dev.carpool.protocol.Part;
 import dev.carpool.protocol.PartReply;
@@ -7,7 +8,6 @@ import dev.carpool.protocol.RunQuery;
 import dev.carpool.transport.codec.ChunkCodec;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
@@ -66,16 +66,12 @@ record PartCells(
     }
 
     private static String computeDigest(List<byte[]> chunks) {
-        try {
-            MessageDigest digest = MessageDigest.getInstance("SHA-256");
-            for (byte[] chunk : chunks) {
-                digest.update(
-                        ByteBuffer.allocate(Integer.BYTES).putInt(chunk.length).array());
-                digest.update(chunk);
-            }
-            return Base64.getEncoder().encodeToString(digest.digest());
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException(e);
+        MessageDigest digest = Checksums.createSha256();
+        for (byte[] chunk : chunks) {
+            digest.update(
+                    ByteBuffer.allocate(Integer.BYTES).putInt(chunk.length).array());
+            digest.update(chunk);
         }
+        return Base64.getEncoder().encodeToString(digest.digest());
     }
 }

@@ -45,9 +45,9 @@ final class SiteSession {
     private final Consumer<PendingRequest> resubmitter;
     private final RequestCodec codec = new RequestCodec();
     private final Map<Long, PendingRequest> sentRequests = new LinkedHashMap<>();
-    private final Window deltaWindow = new Window(Priority.DELTA);
-    private final Window bulkWindow = new Window(Priority.BULK);
-    private final Window backgroundWindow = new Window(Priority.BULK);
+    private final CreditWindow deltaWindow = new CreditWindow(Priority.DELTA);
+    private final CreditWindow bulkWindow = new CreditWindow(Priority.BULK);
+    private final CreditWindow backgroundWindow = new CreditWindow(Priority.BULK);
     private final LinkMeter meter;
     private ChangeStreamReader changeStream = new ChangeStreamReader();
     private long nextRequestId;
@@ -238,17 +238,17 @@ final class SiteSession {
         pending.fail(error);
     }
 
-    private Window getWindow(PendingRequest pending) {
+    private CreditWindow getWindow(PendingRequest pending) {
         return pending.isDelta() ? deltaWindow : pending.isBackground() ? backgroundWindow : bulkWindow;
     }
 
     /** Spends the credit of one priority on the download with the fewest remaining bytes for its urgency. */
-    private final class Window {
+    private final class CreditWindow {
         private final CallOptions options;
         private final Map<PendingRequest, Download> downloads = new LinkedHashMap<>();
         private long requestedBytes;
 
-        Window(Priority priority) {
+        CreditWindow(Priority priority) {
             options = CallOptions.of(CALL_TIMEOUT).withPriority(priority);
         }
 

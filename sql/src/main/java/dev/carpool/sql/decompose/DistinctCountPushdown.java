@@ -145,8 +145,7 @@ record DistinctCountPushdown(ColumnAllocator allocator, Function<Scan, Map<Colum
 
     /** Returns whether the values of a key are equal exactly if those of a column are identical in a chunk. */
     private static boolean isInjective(Expression key, Column column, Expression fragmentKey) {
-        if (Predicates.isCall(key, "cast")
-                && (key.type().equals(SqlType.DATE) || key.type().kind() == SqlType.Kind.TIMESTAMPTZ)) {
+        if (key.isCall("cast") && (key.type().equals(SqlType.DATE) || key.type().kind() == SqlType.Kind.TIMESTAMPTZ)) {
             // Different results of these truncations are at least a week apart.
             return key.getChildren().equals(List.of(column)) && isWholeDayTruncation(fragmentKey);
         }

@@ -110,7 +110,7 @@ final class FragmentBuilder {
         if (!request.needsAllRows() && request.keys().isEmpty() && !filters.isEmpty()) {
             // A null check stays in its measure, where any cover with that count can answer it.
             List<Expression> common = Predicates.findCommonConjuncts(filters).stream()
-                    .filter(conjunct -> !Predicates.isCall(conjunct, "is_not_null"))
+                    .filter(conjunct -> !conjunct.isCall("is_not_null"))
                     .toList();
             conjuncts = Predicates.concat(conjuncts, common);
             implied = List.of(ExpressionFactory.or(

@@ -4,6 +4,7 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.Cells;
 import dev.carpool.core.aggregate.DateBound;
 import dev.carpool.core.aggregate.DateRanges;
+import dev.carpool.core.aggregate.Fragment;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.expression.Expression;
@@ -58,7 +59,7 @@ record FragmentFilter(
     }
 
     private static boolean isCalendarJoin(Expression conjunct, Column dateColumn, Catalog catalog) {
-        return Predicates.isCall(conjunct, "is_not_null")
+        return conjunct.isCall("is_not_null")
                 && conjunct.getChildren().getFirst() instanceof Lookup lookup
                 && lookup.key().equals(List.of(dateColumn))
                 && catalog.getTable(lookup.table()).isReference();

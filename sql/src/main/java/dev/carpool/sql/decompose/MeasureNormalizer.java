@@ -124,8 +124,7 @@ record MeasureNormalizer(Nullability nullability) {
             BigDecimal coefficient, Kind kind, List<Expression> arguments, List<Expression> filter) {
         List<Expression> conjuncts = new ArrayList<>(Predicates.splitConjuncts(
                 filter.stream().map(nullability::removeTruthTest).toList()));
-        List<Expression> nullChecks =
-                Predicates.extract(conjuncts, conjunct -> Predicates.isCall(conjunct, "is_not_null"));
+        List<Expression> nullChecks = Predicates.extract(conjuncts, conjunct -> conjunct.isCall("is_not_null"));
         Nullability filtered = nullability.assume(List.copyOf(conjuncts));
         nullChecks.forEach(check ->
                 conjuncts.addAll(filtered.toNotNullConjuncts(check.getChildren().getFirst())));

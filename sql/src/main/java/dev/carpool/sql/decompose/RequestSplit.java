@@ -129,7 +129,7 @@ final class RequestSplit {
 
     /** An integer product must report its overflow, but PostgreSQL's numeric has no limit of 38 digits. */
     private static boolean isFactorable(Expression value) {
-        return Predicates.isCall(value, "*")
+        return value.isCall("*")
                 && value.getChildren().stream()
                         .allMatch(factor -> factor.type().isExactNumber() && !Expressions.canFail(factor))
                 && (value.type().kind() == SqlType.Kind.NUMERIC || !Expressions.canFail(value));
@@ -137,7 +137,7 @@ final class RequestSplit {
 
     private void addKeys(Expression expression) {
         // An exact number compresses better than its double.
-        boolean isFloatCast = Predicates.isCall(expression, "cast") && Types.isFloat(expression.type());
+        boolean isFloatCast = expression.isCall("cast") && Types.isFloat(expression.type());
         for (int index = 0; index < inputColumns.size() && !isFloatCast; index++) {
             if (isPushable(expression, inputColumns.get(index))) {
                 inputKeys.get(index).add(expression);

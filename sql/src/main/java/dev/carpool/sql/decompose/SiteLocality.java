@@ -87,7 +87,7 @@ final class SiteLocality {
                 Relations.getInputs(join).stream().allMatch(input -> Relations.readsSiteTable(input, catalog))
                         && Relations.getInputs(join).stream().anyMatch(this::hasDetailRows)
                         && Predicates.splitConjuncts(join.condition()).stream()
-                                        .filter(conjunct -> Predicates.isCall(conjunct, "="))
+                                        .filter(conjunct -> conjunct.isCall("="))
                                         .count()
                                 > 1;
             default -> false;

@@ -353,7 +353,7 @@ public final class AggregateExpander {
         Expression elements = concatenate(
                 value,
                 call("$json_element", TextFormat.padCharacter(value)),
-                literal(value.type().isArray() || ExpressionFactory.isCall(value, "$json_row") ? ", \n " : ", "));
+                literal(value.type().isArray() || value.isCall("$json_row") ? ", \n " : ", "));
         // PostgreSQL starts a new line before each array, but not before a NULL.
         return encloseJson(
                 "[",

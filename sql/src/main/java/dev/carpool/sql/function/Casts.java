@@ -67,7 +67,7 @@ public final class Casts {
     }
 
     static boolean isCast(Expression expression) {
-        return ExpressionFactory.isCall(expression, "cast");
+        return expression.isCall("cast");
     }
 
     /** Gives an untyped literal the type text. */

@@ -251,8 +251,7 @@ public final class Comparisons {
                     && commonType.filter(type -> !type.isString()).isPresent();
             Expression equality =
                     create("=", value, isConverted ? Casts.convert(candidate, commonType.get()) : candidate);
-            if (ExpressionFactory.isCall(equality, "=")
-                    && equality.getChildren().getLast() instanceof Literal literal) {
+            if (equality.isCall("=") && equality.getChildren().getLast() instanceof Literal literal) {
                 literalsByOperand
                         .computeIfAbsent(equality.getChildren().getFirst(), _ -> new HashSet<>())
                         .add(literal);

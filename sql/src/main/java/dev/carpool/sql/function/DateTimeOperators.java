@@ -127,6 +127,6 @@ final class DateTimeOperators {
 
     private static boolean isSmallInterval(Expression interval) {
         return estimateDays(interval) < MAX_SAFE_DAYS
-                || (ExpressionFactory.isCall(interval, "*") && isSmallProduct(interval.getChildren()));
+                || (interval.isCall("*") && isSmallProduct(interval.getChildren()));
     }
 }

@@ -52,7 +52,7 @@ public final class ExpressionFactory {
     private static Expression createJunction(
             String name, List<Expression> operands, Literal identity, Literal absorbing) {
         List<Expression> terms = operands.stream()
-                .flatMap(operand -> isCall(operand, name) ? operand.getChildren().stream() : Stream.of(operand))
+                .flatMap(operand -> operand.isCall(name) ? operand.getChildren().stream() : Stream.of(operand))
                 .filter(operand -> !operand.equals(identity))
                 .distinct()
                 .toList();
@@ -146,9 +146,5 @@ public final class ExpressionFactory {
 
     public static Expression coalesce(List<Expression> arguments) {
         return Conditionals.createCoalesce(arguments);
-    }
-
-    static boolean isCall(Expression expression, String name) {
-        return expression instanceof Call call && call.name().equals(name);
     }
 }

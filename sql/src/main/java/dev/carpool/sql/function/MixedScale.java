@@ -31,7 +31,7 @@ public final class MixedScale {
     }
 
     public static boolean isPair(Expression expression) {
-        return ExpressionFactory.isCall(expression, FUNCTION_NAME);
+        return expression.isCall(FUNCTION_NAME);
     }
 
     /** Returns whether {@link #getValue} is an exact number. */
@@ -72,7 +72,7 @@ public final class MixedScale {
     }
 
     private static Expression isEqual(Expression scale, int expected) {
-        if (!ExpressionFactory.isCall(scale, "case")) {
+        if (!scale.isCall("case")) {
             return compare("=", scale, literal(expected));
         }
         List<Expression> arguments = new ArrayList<>(scale.getChildren());

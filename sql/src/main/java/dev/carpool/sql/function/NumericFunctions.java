@@ -225,7 +225,7 @@ final class NumericFunctions {
     }
 
     private static @Nullable Expression specializeRounding(String name, Expression operand, int scale) {
-        if (name.equals("floor") && scale == 0 && ExpressionFactory.isCall(operand, "/")) {
+        if (name.equals("floor") && scale == 0 && operand.isCall("/")) {
             return specializeFloorDivision(
                     operand.getChildren().getFirst(), operand.getChildren().getLast());
         }
@@ -252,7 +252,7 @@ final class NumericFunctions {
     private static @Nullable Expression specializeFloorDivision(Expression dividend, Expression divisor) {
         SqlType type = dividend.type();
         BigDecimal constant = Literals.findNumber(divisor);
-        boolean isEpoch = ExpressionFactory.isCall(dividend, "extract_epoch");
+        boolean isEpoch = dividend.isCall("extract_epoch");
         if (constant == null
                 || !type.isExactNumber()
                 || (type.precision() > 16 && !isEpoch)

@@ -14,7 +14,7 @@ public record CaseBranch(List<Expression> conjuncts, Expression result) {
 
     /** Returns whether value is a CASE with few enough branches to split. */
     public static boolean isSplittable(Expression value) {
-        return Predicates.isCall(value, "case") && value.getChildren().size() < 2 * MAX_BRANCH_COUNT;
+        return value.isCall("case") && value.getChildren().size() < 2 * MAX_BRANCH_COUNT;
     }
 
     public static List<CaseBranch> split(Call caseCall) {

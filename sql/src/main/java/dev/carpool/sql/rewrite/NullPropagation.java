@@ -88,10 +88,10 @@ public final class NullPropagation {
     }
 
     private static boolean isNeverTrue(Expression predicate) {
-        if (Predicates.isCall(predicate, "and")) {
+        if (predicate.isCall("and")) {
             return predicate.getChildren().stream().anyMatch(NullPropagation::isNeverTrue);
         }
-        if (Predicates.isCall(predicate, "or")) {
+        if (predicate.isCall("or")) {
             return predicate.getChildren().stream().allMatch(NullPropagation::isNeverTrue);
         }
         return Predicates.isContradiction(Predicates.splitConjuncts(predicate));

@@ -56,8 +56,7 @@ public record Nullability(Catalog catalog, Set<Column> nonNullColumns, List<Expr
 
     /** Simplifies {@code NOT (c IS TRUE)}, which selects the later branches of a CASE, if c is never NULL. */
     public Expression removeTruthTest(Expression conjunct) {
-        if (Predicates.isCall(conjunct, "not")
-                && Predicates.isCall(conjunct.getChildren().getFirst(), Predicates.IS_TRUE)) {
+        if (conjunct.isCall("not") && conjunct.getChildren().getFirst().isCall(Predicates.IS_TRUE)) {
             Expression condition =
                     conjunct.getChildren().getFirst().getChildren().getFirst();
             return isNeverNull(condition) ? ExpressionFactory.not(condition) : conjunct;

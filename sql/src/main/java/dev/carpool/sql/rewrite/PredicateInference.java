@@ -68,7 +68,7 @@ final class PredicateInference {
                     && targetColumns.contains(column)
                     && source.type().equals(target.type())) {
                 known.stream()
-                        .filter(bound -> getDirection(bound) == targetDirection || Predicates.isCall(bound, "="))
+                        .filter(bound -> getDirection(bound) == targetDirection || bound.isCall("="))
                         .filter(bound -> bound.getChildren().getFirst().equals(source)
                                 && bound.getChildren().getLast() instanceof Expression.Literal)
                         .forEach(bound -> bounds.add(ExpressionFactory.compare(

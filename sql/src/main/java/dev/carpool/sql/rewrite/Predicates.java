@@ -31,10 +31,6 @@ public final class Predicates {
     /** An equality conjunct, read in one direction. */
     public record Equality(Expression left, Expression right, Expression conjunct) {}
 
-    public static boolean isCall(Expression expression, String name) {
-        return expression instanceof Call call && call.name().equals(name);
-    }
-
     public static boolean usesOnly(Expression expression, Collection<Column> columns) {
         return expression instanceof Column column
                 ? columns.contains(column)
@@ -68,8 +64,8 @@ public final class Predicates {
 
     /** Returns a predicate that is false where the argument is NULL. */
     public static Expression isTrue(Expression predicate) {
-        return isCall(predicate, "is_not_null")
-                        || isCall(predicate, "is_null")
+        return predicate.isCall("is_not_null")
+                        || predicate.isCall("is_null")
                         || predicate.equals(ExpressionFactory.TRUE)
                 ? predicate
                 : new Call(IS_TRUE, "({0} IS TRUE)", List.of(predicate), SqlType.BOOLEAN, false);
@@ -89,17 +85,17 @@ public final class Predicates {
     public static List<Expression> splitConjuncts(Collection<Expression> predicates) {
         Set<Expression> conjuncts = new LinkedHashSet<>();
         for (Expression predicate : predicates) {
-            if (isCall(predicate, "and") || isCall(predicate, IS_TRUE)) {
+            if (predicate.isCall("and") || predicate.isCall(IS_TRUE)) {
                 conjuncts.addAll(splitConjuncts(predicate.getChildren()));
-            } else if (isCall(predicate, "or") && !Expressions.canFail(predicate)) {
+            } else if (predicate.isCall("or") && !Expressions.canFail(predicate)) {
                 conjuncts.addAll(factorDisjunction(predicate.getChildren()));
-            } else if (isCall(predicate, "=")
+            } else if (predicate.isCall("=")
                     && predicate.getChildren().getLast().equals(ExpressionFactory.TRUE)) {
                 conjuncts.addAll(splitConjuncts(predicate.getChildren().getFirst()));
-            } else if (isCall(predicate, "=")
+            } else if (predicate.isCall("=")
                     && predicate.getChildren().getLast().equals(ExpressionFactory.FALSE)) {
                 conjuncts.add(ExpressionFactory.not(predicate.getChildren().getFirst()));
-            } else if (isCall(predicate, "is_not_distinct_from")
+            } else if (predicate.isCall("is_not_distinct_from")
                     && Literals.findValue(predicate.getChildren().getLast()) != null) {
                 conjuncts.addAll(splitConjuncts(ExpressionFactory.compare(
                         "=",
@@ -130,7 +126,7 @@ public final class Predicates {
         List<Expression> terms = new ArrayList<>();
         for (Expression disjunct : disjuncts) {
             List<Expression> operands = disjunct.getChildren();
-            if ((isCall(disjunct, "=") || isCall(disjunct, "in"))
+            if ((disjunct.isCall("=") || disjunct.isCall("in"))
                     && operands.stream().skip(1).allMatch(Literal.class::isInstance)) {
                 literalsByOperand
                         .computeIfAbsent(operands.getFirst(), _ -> new ArrayList<>())
@@ -176,20 +172,20 @@ public final class Predicates {
     }
 
     private static Expression weaken(Expression predicate, Predicate<Expression> isAllowed) {
-        if (!isCall(predicate, "and") && !isCall(predicate, "or")) {
+        if (!predicate.isCall("and") && !predicate.isCall("or")) {
             return isAllowed.test(predicate) ? predicate : ExpressionFactory.TRUE;
         }
         List<Expression> terms = predicate.getChildren().stream()
                 .map(term -> weaken(term, isAllowed))
                 .toList();
-        return isCall(predicate, "and") ? ExpressionFactory.and(terms) : ExpressionFactory.or(terms);
+        return predicate.isCall("and") ? ExpressionFactory.and(terms) : ExpressionFactory.or(terms);
     }
 
     /** Returns each equality in both directions, without casts that change no value. */
     public static List<Equality> findEqualities(Collection<Expression> conjuncts) {
         List<Equality> equalities = new ArrayList<>();
         for (Expression conjunct : conjuncts) {
-            if (isCall(conjunct, "=")) {
+            if (conjunct.isCall("=")) {
                 Expression left = Casts.removeWidening(conjunct.getChildren().getFirst());
                 Expression right = Casts.removeWidening(conjunct.getChildren().getLast());
                 equalities.add(new Equality(left, right, conjunct));

@@ -103,7 +103,7 @@ final class Decorrelator {
                             ? joinExists(outer, rows, apply.output())
                             : joinScalar(outer, rows, apply));
         }
-        boolean isMembership = isSimple && Predicates.isCall(comparison, "=");
+        boolean isMembership = isSimple && comparison.isCall("=");
         Expression value = isMembership ? comparison.getChildren().getLast() : comparison;
         Column column = createColumn(value.type());
         return evaluateSubquery(

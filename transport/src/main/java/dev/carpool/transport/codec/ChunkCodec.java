@@ -79,12 +79,6 @@ public final class ChunkCodec {
                 rowCount, columns.stream().map(IntegerColumn::toVector).toList());
     }
 
-    /** Returns a chunk with the same rows in the format of {@link Compression#FAST}. */
-    public static byte[] toFastChunk(byte[] chunk) {
-        verifyChecksum(chunk);
-        return chunk[0] == PLANE_FORMAT ? chunk : encode(decode(chunk), Compression.FAST);
-    }
-
     /** Reads the row count from the header, without verifying the chunk. */
     public static int getRowCount(byte[] chunk) {
         return Varints.readInt(ByteBuffer.wrap(chunk, 1, chunk.length - 1));
@@ -96,11 +90,6 @@ public final class ChunkCodec {
 
     public static long getByteCount(List<byte[]> chunks) {
         return chunks.stream().mapToLong(chunk -> chunk.length).sum();
-    }
-
-    /** Throws DATA_CORRUPTED if the checksum does not match. */
-    public static void verifyChecksum(byte[] chunk) {
-        verifyChecksum(chunk, List.of());
     }
 
     private static void verifyChecksum(byte[] chunk, List<IntegerColumn> given) {
