@@ -356,7 +356,9 @@ final class DispatchedWindow implements Attempt.Execution {
     /** The merge hub decides from the actual cells. A query with small estimates saves sending the steps. */
     private RunQuery.@Nullable Partitioning findPartitioning(CompiledQuery compiled, Run run) {
         long minCellCount = context.options.minPartitionedCells();
-        return compiled.partitioning() == null || run.hubs.size() < 2 || run.plan.unsharedBytes() < minCellCount / 4
+        return compiled.partitioning() == null
+                        || (run.hubs.size() < 2 && !compiled.partitioning().gainsOnOneHub())
+                        || run.plan.unsharedBytes() < minCellCount / 4
                 ? null
                 : new RunQuery.Partitioning(compiled.partitioning(), minCellCount);
     }

@@ -10,6 +10,11 @@ import java.util.List;
  *     fragments one more for each step, with the union of that step's results.
  */
 public record PartitionedResidual(List<Step> steps, String finalSql, List<Integer> finalFragmentIndexes) {
+    /** Returns whether the steps are faster than the whole residual even if one hub has all cells. */
+    public boolean gainsOnOneHub() {
+        return steps.stream().allMatch(Step::isDistinctCount);
+    }
+
     /**
      * A SELECT of the given columns, which reads input {@code i} as fragment {@code i}, and reference tables.
      *

@@ -22,9 +22,6 @@ final class PartitionedMerge {
     /** A partition of this size runs on one thread for about 0.2 s. */
     private static final long PARTITION_CELLS = 1_000_000;
 
-    /** A distinct count takes about a quarter of that time for a partition of this size. */
-    private static final long DISTINCT_PARTITION_CELLS = 3_000_000;
-
     private static final int MAX_PARTITIONS_PER_HUB = 8;
 
     private final String hubName;
@@ -61,10 +58,10 @@ final class PartitionedMerge {
         // An aggregate without keys returns a row even if it has no input.
         List<String> hubs = sourceHubs.isEmpty() ? List.of(hubName) : sourceHubs;
         long cellCount = countPartitionedCells(step, announced);
-        long partitionCellCount = step.isDistinctCount() ? DISTINCT_PARTITION_CELLS : PARTITION_CELLS;
+
         Part.Format format = step.isDistinctCount() ? Part.Format.DISTINCT_VALUES : Part.Format.CELLS;
         int partitionCount = hubs.size()
-                * Math.clamp(Math.ceilDiv(cellCount, hubs.size() * partitionCellCount), 1, MAX_PARTITIONS_PER_HUB);
+                * Math.clamp(Math.ceilDiv(cellCount, hubs.size() * PARTITION_CELLS), 1, MAX_PARTITIONS_PER_HUB);
         return Replies.concatenateAll(IntStream.range(0, partitionCount)
                 .mapToObj(index -> {
                     List<List<Part>> parts = step.inputs().stream()

@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One run of a query at its merge hub: wait for the parts, run the residual, store the result. */
 final class QueryExecution {
+    private static final int DISTINCT_CELL_WEIGHT = 8;
+
     private final Services services;
     private final HubWindow window;
     private final RunQuery request;
@@ -173,7 +175,7 @@ final class QueryExecution {
             List<RunQuery.InputProfile> profiles) {
         RunQuery.Partitioning partitioning = request.partitioning();
         if (partitioning == null
-                || countPartitionedCells(partitioning.residual(), inputs) < partitioning.minCellCount()) {
+                || weighPartitionedCells(partitioning.residual(), inputs) < partitioning.minCellCount()) {
             return runResidual(request, inputs, List.of(), references);
         }
         Metrics.counter("carpool.hub.partitioned_residuals").increment();
@@ -213,9 +215,11 @@ final class QueryExecution {
                         task.result));
     }
 
-    private static long countPartitionedCells(PartitionedResidual residual, List<List<PartCells>> inputs) {
+    /** A distinct count costs less in partitions than in SQL, and they run no statement, so it gains from fewer cells. */
+    private static long weighPartitionedCells(PartitionedResidual residual, List<List<PartCells>> inputs) {
         return residual.steps().stream()
-                .mapToLong(step -> PartitionedMerge.countPartitionedCells(step, inputs))
+                .mapToLong(step -> PartitionedMerge.countPartitionedCells(step, inputs)
+                        * (step.isDistinctCount() ? DISTINCT_CELL_WEIGHT : 1))
                 .sum();
     }
 }
