@@ -3,6 +3,8 @@ package dev.carpool.hub.compute;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Measure;
 import dev.carpool.core.aggregate.Rollup;
+import dev.carpool.core.expression.Expression.Call;
+import dev.carpool.core.expression.Expression.Lookup;
 import dev.carpool.storage.columnar.AggregationPlan;
 import dev.carpool.storage.columnar.Block;
 import dev.carpool.storage.columnar.ColumnBlock;
@@ -22,6 +24,12 @@ import org.jspecify.annotations.Nullable;
 final class FragmentScan {
     /** The cost of finding and starting to read a summary, in scanned rows. */
     private static final int SPLIT_COST = 2000;
+
+    /** The cost of a row with hashed keys, including its share of merging and encoding the many cells. */
+    private static final int HASHED_ROW_COST = 24;
+
+    /** The same where only a part of the rows is hashed, or none is but each becomes a cell. */
+    private static final int PARTLY_HASHED_ROW_COST = 2;
 
     private static final double MAX_PREFERRED_CELLS_PER_ROW = 0.05;
 
@@ -77,8 +85,9 @@ final class FragmentScan {
         List<View> views = fragmentViews == null
                 ? List.of()
                 : insertOwnView(fragmentViews.ownView, fragmentViews.findSharedViews());
+        int rowCost = estimateRowCost();
         return sites.stream()
-                .mapToLong(site -> directPlan.getRelativeCost()
+                .mapToLong(site -> rowCost
                         * (SPLIT_COST
                                 + site.getBaseSplits().stream()
                                         .mapToLong(split -> SPLIT_COST + announceRead(split, views))
@@ -108,6 +117,21 @@ final class FragmentScan {
         }
         output.finishSite();
         return true;
+    }
+
+    private int estimateRowCost() {
+        if (!directPlan.hashesKeys()) {
+            return 1;
+        }
+        // The test of an inner join with a reference table rarely rejects a row.
+        boolean isFiltered = new ViewDefinitions(source.date())
+                .selectVariable(fragment.predicate()).stream()
+                        .anyMatch(conjunct -> !(conjunct instanceof Call call
+                                && call.name().equals("is_not_null")
+                                && call.arguments().getFirst() instanceof Lookup));
+        return (isFiltered || projection != null || source instanceof GroupedRows)
+                ? PARTLY_HASHED_ROW_COST
+                : HASHED_ROW_COST;
     }
 
     /** A small shared view is preferred to the fragment's own, since its corrections are shared too. */

@@ -17,7 +17,6 @@ import dev.carpool.storage.segment.RowIndex;
 import dev.carpool.transport.codec.ColumnBatch;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -181,19 +180,32 @@ final class ReferenceCorrection {
     private CachedBlock getAffectedRows(CachedBlock block, @Nullable String clusterName) {
         AffectedRowsId id = new AffectedRowsId(block.id, changes, clusterName);
         return CachedBlock.gatherRows(
-                id, List.of(block), ComputeCaches.getOrCompute(caches.temporary, id, RowRanges.class, () -> {
-                    BitSet rows = new BitSet();
-                    for (int index = 0; index < changes.size(); index++) {
-                        ChangedCodes superset = supersets.get(index);
-                        ComputeCaches.getOrCompute(
-                                        caches.temporary,
-                                        new CandidatesKey(block.id, superset),
-                                        ChangedCodes.Rows.class,
-                                        () -> superset.findRows(block))
-                                .markRows(changes.get(index), rows);
-                    }
-                    return RowRanges.select(block, rows, clusterName);
-                }));
+                id,
+                List.of(block),
+                ComputeCaches.getOrCompute(
+                        caches.temporary,
+                        id,
+                        RowRanges.class,
+                        () -> RowRanges.select(block, findChangedRows(block), clusterName)));
+    }
+
+    private int[] findChangedRows(CachedBlock block) {
+        int[] rows = {};
+        for (int index = 0; index < changes.size(); index++) {
+            ChangedCodes superset = supersets.get(index);
+            int[] found = ComputeCaches.getOrCompute(
+                            caches.temporary,
+                            new CandidatesKey(block.id, superset),
+                            ChangedCodes.Rows.class,
+                            () -> superset.findRows(block))
+                    .selectRows(changes.get(index));
+            rows = rows.length == 0
+                    ? found
+                    : IntStream.concat(Arrays.stream(rows), Arrays.stream(found))
+                            .sorted()
+                            .toArray();
+        }
+        return rows;
     }
 
     private static Stream<Lookup> streamOutermostLookups(Expression expression) {

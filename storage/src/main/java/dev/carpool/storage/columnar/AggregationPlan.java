@@ -95,9 +95,9 @@ public final class AggregationPlan {
         return aggregation;
     }
 
-    /** Returns the time of a row relative to that of a plan with only coded keys. */
-    public int getRelativeCost() {
-        return steps.numberKeys().isEmpty() ? 1 : 8;
+    /** Returns whether a key has too many values for a dictionary, so that each row probes a large hash table. */
+    public boolean hashesKeys() {
+        return !steps.numberKeys().isEmpty();
     }
 
     public boolean countsDistinctValues() {

@@ -22,13 +22,15 @@ public final class ChangedCodes implements Sized {
             this.rowCodes = rowCodes;
         }
 
-        /** Sets the bit of each row that has a value of a subset. */
-        public void markRows(ChangedCodes subset, BitSet output) {
+        /** Returns the ascending rows that have a value of a subset. */
+        public int[] selectRows(ChangedCodes subset) {
+            int[] selected = new int[rows.length];
+            int count = 0;
             for (int index = 0; index < rows.length; index++) {
-                if (rowCodes[index] >= subset.codeCount || subset.codes.get((int) rowCodes[index])) {
-                    output.set(rows[index]);
-                }
+                selected[count] = rows[index];
+                count += (rowCodes[index] >= subset.codeCount || subset.codes.get((int) rowCodes[index])) ? 1 : 0;
             }
+            return Arrays.copyOf(selected, count);
         }
 
         @Override

@@ -1,6 +1,5 @@
 package dev.carpool.storage.columnar;
 
-import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -50,27 +49,34 @@ public final class RowRanges implements Sized {
         this.dateRuns = dateRuns;
     }
 
-    /** Selects rows of one block, and the adjacent rows of their dates that equal them in the column of numbers clusterName. */
-    public static RowRanges select(Block block, BitSet rows, @Nullable String clusterName) {
-        PackedColumn cluster = (clusterName == null || rows.isEmpty())
+    /** Selects ascending rows of one block, which may repeat, and the adjacent rows of their dates that equal them in the
+     * column of numbers clusterName. */
+    public static RowRanges select(Block block, int[] rows, @Nullable String clusterName) {
+        PackedColumn cluster = (clusterName == null || rows.length == 0)
                 ? null
                 : block.getColumn(new ColumnForm(clusterName, null, null));
         DateRuns runs = block.getDateRuns();
         Builder builder = new Builder();
-        for (int run = 0; run < runs.getRunCount(); run++) {
+        int run = 0;
+        int end = 0;
+        int index = 0;
+        while (index < rows.length) {
+            int row = rows[index];
+            while (row >= runs.getStart(run + 1)) {
+                end = runs.getStart(++run);
+            }
+            int start = row;
+            while (cluster != null && start > end && cluster.get(start - 1) == cluster.get(row)) {
+                start--;
+            }
             int runEnd = runs.getStart(run + 1);
-            int end = runs.getStart(run);
-            for (int row = rows.nextSetBit(end); row >= 0 && row < runEnd; row = rows.nextSetBit(end)) {
-                int start = row;
-                while (cluster != null && start > end && cluster.get(start - 1) == cluster.get(row)) {
-                    start--;
-                }
-                end = Math.min(runEnd, rows.nextClearBit(row));
+            for (end = row; index < rows.length && rows[index] <= end && rows[index] < runEnd; index++) {
+                end = Math.max(end, rows[index] + 1);
                 while (cluster != null && end < runEnd && cluster.get(end) == cluster.get(end - 1)) {
                     end++;
                 }
-                builder.add(0, runs.getDate(run), start, end);
             }
+            builder.add(0, runs.getDate(run), start, end);
         }
         return builder.build(runs.isDated());
     }

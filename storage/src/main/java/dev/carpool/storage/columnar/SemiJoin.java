@@ -41,6 +41,6 @@ public final class SemiJoin {
                 rows.clear(runs.getStart(run), runs.getStart(run + 1));
             }
         }
-        return RowRanges.select(block, rows, null);
+        return RowRanges.select(block, rows.stream().toArray(), null);
     }
 }
