@@ -196,6 +196,7 @@ public final class HubExecutor implements AutoCloseable {
     private Heartbeat.Reply handleHeartbeat(Heartbeat request, RpcCall call) {
         windows.applyHeartbeat(request);
         store.setSitesOfOtherHubs(request.sitesOfOtherHubs());
+        store.setBurstRunning(windows.getWindows().stream().anyMatch(window -> window.request.isBurst()));
         versions.announceVersion(request.announcedVersion(), request.sites());
         long nowNanos = nanoClock.getAsLong();
         ReceivedHeartbeat previous = lastHeartbeat;

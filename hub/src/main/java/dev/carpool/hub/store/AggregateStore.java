@@ -23,6 +23,9 @@ public interface AggregateStore {
     /** Stops the background transfers of these sites, which the hubs that read them would repeat. */
     default void setSitesOfOtherHubs(IntRanges siteIds) {}
 
+    /** Defers new background transfers during a burst, since coding columns takes the cores of both sites and hub. */
+    default void setBurstRunning(boolean isRunning) {}
+
     /** Closes a version at those sites of which the hub holds data, and copies their changes. It never fails. */
     CompletableFuture<?> advanceSites(IntRanges sites, long version);
 

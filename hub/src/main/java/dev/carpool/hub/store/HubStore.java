@@ -27,6 +27,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -51,6 +52,9 @@ public final class HubStore implements AggregateStore, AutoCloseable {
     private static final Duration PEER_START_TIMEOUT = Duration.ofSeconds(20);
     private static final int STANDBY_PAGE_BYTES = 8 << 20;
 
+    /** A longer burst is a sustained load, which the columns would relieve. */
+    private static final Duration MAX_MATERIALIZATION_DELAY = Duration.ofSeconds(60);
+
     private final StoreServices services;
     private final DiskBudget diskBudget;
     private final SiteRegistry sites;
@@ -59,6 +63,7 @@ public final class HubStore implements AggregateStore, AutoCloseable {
     private final boolean isRestarted;
     private final Map<String, StandbyCopier> copiers = new ConcurrentHashMap<>();
     private volatile SiteRoles roles = new SiteRoles(IntRanges.ALL, IntRanges.ALL, Set.of());
+    private volatile OptionalLong burstStartNanos = OptionalLong.empty();
     private volatile boolean isClosed;
 
     /**
@@ -115,7 +120,7 @@ public final class HubStore implements AggregateStore, AutoCloseable {
         if (services.settings().isRetaining()) {
             store.createStandbyService(STANDBY_PAGE_BYTES).registerMethods(handlers.restrictTo(topology::isHub));
             topology.subscribe(current -> store.applyTopology(config.name(), current, peerHubs));
-            store.scheduleForEachSite(site -> site.materializer().materializeDueColumns(), MATERIALIZATION_INTERVAL);
+            store.scheduleForEachSite(store::materializeDueColumns, MATERIALIZATION_INTERVAL);
             store.scheduleForEachSite(site -> site.files().saveState(), SAVE_INTERVAL);
             store.scheduleForEachSite(store::maintainSite, MAINTENANCE_INTERVAL);
             store.scheduleTask(store::evictSegments, () -> MAINTENANCE_INTERVAL, () -> true);
@@ -146,6 +151,12 @@ public final class HubStore implements AggregateStore, AutoCloseable {
     @Override
     public void setSitesOfOtherHubs(IntRanges siteIds) {
         sites.getSites().forEach(site -> site.materializer().setReadByOtherHub(siteIds.contains(site.store().siteId)));
+    }
+
+    @Override
+    public void setBurstRunning(boolean isRunning) {
+        burstStartNanos =
+                isRunning ? OptionalLong.of(burstStartNanos.orElse(services.getNanos())) : OptionalLong.empty();
     }
 
     @Override
@@ -189,6 +200,12 @@ public final class HubStore implements AggregateStore, AutoCloseable {
 
     StandbyCopier createCopier(Supplier<RpcCaller> peer) {
         return new StandbyCopier(services, sites, diskBudget, peer);
+    }
+
+    void materializeDueColumns(RetainedSite site) {
+        if (burstStartNanos.stream().allMatch(nanos -> services.hasElapsed(nanos, MAX_MATERIALIZATION_DELAY))) {
+            site.materializer().materializeDueColumns();
+        }
     }
 
     void maintainSite(RetainedSite site) {
