@@ -40,6 +40,7 @@ public record Heartbeat(
      * @param reachedVersion the last announced version for which no site is still awaited
      * @param unreachableHubs the other hubs to which it has no connection
      * @param handlingNanos the time from the arrival of the request until this reply
+     * @param isBusy whether the hub has used most of its cores since the previous heartbeat
      * @param outageNanosBySite those of the previous heartbeat, {@linkplain #extendOutages extended} until now
      */
     public record Reply(
@@ -48,5 +49,6 @@ public record Heartbeat(
             long reachedVersion,
             List<String> unreachableHubs,
             long handlingNanos,
+            boolean isBusy,
             Map<Integer, Long> outageNanosBySite) {}
 }

@@ -217,8 +217,13 @@ final class HubMonitor {
                     hub.unreachableHubs = reply.unreachableHubs();
                     hub.reportedSites = reply.connectedSites();
                     hub.reachedVersion = reply.reachedVersion();
+                    // A busy hub's garbage collections and run queue delay a heartbeat before it is timed.
+                    long roundTripNanos = loop.getNanos() - sentAtNanos;
                     slowHubs.addRoundTrip(
-                            hub.name, loop.getNanos() - sentAtNanos, reply.handlingNanos(), loop.getNanos());
+                            hub.name,
+                            roundTripNanos,
+                            reply.isBusy() ? roundTripNanos : reply.handlingNanos(),
+                            loop.getNanos());
                     updateLiveHubs();
                     IntRanges lostSites = hub.connectedSites.subtract(reply.connectedSites());
                     hub.connectedSites =

@@ -75,7 +75,7 @@ final class SchedulerWarmUp implements HubCaller {
         return switch (request) {
             case Heartbeat heartbeat ->
                 new Heartbeat.Reply(
-                        view.topology().getSiteIds(), 0, heartbeat.announcedVersion(), List.of(), 0, Map.of());
+                        view.topology().getSiteIds(), 0, heartbeat.announcedVersion(), List.of(), 0, false, Map.of());
             case GetInventory _ ->
                 new GetInventory.Reply(
                         1,

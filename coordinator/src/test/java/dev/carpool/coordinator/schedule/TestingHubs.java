@@ -164,6 +164,8 @@ final class TestingHubs implements HubCaller {
         Duration linkDelay = Duration.ZERO;
         /** Whether the hub reports that delay as its own handling time. */
         boolean isBusy;
+
+        boolean isCpuSaturated;
     }
 
     TestingHubs(TestingEventLoop loop, Random random, Topology topology) {
@@ -272,6 +274,7 @@ final class TestingHubs implements HubCaller {
                         hub.reachedVersion,
                         hub.unreachableHubs,
                         hub.isBusy ? 2 * hub.linkDelay.toNanos() : 0,
+                        hub.isCpuSaturated,
                         hub.lastHeartbeat == null
                                 ? Map.of()
                                 : hub.lastHeartbeat.extendOutages(loop.getNanos() - hub.lastHeartbeatNanos)));

@@ -123,10 +123,12 @@ class WindowSchedulerTest {
         assertThat(getLiveHubs()).hasSize(3);
     }
 
-    @Test
-    void keepsAHubThatIsOnlyBusy() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsAHubThatIsOnlyBusy(boolean isDelayMeasured) {
         simulation.hubs.hubs.get("hub-1").linkDelay = Duration.ofMillis(300);
-        simulation.hubs.hubs.get("hub-1").isBusy = true;
+        simulation.hubs.hubs.get("hub-1").isBusy = isDelayMeasured;
+        simulation.hubs.hubs.get("hub-1").isCpuSaturated = !isDelayMeasured;
         simulation.runFor(Duration.ofSeconds(5));
 
         assertThat(getLiveHubs()).hasSize(3);

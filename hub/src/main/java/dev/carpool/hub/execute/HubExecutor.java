@@ -1,5 +1,6 @@
 package dev.carpool.hub.execute;
 
+import com.sun.management.OperatingSystemMXBean;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.LiveTopology;
@@ -31,6 +32,7 @@ import dev.carpool.transport.rpc.Empty;
 import dev.carpool.transport.rpc.RpcCall;
 import dev.carpool.transport.rpc.RpcHandlers;
 import io.micrometer.core.instrument.Metrics;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Map;
@@ -44,6 +46,9 @@ import org.jspecify.annotations.Nullable;
 /** The hub's end of {@link HubMethods}: it executes the leader's windows and serves the results. */
 public final class HubExecutor implements AutoCloseable {
     /** Results outlive their queries' records, whose retention starts a little later. */
+    private static final OperatingSystemMXBean SYSTEM =
+            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+
     private static final Duration RETENTION_MARGIN = Duration.ofMinutes(10);
 
     private final Catalog catalog;
@@ -69,7 +74,13 @@ public final class HubExecutor implements AutoCloseable {
 
     private volatile @Nullable ReceivedHeartbeat lastHeartbeat;
 
-    private record ReceivedHeartbeat(Heartbeat heartbeat, long receivedAtNanos) {}
+    private record ReceivedHeartbeat(Heartbeat heartbeat, long receivedAtNanos, long processCpuNanos) {
+        /** Returns whether the process has used over half of its cores between this heartbeat and a later one. */
+        boolean isBusyUntil(ReceivedHeartbeat later) {
+            return 2 * (later.processCpuNanos - processCpuNanos)
+                    > SYSTEM.getAvailableProcessors() * (later.receivedAtNanos - receivedAtNanos);
+        }
+    }
 
     /** Where a hub's data comes from. */
     public record Sources(ObservedSiteGateway gateway, ReferenceStore references, AggregateStore store) {}
@@ -200,13 +211,15 @@ public final class HubExecutor implements AutoCloseable {
         versions.announceVersion(request.announcedVersion(), request.sites());
         long nowNanos = nanoClock.getAsLong();
         ReceivedHeartbeat previous = lastHeartbeat;
-        lastHeartbeat = new ReceivedHeartbeat(request, nowNanos);
+        ReceivedHeartbeat current = new ReceivedHeartbeat(request, nowNanos, SYSTEM.getProcessCpuTime());
+        lastHeartbeat = current;
         return new Heartbeat.Reply(
                 gateway.getConnectedSites().subtract(store.getUnfilledSites()),
                 gateway.getLatestCommitVersion(),
                 versions.getReachedVersion(),
                 peers.getUnreachableHubs(),
                 call.getElapsedNanos(),
+                previous != null && previous.isBusyUntil(current),
                 previous == null
                         ? Map.of()
                         : previous.heartbeat().extendOutages(nowNanos - previous.receivedAtNanos()));

@@ -29,6 +29,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,7 +59,10 @@ final class ColumnFetcher {
 
     /** The request is sent once {@code start} has completed. */
     private record RunningTransfer(
-            CompletableFuture<Boolean> start, CompletableFuture<Long> result, TransferConsumers consumers) {}
+            CompletableFuture<Boolean> start,
+            CompletableFuture<Long> result,
+            TransferConsumers consumers,
+            boolean isBackground) {}
 
     private record ColumnStep(List<String> givenColumns, List<String> addedColumns) {}
 
@@ -94,6 +98,26 @@ final class ColumnFetcher {
                 awaited.stream().map(RunningTransfer::result).toArray(CompletableFuture<?>[]::new)));
     }
 
+    /** Returns whether {@link #fetchParts} would wait for a transfer that the site runs at its lowest priority. */
+    synchronized boolean overlapsBackgroundTransfer(List<ColumnPart> parts) {
+        for (ColumnPart part : parts) {
+            if (streamTransfers(part.table(), part.dates())
+                    .anyMatch(transfer ->
+                            transfer.isBackground() && !transfer.result().isDone())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    @GuardedBy("this")
+    private Stream<RunningTransfer> streamTransfers(String table, IntRanges dates) {
+        return transfers.entrySet().stream()
+                .filter(transfer -> transfer.getKey().table().equals(table)
+                        && transfer.getKey().ranges().stream().anyMatch(dates::intersects))
+                .map(Map.Entry::getValue);
+    }
+
     private synchronized List<RunningTransfer> startTransfers(
             String table, List<ColumnPart> parts, ReadContext context) {
         // A transfer ends after its segments are in the state, so the state is read after this removal.
@@ -105,11 +129,8 @@ final class ColumnFetcher {
                 .sorted(Comparator.comparingInt(part -> part.dates().getStart(0)))
                 .collect(Collectors.groupingBy(ColumnPart::dates, LinkedHashMap::new, Collectors.toList()));
         for (Map.Entry<IntRanges, List<ColumnPart>> entry : partsByDates.entrySet()) {
-            List<RunningTransfer> overlapping = transfers.entrySet().stream()
-                    .filter(transfer -> transfer.getKey().table().equals(table)
-                            && transfer.getKey().ranges().stream().anyMatch(entry.getKey()::intersects))
-                    .map(Map.Entry::getValue)
-                    .toList();
+            List<RunningTransfer> overlapping =
+                    streamTransfers(table, entry.getKey()).toList();
             for (RunningTransfer transfer : overlapping) {
                 transfer.consumers().addConsumer();
                 transfer.start().complete(true);
@@ -138,8 +159,9 @@ final class ColumnFetcher {
                                     ? 0
                                     : runTransfer(state, request, ranges, context, consumers);
                         }),
-                        consumers);
-                scheduleStart(transfer, context.queryIds().isEmpty());
+                        consumers,
+                        context.queryIds().isEmpty());
+                scheduleStart(transfer);
                 awaited.add(transfer);
                 transfers.put(request, transfer);
             }
@@ -148,8 +170,8 @@ final class ColumnFetcher {
     }
 
     @GuardedBy("this")
-    private void scheduleStart(RunningTransfer transfer, boolean isBackground) {
-        if (isBackground) {
+    private void scheduleStart(RunningTransfer transfer) {
+        if (transfer.isBackground()) {
             backgroundResults.addLast(transfer.result());
         }
         if (backgroundResults.size() > MAX_BACKGROUND_TRANSFERS) {

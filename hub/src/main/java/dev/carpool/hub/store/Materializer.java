@@ -85,7 +85,9 @@ final class Materializer {
         boolean materializeBeforeScan(CompletableFuture<?> abandoned) {
             boolean isAlways = services.settings().materialization() == Materialization.ALWAYS;
             boolean isReplaced = (isAlways || estimatedBytes >= MIN_ESTIMATED_BYTES)
-                    && decide(parts -> isAlways || site.policy.replaceEstimatedMiss(parts, estimatedBytes));
+                    && decide(
+                            isAlways ? Long.MAX_VALUE : 0,
+                            parts -> isAlways || site.policy.replaceEstimatedMiss(parts, estimatedBytes));
             if (isReplaced) {
                 materializeColumns(abandoned);
             }
@@ -94,8 +96,10 @@ final class Materializer {
 
         /** Returns false if the columns are to replace an aggregate of the size that the site has announced. */
         boolean shouldDownload(long byteCount) {
-            return !decide(parts -> !isRecorded.getAndSet(true)
-                    && site.policy.replaceOrRecordMiss(parts, byteCount, context.version()));
+            return !decide(
+                    byteCount,
+                    parts -> !isRecorded.getAndSet(true)
+                            && site.policy.replaceOrRecordMiss(parts, byteCount, context.version()));
         }
 
         /** Records the finished transfer, without delaying its readers. */
@@ -112,7 +116,11 @@ final class Materializer {
             runWithBackoff(() -> fetcher.fetchParts(findMissingParts(columns), context, abandoned));
         }
 
-        private boolean decide(Predicate<List<ColumnPart>> shouldReplace) {
+        /**
+         * A busy site gives a background transfer a tenth of its time. So a query waits for one only if its aggregate
+         * is known to be larger than the columns; {@code knownBytes} is 0 for an estimate.
+         */
+        private boolean decide(long knownBytes, Predicate<List<ColumnPart>> shouldReplace) {
             if (columns.isEmpty() || isSuspended()) {
                 return false;
             }
@@ -120,6 +128,7 @@ final class Materializer {
             runWithBackoff(() -> parts.addAll(findMissingParts(columns)));
             return !parts.isEmpty()
                     && diskBudget.hasSpaceForColumns(ColumnPart.sumBytes(parts))
+                    && (knownBytes >= ColumnPart.sumBytes(parts) || !fetcher.overlapsBackgroundTransfer(parts))
                     && shouldReplace.test(parts);
         }
     }

@@ -198,6 +198,41 @@ class HubStoreTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void defersBackgroundTransfersUntilABurstEndsOrHasLastedAMinute(boolean isSustained) {
+        startHub(TestingHub.ADAPTIVE);
+        hub.verifyRead(new Slice(TestingDefinitions.TOTAL, SITES, IntRanges.ALL), 1);
+        RetainedSite site = hub.store.getSites().getSite(1);
+        createMiss().recordTransfer(1_000_000);
+        hub.store.setBurstRunning(true);
+        hub.store.materializeDueColumns(site);
+        assertThat(hub.gateway.columnRequests).isEmpty();
+
+        hub.nanos.addAndGet(Duration.ofSeconds(isSustained ? 60 : 1).toNanos());
+        hub.store.setBurstRunning(isSustained);
+        hub.store.materializeDueColumns(site);
+        assertThat(hub.gateway.columnRequests).hasSize(1);
+    }
+
+    @Test
+    @Timeout(60)
+    void queryWaitsForABackgroundTransferOnlyIfItsAggregateIsLarger() throws InterruptedException {
+        startHub(TestingHub.ADAPTIVE);
+        hub.verifyRead(new Slice(TestingDefinitions.TOTAL, SITES, IntRanges.ALL), 1);
+        createMiss().recordTransfer(1_000_000);
+        hub.gateway.columnGate = new CompletableFuture<>();
+        Thread background =
+                Thread.startVirtualThread(hub.store.getSites().getSite(1).materializer()::materializeDueColumns);
+        var _ = hub.gateway.firstColumnTransfer.join();
+
+        assertThat(createMiss().materializeBeforeScan(new CompletableFuture<>()))
+                .isFalse();
+        assertThat(createMiss().shouldDownload(1_000_000)).isFalse();
+        hub.gateway.columnGate.complete(true);
+        background.join();
+    }
+
     @Test
     @Timeout(60)
     void copiesNoColumnsInTheBackgroundWhileAnotherHubReadsTheSite() throws InterruptedException {
@@ -268,7 +303,7 @@ class HubStoreTest {
                 .materializer()
                 .createMiss(
                         List.of(new Materializer.ColumnRange("sales", Set.of("day"), IntRanges.ALL)),
-                        0,
+                        1_000_000,
                         new ReadContext(1, List.of(2L)));
     }
 
