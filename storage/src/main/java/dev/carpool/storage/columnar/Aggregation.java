@@ -26,7 +26,8 @@ public final class Aggregation extends BlockScan {
     private long constantKey = -1;
 
     Aggregation(AggregationPlan plan, Predicate<String> isClustered) {
-        super(plan, 0.5);
+        // Hashing a rejected row costs more than removing it from the selection.
+        super(plan, plan.hashesKeys() ? 1 : 0.5);
         hasDateKey = plan.findDateKey() >= 0;
 
         accumulators = new Accumulators(plan.steps.terms(), isClustered);

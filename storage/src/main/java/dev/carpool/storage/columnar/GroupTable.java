@@ -20,6 +20,11 @@ final class GroupTable {
     /** Clearing and inspecting this many accumulators costs about as much as hashing one row's key. */
     private static final int DENSE_VALUES_PER_ROW = 4;
 
+    /** Each value of a number key occurs with few of the coded keys' tuples, so with more tuples most dense groups stay empty. */
+    private static final int MAX_DENSE_TUPLES_PER_NUMBER = 16;
+
+    private final boolean hasNumberKeys;
+
     private final List<KeyPart> parts;
     private final Accumulators accumulators;
     private final long maxDenseValueCount;
@@ -39,6 +44,7 @@ final class GroupTable {
     GroupTable(AggregationPlan.Steps steps, Accumulators accumulators, long maxDenseBytes) {
         this.parts = steps.parts();
         this.accumulators = accumulators;
+        hasNumberKeys = !steps.numberKeys().isEmpty();
         this.maxDenseValueCount = maxDenseBytes / Long.BYTES;
         outerIndex = new TupleIndex(steps.numberKeys().size());
         weights = new long[parts.size() + 1];
@@ -188,6 +194,7 @@ final class GroupTable {
         double groupCount = (double) getOuterCapacity() * (double) candidateWeights[parts.size()] * margin;
         double valueCount = groupCount * accumulators.getStride();
         return valueCount < maxDenseValueCount
+                && !(hasNumberKeys && candidateWeights[parts.size()] > MAX_DENSE_TUPLES_PER_NUMBER)
                 && (groupCount <= MIN_DENSE_GROUPS
                         || valueCount <= (double) (DENSE_VALUES_PER_ROW * rowCount)
                         || candidateWeights[parts.size()] == 1);

@@ -134,22 +134,29 @@ public final class IntegerColumn {
 
     /** The dictionary is sorted, so sorted texts have sorted indexes, and neighbours share prefixes. */
     private static IntegerColumn buildDictionary(ColumnVector.Texts texts) {
-        Map<@Nullable String, Integer> indexes = new HashMap<>();
-        for (int row = 0; row < texts.size(); row++) {
-            indexes.put(texts.get(row), 0);
-        }
-        List<String> dictionary =
-                indexes.keySet().stream().filter(Objects::nonNull).sorted().toList();
-        for (int index = 0; index < dictionary.size(); index++) {
-            indexes.put(dictionary.get(index), index);
-        }
+        Map<String, Integer> codes = new HashMap<>();
         long[] values = new long[texts.size()];
         BitSet nulls = new BitSet();
         for (int row = 0; row < values.length; row++) {
-            values[row] = Objects.requireNonNull(indexes.get(texts.get(row)));
-            if (texts.isNull(row)) {
+            String text = texts.get(row);
+            if (text == null) {
                 nulls.set(row);
+            } else {
+                Integer code = codes.get(text);
+                if (code == null) {
+                    code = codes.size() + 1;
+                    codes.put(text, code);
+                }
+                values[row] = code;
             }
+        }
+        List<String> dictionary = codes.keySet().stream().sorted().toList();
+        int[] indexes = new int[dictionary.size() + 1];
+        for (int index = 0; index < dictionary.size(); index++) {
+            indexes[Objects.requireNonNull(codes.get(dictionary.get(index)))] = index;
+        }
+        for (int row = 0; row < values.length; row++) {
+            values[row] = indexes[(int) values[row]];
         }
         return new IntegerColumn(values, nulls, 1, 0, dictionary);
     }

@@ -17,6 +17,9 @@ final class PlaneFormat {
     private static final int PLANE_COUNT_SHIFT = 4;
     private static final int MIN_COMPRESSED_BYTES = 64;
 
+    /** The rows of a long column from which to choose between offsets and deltas. */
+    private static final int MIN_SAMPLED_ROWS = 512;
+
     private PlaneFormat() {}
 
     static void write(ByteArrayOutputStream output, List<IntegerColumn> columns) {
@@ -59,17 +62,17 @@ final class PlaneFormat {
         }
         long offsetBits = 0;
         long deltaBits = 0;
-        for (int row = 1; row < values.length; row++) {
+        for (int row = 1, step = (values.length / MIN_SAMPLED_ROWS) | 1; row < values.length; row += step) {
             offsetBits += Long.SIZE - Long.numberOfLeadingZeros(values[row] - minimum);
             deltaBits += Long.SIZE - Long.numberOfLeadingZeros(Varints.toZigzag(values[row] - values[row - 1]));
         }
         boolean isDelta = deltaBits < offsetBits * 0.8;
         long base = isDelta ? values[0] : minimum;
-        long[] codes = new long[values.length];
+        long[] codes = isDelta ? computeDeltas(values) : values;
+        long origin = isDelta ? 0 : minimum;
         long usedBits = 0;
-        for (int row = 0; row < values.length; row++) {
-            codes[row] = isDelta ? Varints.toZigzag(values[row] - values[Math.max(0, row - 1)]) : values[row] - base;
-            usedBits |= codes[row];
+        for (long code : codes) {
+            usedBits |= code - origin;
         }
         int planeCount = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(usedBits), Byte.SIZE);
         output.write((column.dictionary != null ? HAS_DICTIONARY : 0)
@@ -89,10 +92,22 @@ final class PlaneFormat {
         Varints.write(output, Varints.toZigzag(base));
         byte[] plane = new byte[values.length];
         for (int shift = 0; shift < planeCount * Byte.SIZE; shift += Byte.SIZE) {
-            for (int row = 0; row < codes.length; row++) {
-                plane[row] = (byte) (codes[row] >>> shift);
-            }
+            extractPlane(codes, origin, shift, plane);
             output.writeBytes(plane);
+        }
+    }
+
+    private static long[] computeDeltas(long[] values) {
+        long[] deltas = new long[values.length];
+        for (int row = 1; row < values.length; row++) {
+            deltas[row] = Varints.toZigzag(values[row] - values[row - 1]);
+        }
+        return deltas;
+    }
+
+    private static void extractPlane(long[] codes, long origin, int shift, byte[] plane) {
+        for (int row = 0; row < codes.length; row++) {
+            plane[row] = (byte) ((codes[row] - origin) >>> shift);
         }
     }
 
