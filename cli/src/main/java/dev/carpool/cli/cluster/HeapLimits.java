@@ -7,7 +7,7 @@ import java.util.Locale;
 
 /**
  * Divides one machine's memory among the nodes of a local cluster. Each JVM would otherwise take a quarter of it. Hubs
- * and sites derive their default DuckDB limits from their heaps, so their heaps are a half and a third of their shares.
+ * and sites derive their default DuckDB limits from their heaps, so their heaps are 60% and a third of their shares.
  */
 final class HeapLimits {
     private HeapLimits() {}
@@ -22,7 +22,7 @@ final class HeapLimits {
     static long computeHeapMib(long machineMib, Role role, int nodeCount) {
         return switch (role) {
             case COORDINATOR -> Math.max(512, machineMib * 12 / 100 / nodeCount);
-            case HUB -> Math.max(512, machineMib * 42 / 100 / nodeCount / 2);
+            case HUB -> Math.max(512, machineMib * 42 / 100 / nodeCount * 60 / 100);
             case SITE -> Math.clamp(machineMib * 36 / 100 / nodeCount / 3, 256, 1024);
         };
     }

@@ -102,9 +102,12 @@ public final class ClusterSettings {
     public static final Setting<Integer> RETENTION_WORKER_COUNT = define(
             "retention.worker_count", ofInteger(1, 1024), "cores, 2 to 16", _ -> Math.clamp(getCoreCount(), 2, 16));
     public static final Setting<Long> HUB_MEMORY_MIB = define(
-            "hub.memory_mib", ofMebibytes(16), "half the heap, at least 768", _ -> Math.max(768, getHeapMib() / 2));
+            "hub.memory_mib",
+            ofMebibytes(16),
+            "a third of the heap, at least 768",
+            _ -> Math.max(768, getHeapMib() / 3));
     public static final Setting<Long> HUB_POOL_MIB =
-            define("hub.pool_mib", ofMebibytes(1), "60% of the heap", _ -> getHeapMib() * 60 / 100);
+            define("hub.pool_mib", ofMebibytes(1), "half the heap", _ -> getHeapMib() / 2);
     public static final Setting<Long> HUB_MAX_FRAGMENT_MIB = define("hub.max_fragment_mib", ofMebibytes(0), "512");
     public static final Setting<Integer> HUB_MIN_PARTITIONED_CELLS =
             define("hub.min_partitioned_cells", ofInteger(0), "2000000");
