@@ -4,7 +4,6 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.Slice;
-import dev.carpool.core.query.WindowPlan.Cover;
 import dev.carpool.core.query.WindowPlan.FragmentPlan;
 import dev.carpool.hub.compute.WorkerPool;
 import dev.carpool.hub.store.AggregateStore;
@@ -98,28 +97,25 @@ final class PartReader {
         return transferredBytes;
     }
 
-    /** Leases the covers that are read at some sites, unless they have a lease or are released. */
+    /**
+     * Leases the covers that are read at some sites, unless they have a lease or are released. A lease knows the fragments
+     * of all sites, so after a failover it requests the same shared transfers as the failed hub, which the sites have spooled.
+     */
     private synchronized void acquireLeases(IntRanges sites) {
         Map<Integer, List<Slice>> slicesByCover = new TreeMap<>();
         for (FragmentPlan fragment : plan.fragments()) {
             int index = fragment.coverIndex();
-            if (fragment.slice().sites().intersects(sites)
-                    && !leases.containsKey(index)
-                    && !releasedCovers.get(index)) {
-                slicesByCover
-                        .computeIfAbsent(index, _ -> new ArrayList<>())
-                        .add(restrictSites(fragment.slice(), sites));
+            if (!leases.containsKey(index) && !releasedCovers.get(index)) {
+                slicesByCover.computeIfAbsent(index, _ -> new ArrayList<>()).add(fragment.slice());
             }
         }
+        slicesByCover
+                .values()
+                .removeIf(slices ->
+                        slices.stream().noneMatch(slice -> slice.sites().intersects(sites)));
         List<AggregateStore.CoverDemand> demands = new ArrayList<>();
-        slicesByCover.forEach((index, slices) -> {
-            Cover cover = plan.covers().get(index);
-            Slice slice = restrictSites(cover.slice(), sites);
-            long estimatedBytes = cover.estimatedBytes()
-                    * slice.sites().getSize()
-                    / cover.slice().sites().getSize();
-            demands.add(new AggregateStore.CoverDemand(new Cover(slice, cover.queryIds(), estimatedBytes), slices));
-        });
+        slicesByCover.forEach((index, slices) ->
+                demands.add(new AggregateStore.CoverDemand(plan.covers().get(index), slices)));
         Iterator<AggregateStore.CoverLease> acquired =
                 services.store().acquire(demands, window.version()).iterator();
         for (int index : slicesByCover.keySet()) {

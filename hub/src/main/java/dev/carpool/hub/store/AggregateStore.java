@@ -35,7 +35,7 @@ public interface AggregateStore {
     /** Returns the sites that this hub should not read yet after its start, since another hub has their data. */
     IntRanges getUnfilledSites();
 
-    /** A cover and the fragments that will read it, all restricted to the sites that this hub reads. */
+    /** A cover and the fragments that will read it, at the sites of all hubs. */
     record CoverDemand(Cover cover, List<Slice> fragments) {}
 
     /** Returns what is retained, for the planner. Slices of one definition may overlap. */

@@ -249,6 +249,9 @@ class HubExecutorTest {
 
         assertThat(readRows(reply.join())).containsExactly(List.of("6"));
         assertThat(hubs.get("hub-1").readCount).hasValue(2);
+        // The store shares a site's transfer only among the fragments that its lease names for that site.
+        assertThat(hubs.get("hub-1").demands.getFirst().fragments())
+                .anyMatch(slice -> slice.sites().contains(3));
     }
 
     /** hub-2 announces its cells, and then its only worker is blocked, so every partition waits for it. */

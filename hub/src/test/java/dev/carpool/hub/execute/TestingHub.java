@@ -49,6 +49,7 @@ final class TestingHub implements AggregateStore, ReferenceStore, SiteGateway, A
     static final int LARGE_SITE_ID = 8;
 
     final AtomicInteger readCount = new AtomicInteger();
+    final List<CoverDemand> demands = new CopyOnWriteArrayList<>();
     final AtomicInteger openLeaseCount = new AtomicInteger();
     final int port;
 
@@ -85,6 +86,7 @@ final class TestingHub implements AggregateStore, ReferenceStore, SiteGateway, A
     @Override
     public List<CoverLease> acquire(List<CoverDemand> covers, long version) {
         openLeaseCount.addAndGet(covers.size());
+        demands.addAll(covers);
         return covers.stream().<CoverLease>map(_ -> new Lease()).toList();
     }
 
