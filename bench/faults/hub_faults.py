@@ -2,12 +2,12 @@
 
 import dataclasses
 import json
-import re
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 
 from cluster import Cluster, Environment, start_cluster, wait_until
+from column_transfers import read_column_transfers
 from network import partition
 from replay import BURST_PREFIX, Case, Replay, get_max_wait_s
 
@@ -16,10 +16,6 @@ OUTAGE_S = 10
 MIN_BURST_SIZE = 2000
 # A restarted hub copies its peers' cells in this time, and sites leave their surplus hubs later.
 REFILL_S = 10
-COLUMN_TRANSFER_PATTERN = re.compile(
-    r'"timestamp":(?P<time_ms>\d+).*Materialized columns: (?P<table>site_id=\d+, table=\w+), columns=\[(?P<columns>.*?)], '
-    r"dates=IntRanges\[bounds=(?P<bounds>\[.*?]).*, bytes=(?P<bytes>\d+),.* query_count=(?P<query_count>\d+)"
-)
 
 
 def kill_hub(cluster: Cluster, hub: str) -> None:
@@ -80,27 +76,10 @@ def save_transfers(cluster: Cluster, name: str) -> None:
     (cluster.directory / f"{name}.transfers.json").write_text(json.dumps(content))
 
 
-def count_first_copy_bytes(cluster: Cluster) -> int:
-    """Returns the payloads of the finished background column transfers that overlap no earlier column transfer."""
-    logs = "".join((cluster.directory / "logs" / f"{hub}.log").read_text() for hub in cluster.get_names("hub"))
-    ranges_by_column: dict[tuple[str, str], list[tuple[int, int]]] = defaultdict(list)
-    byte_count = 0
-    for transfer in sorted(COLUMN_TRANSFER_PATTERN.finditer(logs), key=lambda match: int(match["time_ms"])):
-        bounds = json.loads(transfer["bounds"])
-        ranges = list(zip(bounds[::2], bounds[1::2], strict=True))
-        is_repeated = False
-        for column in transfer["columns"].split(", "):
-            earlier_ranges = ranges_by_column[transfer["table"], column]
-            is_repeated |= any(new[0] < old[1] and old[0] < new[1] for new in ranges for old in earlier_ranges)
-            earlier_ranges += ranges
-        if transfer["query_count"] == "0" and not is_repeated:
-            byte_count += int(transfer["bytes"])
-    return byte_count
-
-
 def count_bytes(cluster: Cluster) -> dict[str, int]:
     link_bytes = sum(map(cluster.get_link_bytes, cluster.get_names("site")))
-    return {"link_bytes": link_bytes, "first_copy_bytes": count_first_copy_bytes(cluster)}
+    first_copies = [each for each in read_column_transfers(cluster) if each.is_background and not each.is_repeated]
+    return {"link_bytes": link_bytes, "first_copy_bytes": sum(each.byte_count for each in first_copies)}
 
 
 def replay_bursts(

@@ -4,6 +4,7 @@ import time
 from collections.abc import Iterator
 
 from cluster import Cluster, Environment, start_cluster
+from column_transfers import read_column_transfers
 from replay import BURST_PREFIX, Case, Probe, Query, Replay, get_max_wait_s
 
 CUT_LINK = "20mbit,40ms,100%"
@@ -124,15 +125,15 @@ def count_reference_rows(cluster: Cluster) -> int:
 
 
 def require_delta_only(replay: Replay, site_id: int, cut_at: float, returned_at: float) -> None:
-    """Compares a site's catch-up with the first copy: of the reference tables, or of a large retained aggregate."""
+    """Compares a site's catch-up with the first copy: of the reference tables, or of what the hubs retain."""
     case, cluster, site = replay.case, replay.cluster, f"site-{site_id}"
     commits = [commit for commit in replay.commits if cut_at < commit["received_at_ms"] / 1000 < returned_at]
     case.figures["commits_of_all_sites_during_outage"] = len(commits)
     case.require(all(query.answer for query in replay.get_queries("large_cover")), "the large cover is always answered")
+    transfers = cluster.get_json(site, "/v1/bytes/transfers")
+    catch_up_bytes = sum(each["bytes_sent"] for each in transfers if each["snapshot_version"] / 1e6 > cut_at)
     if site_id == 0:
-        transfers = cluster.get_json(site, "/v1/bytes/transfers")
         first_bytes = min(transfers, key=lambda transfer: transfer["snapshot_version"])["bytes_sent"]
-        catch_up_bytes = sum(each["bytes_sent"] for each in transfers if each["snapshot_version"] / 1e6 > cut_at)
         # The changes are a large share of the small reference tables. An update is two signed rows with a version.
         row_bytes = first_bytes / count_reference_rows(cluster)
         case.figures["changed_rows"] = replay.change_counts_by_site[0]
@@ -140,10 +141,11 @@ def require_delta_only(replay: Replay, site_id: int, cut_at: float, returned_at:
         logs = [(cluster.directory / "logs" / f"{hub}.log").read_text() for hub in cluster.get_names("hub")]
         case.require(all(log.count("Copied the reference tables") == 1 for log in logs), "each hub copies only once")
     else:
-        bytes_after_cut = {name: get_query_bytes(replay, site, name, cut_at) for name in ("large_cover", *PROBES)}
-        first_bytes = get_query_bytes(replay, site, "large_cover", 0) - bytes_after_cut["large_cover"]
-        # One change log serves all these queries, and the ledger charges it to the first.
-        catch_up_bytes = sum(bytes_after_cut.values())
+        # The ledger charges the change log to any query or to none, so all transfers count, except new background copies.
+        copies = list(read_column_transfers(cluster, site_id, cut_at))
+        case.require(not any(each.is_repeated for each in copies), "no column is sent again")
+        first_bytes = sum(each["bytes_sent"] for each in transfers) - catch_up_bytes
+        catch_up_bytes -= sum(each.byte_count for each in copies if each.is_background)
         case.require_at_most("catch_up_percent", 100 * catch_up_bytes / max(1, first_bytes), 25)
     case.figures |= {"first_copy_bytes": first_bytes, "catch_up_bytes": catch_up_bytes}
 
