@@ -28,10 +28,16 @@ def get_tuning(arguments: argparse.Namespace) -> dict[str, str]:
     return ({} if arguments.default_settings else fast_paths.SETTINGS) | parse_settings(arguments.set)
 
 
-def create_load(api: ClusterApi, recorder: Recorder, arguments: argparse.Namespace) -> Load:
+def create_load(api: ClusterApi, recorder: Recorder, arguments: argparse.Namespace, has_shared_clock: bool) -> Load:
     api.wait_until_healthy(list(api.roles))
     options = LoadOptions(
-        arguments.seed, arguments.seconds, arguments.scale, arguments.queries_per_second, arguments.query_mix
+        arguments.seed,
+        arguments.seconds,
+        arguments.scale,
+        arguments.queries_per_second,
+        arguments.query_mix,
+        arguments.psql,
+        has_shared_clock,
     )
     return Load(api, recorder, options)
 
@@ -60,7 +66,8 @@ def generate_files(arguments: argparse.Namespace) -> bool:
 
 
 def send_load(arguments: argparse.Namespace) -> bool:
-    create_load(ClusterApi(arguments.cluster, arguments.ca_file), Recorder(arguments.record), arguments).run()
+    api = ClusterApi(arguments.cluster, arguments.ca_file)
+    create_load(api, Recorder(arguments.record), arguments, has_shared_clock=False).run()
     return True
 
 
@@ -94,7 +101,7 @@ def run_locally(arguments: argparse.Namespace) -> bool:
     with cluster.run_nodes(settings, f"--hubs={NODE_COUNT_PER_ROLE}", schema_file=directory / "schema.sql"):
         api = ClusterApi(cluster.cluster_file)
         recorder = Recorder(directory / "record.jsonl")
-        load = create_load(api, recorder, arguments)
+        load = create_load(api, recorder, arguments, has_shared_clock=True)
         load_thread = threading.Thread(target=load.run, daemon=True)
         load_thread.start()
         injector = (
@@ -124,6 +131,7 @@ def create_parser() -> argparse.ArgumentParser:
     traffic.add_argument("--seconds", type=float, default=600)
     traffic.add_argument("--queries-per-second", type=float, default=8, help="half of them arrive in bursts")
     traffic.add_argument("--query-mix", choices=QUERY_MIXES, default="all")
+    traffic.add_argument("--psql", action="store_true", help="also query over the PostgreSQL protocol; needs psql")
 
     parser = argparse.ArgumentParser(prog="python3 bench/promises", description=__doc__)
     commands = parser.add_subparsers(required=True)

@@ -23,6 +23,7 @@ class ClusterApi:
         self._urls = {node["name"]: urlsplit(node["http_url"]) for node in cluster["nodes"]}
         self._idle_connections: dict[str, list[http.client.HTTPConnection]] = {name: [] for name in self._urls}
         self._failure_times = dict.fromkeys(self._urls, 0.0)
+        self.postgres_urls: dict[str, str] = {node["name"]: node.get("postgres_url") for node in cluster["nodes"]}
         self.roles: dict[str, str] = {node["name"]: node["role"] for node in cluster["nodes"]}
         self.site_names: dict[int, str] = {
             node["site_id"]: node["name"] for node in cluster["nodes"] if node["role"] == "site"

@@ -13,12 +13,19 @@ from functools import partial
 
 import model
 from fast_paths import EXPLAIN_PREFIX
+from faults import LONG_OUTAGE_S
 from oracle import Oracle, TextRows
-from queries import is_ordered
-from record import ACTIVE_STATES, UNKNOWN_OUTCOME_STATUSES, Exchange
+from queries import FAILING_SQL, is_ordered
+from record import ACTIVE_STATES, REJECTION_STATUSES, UNKNOWN_OUTCOME_STATUSES, Exchange
 
 STALE_AGE_MS = 60_000
 CLOCK_TOLERANCE_MS = 50
+DIVISION_BY_ZERO = "22012"
+# A query that times out while it waits for a site fails with the second code.
+TIMEOUT_CODES = ("57014", "08006")
+STALE_CODE = "72000"
+# Over the PostgreSQL protocol, these stand for a lost connection, 429 and 503.
+RETRYABLE_CODES = (None, "53000", "57P03")
 OUTCOME_FIELDS = ("state", "snapshot_version", "completed_at_ms", "staleness_ms", "stale", "lagging_sites", "error")
 
 
@@ -62,6 +69,9 @@ class History:
             if read.reply["state"] == "succeeded":
                 body = self.acknowledgements[key].body
                 self.answers.append(Answer(body["sql"], body["min_version"], first_submits[key].start, read))
+        self.postgres_answers = [
+            Answer(read.body["sql"], 0, read.start, read) for read in self.by_kind["postgres"] if "rows" in read.reply
+        ]
 
 
 def index_first(exchanges: list[Exchange]) -> dict[str, Exchange]:
@@ -111,6 +121,21 @@ def check_submissions(history: History) -> Iterator[Violation]:
             yield Violation("valid request refused", submit, f"{submit.reply} {submit.body}")
 
 
+def check_rejections(history: History) -> Iterator[Violation]:
+    for kind, expected_status in REJECTION_STATUSES.items():
+        for request in history.by_kind[kind]:
+            if request.status not in (expected_status, 429, *UNKNOWN_OUTCOME_STATUSES):
+                yield Violation("invalid request not rejected", request, f"kind={kind}, reply={request.reply}")
+
+
+def is_expected_outcome(body: model.Row, reply: model.Row, is_cancelled: bool) -> bool:
+    """docs/guarantees.md says that these faults cause no error, so a query may fail only for a cause of its own."""
+    if reply["state"] == "failed":
+        code = reply["error"]["code"]
+        return body["sql"] == FAILING_SQL if code == DIVISION_BY_ZERO else code in TIMEOUT_CODES and "timeout_ms" in body
+    return is_cancelled if reply["state"] == "cancelled" else body["sql"] != FAILING_SQL
+
+
 def check_outcomes(history: History) -> Iterator[Violation]:
     first_outcomes = index_first([read for read in history.reads if is_finished(read)])
     for read in history.reads:
@@ -134,31 +159,74 @@ def check_outcomes(history: History) -> Iterator[Violation]:
         outcome = history.outcomes.get(key)
         if outcome is None or key not in reread_keys:
             yield Violation("acknowledged query lost", submit, "no outcome, or none at the end")
-        elif outcome.reply["state"] == "failed" or outcome.reply["state"] == "cancelled" and key not in cancelled_keys:
-            # docs/guarantees.md says that these faults cause no error, so even an explicit one is a violation.
-            yield Violation("query failed", outcome, f"{outcome.reply['error']} {submit.body['sql']}")
+        elif not is_expected_outcome(submit.body, outcome.reply, key in cancelled_keys):
+            yield Violation("unexpected outcome", outcome, f"{outcome.reply['error']} {submit.body['sql']}")
+
+
+class OmittedCommits:
+    """An answer is at least as old as the first acknowledged commit that it omits, at a site that it reads."""
+
+    def __init__(self, ordered_commits: list[Exchange]) -> None:
+        self._versions = [get_commit_version(commit) for commit in ordered_commits]
+        # For each site and index in versions, the earliest acknowledgement among the commits from that index on.
+        self._earliest_times: dict[str, list[float]] = {}
+        for node in {commit.node for commit in ordered_commits}:
+            times = [commit.end if commit.node == node else math.inf for commit in reversed(ordered_commits)]
+            self._earliest_times[node] = [*reversed(list(itertools.accumulate(times, min))), math.inf]
+
+    def check_age(self, answer: Answer, completion_time: float, staleness_ms: int) -> Iterator[Violation]:
+        index = bisect.bisect_right(self._versions, answer.version)
+        for node in find_read_sites(answer.sql) & self._earliest_times.keys():
+            least_age_ms = 1000 * (completion_time - self._earliest_times[node][index])
+            if staleness_ms < least_age_ms - CLOCK_TOLERANCE_MS:
+                evidence = f"staleness_ms={staleness_ms}, least_age_ms={least_age_ms:.0f}, site={node}"
+                yield Violation("staleness understated", answer.read, f"{evidence}, sql={answer.sql}")
 
 
 def check_freshness(history: History) -> Iterator[Violation]:
-    """An answer completes after its submission, so a commit that it omits and that preceded that bounds its age."""
-    versions = [get_commit_version(commit) for commit in history.ordered_commits]
-    # For each site and index in versions, the earliest acknowledgement among the commits from that index on.
-    earliest_times = {}
-    for node in {commit.node for commit in history.ordered_commits}:
-        times = [commit.end if commit.node == node else math.inf for commit in reversed(history.ordered_commits)]
-        earliest_times[node] = [*reversed(list(itertools.accumulate(times, min))), math.inf]
+    """Unless the nodes have the client's clock, an answer's submission stands in for its completion."""
+    omitted_commits = OmittedCommits(history.ordered_commits)
     for answer in history.answers:
         reply = answer.read.reply
         if answer.version < answer.min_version:
             yield Violation("snapshot below min_version", answer.read)
         if reply["stale"] != (reply["staleness_ms"] > STALE_AGE_MS):
             yield Violation("wrong stale flag", answer.read, f"staleness_ms={reply['staleness_ms']}")
-        index = bisect.bisect_right(versions, answer.version)
-        for node in find_read_sites(answer.sql) & earliest_times.keys():
-            least_age_ms = 1000 * (answer.submit_time - earliest_times[node][index])
-            if reply["staleness_ms"] < least_age_ms - CLOCK_TOLERANCE_MS:
-                evidence = f"staleness_ms={reply['staleness_ms']}, least_age_ms={least_age_ms:.0f}, site={node}"
-                yield Violation("staleness understated", answer.read, f"{evidence}, sql={answer.sql}")
+        completion_time = answer.submit_time
+        if history.begin.body["has_shared_clock"]:
+            completion_time = reply["completed_at_ms"] / 1000
+            error_s = max(answer.submit_time - completion_time, completion_time - answer.read.end)
+            if 1000 * error_s > CLOCK_TOLERANCE_MS:
+                yield Violation("wrong completion time", answer.read, f"error_s={error_s:.3f}")
+        yield from omitted_commits.check_age(answer, completion_time, reply["staleness_ms"])
+
+
+def check_postgres_replies(history: History) -> Iterator[Violation]:
+    for read in history.by_kind["postgres"]:
+        code = read.reply.get("error_code")
+        if code not in RETRYABLE_CODES and (code != STALE_CODE or read.body["accepts_stale"]):
+            yield Violation("unexpected outcome", read, read.reply["message"])
+    omitted_commits = OmittedCommits(history.ordered_commits)
+    for answer in history.postgres_answers:
+        staleness_ms = answer.read.reply["staleness_ms"]
+        if staleness_ms and not answer.read.body["accepts_stale"]:
+            yield Violation("stale answer not refused", answer.read)
+        yield from omitted_commits.check_age(answer, answer.submit_time, staleness_ms or STALE_AGE_MS)
+
+
+def check_lagging_sites(history: History) -> Iterator[Violation]:
+    """Faults do not overlap, so during a site's long pause no other site can hold a snapshot back."""
+    pauses = [fault for fault in history.by_kind["fault"] if fault.key.startswith("pause_long")]
+    for answer in history.answers:
+        reply = answer.read.reply
+        actual = [f"site-{site_id}" for site_id in reply["lagging_sites"]]
+        paused = [
+            pause.node
+            for pause in pauses
+            if pause.start < answer.submit_time and answer.read.end < pause.start + LONG_OUTAGE_S
+        ]
+        if (paused and actual != paused) if reply["stale"] else actual:
+            yield Violation("wrong lagging sites", answer.read, f"stale={reply['stale']}, {actual=}, {paused=}")
 
 
 def find_read_sites(sql: str) -> set[str]:
@@ -186,6 +254,7 @@ def check_ledgers(history: History) -> Iterator[Violation]:
 def check_rows(history: History) -> Iterator[Violation]:
     """Divides the answers among processes, each with its own oracle."""
     answers = [answer for answer in history.answers if not answer.sql.startswith(EXPLAIN_PREFIX)]
+    answers += history.postgres_answers
     worker_count = min(len(os.sched_getaffinity(0)), len(answers) // 100 + 1)
     shares: list[list[Answer]] = [[] for _ in range(worker_count)]
     for answer in sorted(answers, key=lambda answer: answer.version):
@@ -230,8 +299,10 @@ def find_violations(history: History) -> list[Violation]:
         check_completeness,
         check_transactions,
         check_submissions,
+        check_rejections,
         check_outcomes,
         check_freshness,
+        check_lagging_sites,
         check_ledgers,
         check_rows,
     )
@@ -245,6 +316,14 @@ def print_report(history: History, violations: list[Violation]) -> None:
     waits = sorted(answer.read.end - answer.submit_time for answer in answers) or [math.nan]
     print(f"transactions={len(history.commits)}, acknowledged_queries={len(history.acknowledgements)}")
     print(f"outcomes={dict(Counter(read.reply['state'] for read in history.outcomes.values()))}")
+    errors = Counter(read.reply["error"]["code"] for read in history.outcomes.values() if read.reply["state"] == "failed")
+    rejections = Counter(f"{kind} {request.status}" for kind in REJECTION_STATUSES for request in history.by_kind[kind])
+    print(f"errors={dict(errors)}, invalid_requests={dict(rejections)}")
+    postgres_outcomes = Counter(
+        read.reply.get("error_code", "stale" if read.reply.get("staleness_ms") else "fresh")
+        for read in history.by_kind["postgres"]
+    )
+    print(f"postgres_outcomes={dict(postgres_outcomes)}")
     print(f"refusals={sum(submit.status == 429 for submit in history.by_kind['submit'])}")
     print(f"distinct_queries={len({answer.sql for answer in answers})}, versions={len({a.version for a in answers})}")
     print(f"stale_answers_by_lagging_sites={dict(stale_sites)}, ledger_samples={len(history.by_kind['ledger'])}")

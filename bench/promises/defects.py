@@ -1,10 +1,11 @@
 """Plants one defect at a time in a clean record, to show that the check reports it."""
 
 import copy
+import re
 from collections.abc import Callable
 from dataclasses import replace
 
-from check import Answer, History, find_violations, get_commit_version
+from check import DIVISION_BY_ZERO, Answer, History, find_violations, get_commit_version
 from fast_paths import EXPLAIN_PREFIX
 from queries import TABLE_DUMPS
 from record import Exchange
@@ -68,6 +69,33 @@ def omit_stale_flag(history: History) -> None:
     find_answer(history).read.reply |= {"staleness_ms": 60_001, "stale": False}
 
 
+def backdate_completion(history: History) -> None:
+    answer = find_answer(history)
+    history.begin.body["has_shared_clock"] = True
+    answer.read.reply["completed_at_ms"] = 1000 * (answer.submit_time - 1)
+
+
+def omit_lagging_site(history: History) -> None:
+    answer = find_answer(history)
+    history.by_kind["fault"].append(Exchange("fault", "site-1", "pause_long store", start=answer.submit_time - 1))
+    answer.read.reply |= {"staleness_ms": 60_001, "stale": True, "lagging_sites": []}
+
+
+def spread_error(history: History) -> None:
+    answer = history.answers.pop()
+    answer.read.reply |= {"state": "failed", "error": {"code": DIVISION_BY_ZERO}}
+
+
+def accept_conflicting_key(history: History) -> None:
+    history.by_kind["conflicting_commit"].append(find_site_commit(history))
+
+
+def return_stale_rows_to_psql(history: History) -> None:
+    answer = find_answer(history)
+    read = replace(answer.read, body={"accepts_stale": False}, reply=answer.read.reply | {"staleness_ms": 60_001})
+    history.postgres_answers.append(replace(answer, read=read))
+
+
 def ignore_min_version(history: History) -> None:
     answer = find_answer(history)
     history.answers.append(replace(answer, min_version=answer.version + 1))
@@ -114,6 +142,11 @@ DEFECTS: dict[Callable[[History], None], str] = {
     reverse_order: "wrong answer",
     understate_staleness: "staleness understated",
     omit_stale_flag: "wrong stale flag",
+    backdate_completion: "wrong completion time",
+    omit_lagging_site: "wrong lagging sites",
+    spread_error: "unexpected outcome",
+    accept_conflicting_key: "invalid request not rejected",
+    return_stale_rows_to_psql: "stale answer not refused",
     ignore_min_version: "snapshot below min_version",
     lose_query: "acknowledged query lost",
     never_finish_query: "acknowledged query lost",
@@ -130,7 +163,7 @@ def check_defects(record: list[Exchange]) -> bool:
     answers = History(record).answers
     keys = {answer.read.key for answer in answers[:: len(answers) // SAMPLE_SIZE + 1]}
     keys.update(answer.read.key for answer in answers if answer.sql in TABLE_DUMPS[1:])
-    sample = [exchange for exchange in record if exchange.key in keys or not exchange.key.startswith("q")]
+    sample = [exchange for exchange in record if exchange.key in keys or not re.match(r"[pq]\d", exchange.key)]
     if find_violations(History(sample)):
         print("The record has violations without a planted defect")
         return False

@@ -18,6 +18,7 @@ import model
 import queries
 from api import ClusterApi
 from changes import SiteChanges, create_reference_changes, create_upsert
+from postgres_client import run_psql
 from record import ACTIVE_STATES, UNKNOWN_OUTCOME_STATUSES, Exchange, Recorder
 
 RETRY_DELAY_S = 0.25
@@ -33,6 +34,8 @@ class LoadOptions:
     scale: int
     queries_per_second: float
     query_mix: str
+    uses_psql: bool
+    has_shared_clock: bool
 
 
 class Load:
@@ -66,7 +69,11 @@ class Load:
             (2 / self._options.queries_per_second, self._start_query),
             (15, self._start_burst),
             (10, lambda _: self._sample_nodes()),
+            (2, self._send_invalid_requests),
+            (2, self._start_failing_queries),
         ]
+        if self._options.uses_psql:
+            steps.append((1, self._start_postgres_query))
         for index, (interval_s, step) in enumerate(steps):
             generator = random.Random(f"{self._options.seed}/{index}")
             self._start_thread(partial(self._repeat_step, interval_s, step, generator))
@@ -151,6 +158,35 @@ class Load:
             commit = generator.choice(self._commits[-1000:])
             self._send(Exchange("commit", commit.node, commit.key, commit.body), "/v1/transactions")
 
+    def _send_invalid_requests(self, generator: random.Random) -> None:
+        """Each transaction starts with a valid event, which makes later answers wrong if it is applied."""
+        if not self._commits or not self._acknowledged_queries:
+            return
+        commit = generator.choice(self._commits[-1000:])
+        if commit.node != self._api.site_names[0]:
+            event = self._create_event(commit.body["changes"][0]["row"]["exchange_id"], "rejected")
+            invalid_change = create_upsert("events", event["row"] | {"event_id": -1, "units": "1.5"})
+            bodies = {
+                "invalid_commit": {"changes": [event, invalid_change]},
+                "conflicting_commit": commit.body | {"changes": [event]},
+            }
+            for kind, body in bodies.items():
+                self._send(Exchange(kind, commit.node, body=body), "/v1/transactions")
+        body = generator.choice(self._acknowledged_queries)[1] | {"sql": "SELECT 1"}
+        self._send(Exchange("conflicting_submit", self._api.choose_coordinator(), body=body), "/v1/queries")
+
+    def _start_failing_queries(self, generator: random.Random) -> None:
+        """Starts a query that must fail, and one that may time out at any stage."""
+        sql = queries.create_query(generator, self._options.query_mix)
+        self._start_thread(partial(self._run_query, queries.FAILING_SQL, 0))
+        self._start_thread(partial(self._run_query, sql, 0, timeout_ms=generator.randint(1, 300)))
+
+    def _start_postgres_query(self, generator: random.Random) -> None:
+        body = {"sql": queries.create_query(generator, self._options.query_mix), "accepts_stale": generator.random() < 0.5}
+        exchange = Exchange("postgres", self._api.choose_coordinator(), f"p{next(self._ids)}", body)
+        url = self._api.postgres_urls[exchange.node]
+        self._start_thread(lambda: self._recorder.write_exchange(run_psql(url, exchange)))
+
     def _start_burst(self, generator: random.Random) -> None:
         for _ in range(round(self._options.queries_per_second * 7.5)):
             self._start_query(generator)
@@ -170,9 +206,9 @@ class Load:
         if self._query_slots.acquire(blocking=False):
             self._start_thread(run_in_slot)
 
-    def _run_query(self, sql: str, min_version: int, is_cancelled: bool = False) -> None:
+    def _run_query(self, sql: str, min_version: int, is_cancelled: bool = False, **fields: int) -> None:
         key = f"q{next(self._ids)}"
-        body = {"sql": sql, "idempotency_key": key, "min_version": min_version}
+        body = {"sql": sql, "idempotency_key": key, "min_version": min_version, **fields}
         for attempt in itertools.count():
             submit = self._send(Exchange("submit", self._api.choose_coordinator(), key, body), "/v1/queries")
             if submit.status == 202:

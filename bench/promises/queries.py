@@ -10,6 +10,8 @@ import re
 import model
 
 EVENT_SQL = "SELECT kind, count(*), sum(units) FROM events GROUP BY kind"
+# Some calls last 0 seconds. Its scan and its keys are those of many other queries.
+FAILING_SQL = "SELECT c.medium, count(*), sum(100 / c.seconds) FROM calls c GROUP BY c.medium"
 TABLE_DUMPS = (
     "SELECT exchange_id, session_id, leg, call_date, started_at, tariff_code, subscriber_id, destination, medium,"
     " CASE WHEN is_roaming THEN 1 WHEN NOT is_roaming THEN 0 END, seconds, charge AS charge_money, payload_bytes"

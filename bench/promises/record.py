@@ -10,6 +10,8 @@ from typing import Any
 NO_RESPONSE = 0
 UNKNOWN_OUTCOME_STATUSES = (NO_RESPONSE, 503)
 ACTIVE_STATES = ("queued", "running")
+# The expected status of each kind of invalid request.
+REJECTION_STATUSES = {"invalid_commit": 400, "conflicting_commit": 409, "conflicting_submit": 409}
 
 
 @dataclass
