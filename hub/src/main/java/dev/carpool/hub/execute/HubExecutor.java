@@ -126,6 +126,7 @@ public final class HubExecutor implements AutoCloseable {
                 config.catalog(),
                 resources.serial,
                 resources.parallel,
+                () -> 2 * resources.workers.getIdleCount() > resources.workers.getWorkerCount(),
                 settings.get(ClusterSettings.RESULT_MAX_MIB) << 20);
         InputLoader loader = new InputLoader(resources.memory, resources.workers);
         services = new QueryExecution.Services(

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -35,12 +36,18 @@ final class ResidualRunner {
     /** Below this, copying the reference tables and polling DuckDB's threads cost about as much as the threads save. */
     private static final long MAX_SERIAL_CELLS = 2_000_000;
 
+    /** The same while most cores are idle, for a statement that reads no reference table. */
+    private static final long MAX_SERIAL_CELLS_WHEN_IDLE = 100_000;
+
     private final Catalog catalog;
+
+    private final BooleanSupplier isIdle;
     private final Database serial;
     private final Database parallel;
     private final long maxResultSize;
 
-    ResidualRunner(Catalog catalog, Database serial, Database parallel, long maxResultSize) {
+    ResidualRunner(Catalog catalog, Database serial, Database parallel, BooleanSupplier isIdle, long maxResultSize) {
+        this.isIdle = isIdle;
         this.catalog = catalog;
         this.serial = serial;
         this.parallel = parallel;
@@ -124,7 +131,10 @@ final class ResidualRunner {
                 relations.put(
                         CompiledQuery.getFragmentName(index), scans.getLast().getRelationSql());
             }
-            boolean isSmall = chunks.stream().mapToLong(ChunkCodec::getRowCount).sum() <= MAX_SERIAL_CELLS;
+            long maxSerialCells = request.referenceTables().isEmpty() && isIdle.getAsBoolean()
+                    ? MAX_SERIAL_CELLS_WHEN_IDLE
+                    : MAX_SERIAL_CELLS;
+            boolean isSmall = chunks.stream().mapToLong(ChunkCodec::getRowCount).sum() <= maxSerialCells;
             for (String table : request.referenceTables()) {
                 String relationSql = Objects.requireNonNull(references).getRelationSql(table);
                 if (!isSmall) {
