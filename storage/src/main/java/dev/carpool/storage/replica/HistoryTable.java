@@ -10,6 +10,7 @@ import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.storage.ChunkIo;
 import dev.carpool.storage.ChunkScan;
 import dev.carpool.storage.Database;
+import dev.carpool.storage.version.VersionedTable;
 import dev.carpool.transport.codec.Compression;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -89,14 +90,14 @@ public final class HistoryTable {
 
     public String getSnapshotSql(long version) {
         return "(SELECT %s FROM %s WHERE \"$start\" <= %3$d AND \"$end\" > %3$d)"
-                .formatted(joinColumns("%s", ", "), nameSql, version);
+                .formatted(getColumnsSql(), nameSql, version);
     }
 
     /** Returns the signed rows of the versions after fromVersion, up to and including toVersion. */
     public String getChangesSql(long fromVersion, long toVersion) {
         return """
                 (SELECT "$start" AS "$version", 1 AS "$weight", %1$s FROM %2$s WHERE "$start" > %3$d AND "$start" <= %4$d
-                UNION ALL SELECT "$end", -1, %1$s FROM %2$s WHERE "$end" > %3$d AND "$end" <= %4$d)""".formatted(joinColumns("%s", ", "), nameSql, fromVersion, toVersion);
+                UNION ALL SELECT "$end", -1, %1$s FROM %2$s WHERE "$end" > %3$d AND "$end" <= %4$d)""".formatted(getColumnsSql(), nameSql, fromVersion, toVersion);
     }
 
     /** Applies the signed rows whose version is after {@code afterVersion}, in the caller's transaction. */
@@ -112,7 +113,7 @@ public final class HistoryTable {
         Database.execute(
                 connection,
                 "INSERT INTO %s SELECT \"$version\", %d, %s FROM \"$signed\" WHERE \"$weight\" > 0"
-                        .formatted(nameSql, Long.MAX_VALUE, joinColumns("%s", ", ")));
+                        .formatted(nameSql, Long.MAX_VALUE, getColumnsSql()));
         long removalCount = Database.query(
                         connection, "SELECT count(*) FROM \"$signed\" WHERE \"$weight\" < 0", row -> row.getLong(1))
                 .getFirst();
@@ -129,8 +130,7 @@ public final class HistoryTable {
 
     String getCreateSql() {
         return columns.stream()
-                .map(column ->
-                        quoteIdentifier(column.name()) + " " + column.type().getDuckDbType())
+                .map(VersionedTable::getDefinitionSql)
                 .collect(Collectors.joining(
                         ", ", "CREATE TABLE " + nameSql + " (\"$start\" BIGINT, \"$end\" BIGINT, ", ")"));
     }
@@ -139,8 +139,16 @@ public final class HistoryTable {
         return "DROP TABLE " + nameSql;
     }
 
-    /** Among equal rows, the n-th removal ends the n-th oldest open interval. */
+    /**
+     * Among identical rows, the n-th removal ends the n-th oldest open interval. Floats need only be equal, since DuckDB
+     * stores a segment that has only zeros with one sign.
+     */
     private void applyRemovals(DuckDBConnection connection, long removalCount) throws SQLException {
+        String keysSql =
+                columns.stream().map(column -> getMatchKeySql("", column)).collect(Collectors.joining(", "));
+        String conditionSql = columns.stream()
+                .map(column -> getMatchKeySql("t.", column) + " IS NOT DISTINCT FROM " + getMatchKeySql("r.", column))
+                .collect(Collectors.joining(" AND "));
         String sql = """
                 WITH removals AS (
                     SELECT *, row_number() OVER (PARTITION BY %2$s ORDER BY "$version") AS "$rank"
@@ -152,11 +160,7 @@ public final class HistoryTable {
                 FROM (SELECT t."$row_id", r."$version" FROM intervals AS t JOIN removals AS r
                     ON %3$s AND t."$rank" = r."$rank") AS m
                 WHERE u.rowid = m."$row_id"
-                """.formatted(
-                        nameSql,
-                        joinColumns("%s", ", "),
-                        joinColumns("t.%1$s IS NOT DISTINCT FROM r.%1$s", " AND "),
-                        Long.MAX_VALUE);
+                """.formatted(nameSql, keysSql, conditionSql, Long.MAX_VALUE);
         try (Statement statement = connection.createStatement()) {
             int updateCount = statement.executeUpdate(sql);
             if (updateCount != removalCount) {
@@ -167,10 +171,13 @@ public final class HistoryTable {
         }
     }
 
-    private String joinColumns(String format, String separator) {
-        return columns.stream()
-                .map(column -> format.formatted(quoteIdentifier(column.name())))
-                .collect(Collectors.joining(separator));
+    private static String getMatchKeySql(String prefix, ColumnSchema column) {
+        String columnSql = prefix + quoteIdentifier(column.name());
+        return column.type().kind() == SqlType.Kind.INTERVAL ? column.type().toIdentitySql(columnSql) : columnSql;
+    }
+
+    private String getColumnsSql() {
+        return columns.stream().map(column -> quoteIdentifier(column.name())).collect(Collectors.joining(", "));
     }
 
     private static List<Column> getSignedColumns(List<ColumnSchema> columns) {

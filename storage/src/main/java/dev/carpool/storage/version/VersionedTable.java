@@ -105,7 +105,7 @@ public final class VersionedTable {
     }
 
     /** DuckDB's run-length encoding would store a -0 that follows a 0 as 0. */
-    static String getDefinitionSql(ColumnSchema column) {
+    public static String getDefinitionSql(ColumnSchema column) {
         boolean isFloat =
                 column.type().kind() == SqlType.Kind.REAL || column.type().kind() == SqlType.Kind.DOUBLE;
         return quoteIdentifier(column.name()) + " " + column.type().getDuckDbType()

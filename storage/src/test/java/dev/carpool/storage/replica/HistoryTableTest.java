@@ -8,10 +8,12 @@ import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.storage.Database;
 import dev.carpool.transport.codec.Compression;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class HistoryTableTest {
     private static final List<ColumnSchema> COLUMNS =
@@ -49,6 +51,31 @@ class HistoryTableTest {
 
         assertThat(readValues(1)).containsExactly("1 day");
         assertThat(readValues(2)).containsExactly("24:00:00");
+    }
+
+    @Test
+    void removesTheIdenticalOneOfTwoEqualRows() {
+        applyRows("(1, 1, '1 day'), (2, 1, '24 hours'), (3, -1, '24 hours')", 0);
+
+        assertThat(readValues(3)).containsExactly("1 day");
+    }
+
+    @Test
+    void keepsRunsOfNegativeZeroAcrossACheckpoint(@TempDir Path directory) {
+        List<ColumnSchema> columns = List.of(new ColumnSchema("value", SqlType.DOUBLE, true));
+        String signedSql = """
+                (SELECT 1 AS "$version", 500 AS "$weight", CAST(unnest(['0', '-0', '1.234567']) AS DOUBLE) AS value)""";
+        try (Database stored = Database.open(new Database.Options(directory.resolve("replica.duckdb"), 1, 256, null))) {
+            HistoryTable replica =
+                    stored.call(connection -> new HistorySchema(stored).createTable(connection, columns));
+            List<byte[]> chunks = HistoryTable.exportNetChanges(stored, signedSql, columns, Compression.FAST);
+            stored.runInTransaction(connection -> replica.applyChanges(connection, chunks, 0));
+            stored.execute("CHECKPOINT");
+
+            assertThat(stored.query(
+                            "SELECT count_if(signbit(value)) FROM " + replica.getSnapshotSql(1), row -> row.getInt(1)))
+                    .containsExactly(500);
+        }
     }
 
     @Test
