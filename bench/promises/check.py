@@ -303,6 +303,7 @@ def find_violations(history: History) -> list[Violation]:
         check_outcomes,
         check_freshness,
         check_lagging_sites,
+        check_postgres_replies,
         check_ledgers,
         check_rows,
     )
