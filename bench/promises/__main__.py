@@ -94,6 +94,7 @@ def run_locally(arguments: argparse.Namespace) -> bool:
             cluster.kill(*api.roles)
         else:
             cluster.run_command("down")
+        recorder.write_exchange(Exchange("upgrade"))
         cluster.launcher = arguments.launcher
         cluster.start_nodes(tuning)
 

@@ -122,8 +122,14 @@ def check_submissions(history: History) -> Iterator[Violation]:
 
 
 def check_rejections(history: History) -> Iterator[Violation]:
+    """Earlier releases accept a reused key, and store no digest by which a later one could tell a transaction's changes."""
+    upgrade_time = max((marker.start for marker in history.by_kind["upgrade"]), default=0)
+    first_commits = index_first(history.by_kind["commit"])
     for kind, expected_status in REJECTION_STATUSES.items():
         for request in history.by_kind[kind]:
+            first_use = first_commits[request.body["idempotency_key"]] if kind == "conflicting_commit" else request
+            if kind != "invalid_commit" and first_use.start < upgrade_time:
+                continue
             if request.status not in (expected_status, 429, *UNKNOWN_OUTCOME_STATUSES):
                 yield Violation("invalid request not rejected", request, f"kind={kind}, reply={request.reply}")
 
