@@ -19,6 +19,9 @@ final class AdmissionController {
 
     private static final int MIN_CAPACITY = 2 * BacklogEstimator.SATURATED_QUERY_COUNT;
 
+    /** Unacknowledged submissions that amount to more work than this form a queue of their own. */
+    private static final Duration MAX_SUBMISSION_QUEUE = Duration.ofSeconds(2);
+
     private final int maxSlotCount;
     private final Duration maxBacklog;
     private final Duration targetBacklog;
@@ -59,11 +62,17 @@ final class AdmissionController {
                 Duration.ofNanos(nowNanos - load.timeNanos), queryCount, observed.finishedCount - load.finishedCount);
         load = observed;
         backlog = estimator.estimateBacklog(queryCount);
-        boolean isExcessive = backlog.compareTo(maxBacklog) > 0;
+        int reservedCount = countSlots(reservedSlotsByUser);
+        boolean areSubmissionsQueued =
+                reservedCount > Math.max(MIN_CAPACITY, estimator.estimateQueryCount(MAX_SUBMISSION_QUEUE));
+        boolean isExcessive = estimator
+                        .estimateBacklog(queryCount + (areSubmissionsQueued ? reservedCount : 0))
+                        .compareTo(maxBacklog)
+                > 0;
         boolean isGrowing = false;
         // The detector waits for a whole backlog to finish, so it starts before the backlog is excessive.
         if (isExcessive || backlog.compareTo(targetBacklog) > 0) {
-            isGrowing = detector.observeExcess(observed);
+            isGrowing = detector.observeExcess(observed, areSubmissionsQueued);
         } else {
             detector.reset();
         }

@@ -36,6 +36,9 @@ final class OverloadDetector {
     private long cohortActiveAtNanos;
     private @Nullable Cohort cohort;
 
+    /** Whether submissions have been queued since the cohort began. That slows the clients, so the backlog need not grow. */
+    private boolean haveSubmissionsQueued;
+
     /** The queries that were active at one time. Ids increase, so they are the active ones up to lastQueryId. */
     private record Cohort(long startNanos, long lastQueryId, int queryCount) {}
 
@@ -50,7 +53,7 @@ final class OverloadDetector {
     }
 
     /** Records that the backlog exceeds its target, and returns whether it grows as in an overload. */
-    boolean observeExcess(AdmissionController.Load load) {
+    boolean observeExcess(AdmissionController.Load load, boolean areSubmissionsQueued) {
         List<Long> queryIds = load.activeQueryIds();
         int queryCount = queryIds.size() - load.blockedCount();
         if (queryCount <= 0) {
@@ -60,7 +63,9 @@ final class OverloadDetector {
         if (cohort == null) {
             cohort = latest;
             excessStartNanos = load.timeNanos();
+            haveSubmissionsQueued = true;
         }
+        haveSubmissionsQueued &= areSubmissionsQueued;
         long elapsedNanos = load.timeNanos() - excessStartNanos;
         queryCounts.put(elapsedNanos, queryCount);
         queryCounts.headMap(elapsedNanos - GROWTH_PERIOD_NANOS).clear();
@@ -73,8 +78,9 @@ final class OverloadDetector {
         boolean isOverload;
         // The delay lets the queue shrink if a transfer has just released the cohort and the queries after it.
         if (ageNanos >= GROWTH_PERIOD_NANOS && load.timeNanos() - cohortActiveAtNanos >= GROWTH_PERIOD_NANOS / 3) {
-            isOverload = queryCount > cohort.queryCount && isGrowing(1);
+            isOverload = haveSubmissionsQueued || (queryCount > cohort.queryCount && isGrowing(1));
             cohort = latest;
+            haveSubmissionsQueued = areSubmissionsQueued;
         } else {
             isOverload = ageNanos >= COLD_START_NANOS && isGrowing(RAPID_GROWTH_FACTOR);
         }

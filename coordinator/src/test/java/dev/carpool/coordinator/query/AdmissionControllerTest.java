@@ -114,6 +114,18 @@ class AdmissionControllerTest {
         assertThat(submitQueries("heavy", 1)).isZero();
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, false", "1000, true"})
+    void constantBacklogIsAnOverloadIfSubmissionsQueueBehindIt(int reservedCount, boolean isOverloaded) {
+        submitQueries("heavy", 2500);
+        admission.reserve("heavy", reservedCount);
+        for (int second = 0; second < 30; second++) {
+            submitQueries("heavy", 100);
+            runSecond(100);
+        }
+        assertThat(admission.isOverloaded()).isEqualTo(isOverloaded);
+    }
+
     @Test
     void fewExpensiveQueriesAreAnOverloadToo() {
         for (int second = 0; second < 300; second++) {
