@@ -18,6 +18,7 @@ import dev.carpool.hub.compute.TestingSites.Snapshot;
 import dev.carpool.hub.memory.MemoryPool;
 import dev.carpool.storage.segment.ColumnBatches;
 import dev.carpool.storage.segment.Segment;
+import dev.carpool.storage.segment.SegmentWriter;
 import dev.carpool.transport.codec.ColumnBatch;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Cases that the random data of {@link FragmentDifferentialTest} does not contain, and the choice of the evaluation path. */
 class FragmentEvaluatorTest {
     private static final String JOINS = TestingQueries.JOINS;
+    private static final List<Column> SIGNED_VISIT_COLUMNS =
+            List.of(new Column("date_key", SqlType.BIGINT), new Column("amount", SqlType.INTEGER), Segment.WEIGHT);
 
     private final TestingReads reads = new TestingReads(new Random(1));
     private final TestingSites sites = reads.sites;
@@ -94,6 +97,8 @@ class FragmentEvaluatorTest {
                         "SELECT region, avg(total) FROM (SELECT region, sum(discount) AS total" + JOINS
                                 + " GROUP BY region, site_id, receipt HAVING count(DISTINCT category) > 1) b GROUP BY 1",
                         "SELECT extract(hour FROM sold_at), count(DISTINCT (site_id, receipt)) FROM sales GROUP BY 1",
+                        "SELECT category, sum(amount)" + JOINS + " GROUP BY 1",
+                        "SELECT category, count(DISTINCT (site_id, receipt))" + JOINS + " GROUP BY 1",
                         "SELECT category, count(DISTINCT (site_id, receipt)), max(amount)" + JOINS + " GROUP BY 1",
                         "SELECT country, sum(amount - discount) FILTER (WHERE amount > list_price)" + JOINS
                                 + " GROUP BY 1")
@@ -109,6 +114,23 @@ class FragmentEvaluatorTest {
         assertThat(reads.countSqlScans()).isZero();
     }
 
+    /** Subtracting a product's rows cannot restore a minimum, or the count of values that other rows may have too. */
+    @Test
+    void measuresThatDoNotCancelMatchSqlAfterAProductMoves() {
+        List<Read> repeatedReads = Stream.of(
+                        "SELECT day, category, min(amount) FROM sales JOIN products USING (product) GROUP BY 1, 2",
+                        "SELECT day, category, min(site_id) FROM sales JOIN products USING (product) GROUP BY 1, 2",
+                        "SELECT site_id, category, count(DISTINCT aisle) FROM stock JOIN products USING (product) GROUP BY 1, 2")
+                .map(sql -> new Read(sql, reads.compileFragment(sql), IntRanges.of(1), IntRanges.ALL))
+                .toList();
+        for (int product = 26; product < 35; product++) {
+            sites.moveProduct(product, "k1");
+            Snapshot snapshot = sites.advance();
+            repeatedReads.forEach(read -> reads.assertMatchesSql(read, snapshot));
+        }
+        assertThat(reads.countScannedRows("correction")).isPositive();
+    }
+
     @Test
     void sharedViewServesANewFilterValueWithoutAScan() {
         Snapshot snapshot = sites.advance();
@@ -121,6 +143,52 @@ class FragmentEvaluatorTest {
         assertThat(reads.countScannedRows("segment")).isPositive().isEqualTo(rowCount);
     }
 
+    @Test
+    void sharedViewWithALookupDoesNotServeARequestWithoutReferences() {
+        Snapshot snapshot = sites.advance();
+        for (int index = 0; index < 24; index++) {
+            String sql = "SELECT sum(amount) FROM sales %s WHERE channel = 'ch%d' GROUP BY %s"
+                    .formatted(
+                            index < 23 ? "JOIN products USING (product)" : "",
+                            23 - index,
+                            index < 23 ? "supplier > 2" : "()");
+            reads.assertMatchesSql(new Read(sql, reads.compileFragment(sql), IntRanges.of(1), IntRanges.ALL), snapshot);
+        }
+    }
+
+    /** The receipts' ranges on the two dates share only their bound. */
+    @Test
+    void valueOnTwoDatesIsCountedOnce() {
+        AggregateDefinition fragment = reads.compileFragment("SELECT count(DISTINCT (site_id, receipt)) FROM sales");
+        Segment segment = sites.readSegment(
+                "SELECT DATE '2025-01-01' + CAST(range // 2 AS INTEGER), (range + 1) // 2 FROM range(4)",
+                List.of(new Column("day", SqlType.DATE), new Column("receipt", SqlType.BIGINT)),
+                "day");
+        RowInput rows = new RowInput(1, Map.of("sales", new SiteRows(List.of(segment), null, IntRanges.ALL)));
+
+        assertThat(reads.readRows(fragment, reads.evaluateRows(fragment, List.of(rows), null), "FROM %s"))
+                .containsExactly("[4, 3]");
+    }
+
+    @Test
+    void changesOfEveryBlockReachAMaximum() {
+        AggregateDefinition fragment = reads.compileFragment("SELECT max(amount) FROM visits");
+        SiteRows visits = new SiteRows(
+                List.of(sites.readSegment(
+                        "SELECT 5, range FROM range(20)", SIGNED_VISIT_COLUMNS.subList(0, 2), "date_key")),
+                sites.readSegment(
+                        "SELECT 5, range, -1 FROM range(3, 20)",
+                        SIGNED_VISIT_COLUMNS,
+                        new SegmentWriter(SIGNED_VISIT_COLUMNS, "date_key"),
+                        2),
+                IntRanges.ALL);
+
+        List<ColumnBatch> cells =
+                reads.evaluateRows(fragment, List.of(new RowInput(1, Map.of("visits", visits))), null);
+
+        assertThat(reads.readRows(fragment, cells, "FROM %s")).containsExactly("[3, 2]");
+    }
+
     /** Keys beyond the range of an int share one date. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
@@ -128,14 +196,13 @@ SELECT date_key, count(*) FROM visits GROUP BY 1 | [[5, 1], [5000000000, 1], [50
             SELECT max(amount) FROM visits                   | [[3, 4]]""")
     void outOfRangeDateKeysStayDistinct(String sql, String expectedCells) {
         AggregateDefinition fragment = reads.compileFragment(sql);
-        List<Column> columns =
-                List.of(new Column("date_key", SqlType.BIGINT), new Column("amount", SqlType.INTEGER), Segment.WEIGHT);
+
         SiteRows visits = new SiteRows(
                 List.of(sites.readSegment(
                         "VALUES (5, 1), (5000000000, 2), (5000000001, 4), (5000000000, 8)",
-                        columns.subList(0, 2),
+                        SIGNED_VISIT_COLUMNS.subList(0, 2),
                         "date_key")),
-                sites.readSegment("VALUES (5000000000, 8, -1)", columns, "date_key"),
+                sites.readSegment("VALUES (5000000000, 8, -1)", SIGNED_VISIT_COLUMNS, "date_key"),
                 IntRanges.ALL);
 
         List<ColumnBatch> cells =

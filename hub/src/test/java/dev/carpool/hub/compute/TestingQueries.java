@@ -101,12 +101,14 @@ record TestingQueries(Random random) {
             "SELECT channel, sum(amount) FROM sales a WHERE (site_id, receipt) IN (SELECT site_id, receipt" + JOINS
                     + " WHERE category = 'k3') GROUP BY 1",
             "SELECT sum(amount) FROM sales a WHERE quantity < 0 AND NOT EXISTS (SELECT FROM sales b WHERE b.site_id = a.site_id AND b.receipt = a.receipt AND b.product = 1)",
-            "SELECT receipt, line, category, amount, channel" + JOINS + " WHERE amount > 1 AND category <> 'k2'",
-            "SELECT site_id, receipt, line, day, count(DISTINCT customer), max(discount) FROM sales GROUP BY 1, 2, 3, 4",
-            "SELECT category, min(amount), max(discount), max(sold_at)" + JOINS + " GROUP BY 1",
+            "SELECT receipt, line, category, amount, channel" + JOINS + " WHERE amount > 20 AND category <> 'k2'",
+            "SELECT site_id, receipt, line, day, count(DISTINCT customer), max(discount) FROM sales WHERE product > 30 GROUP BY 1, 2, 3, 4",
+            "SELECT day, category, min(amount), max(sold_at)" + JOINS + " GROUP BY 1, 2",
+            "SELECT to_char(sold_at, 'DD MI'), extract(minute FROM sold_at), sold_at::time < '12:00:30', count(*) FROM sales WHERE product = 7 GROUP BY 1, 2, 3",
+            "SELECT discount >= quantity OR promotion > 50, discount > 1 AND promotion > 50, sum(amount) FROM sales GROUP BY 1, 2",
             "SELECT category, count(DISTINCT (site_id, receipt))" + JOINS + " GROUP BY 1",
             "SELECT supplier, count(DISTINCT (site_id, category))" + JOINS + " GROUP BY 1",
-            "SELECT product, min(channel), max(day) FROM sales GROUP BY 1",
+            "SELECT day, product, min(channel) FROM sales GROUP BY 1, 2",
             "SELECT min(first_day), count(DISTINCT (site_id, lines)) FROM (SELECT site_id, min(day) AS first_day, count(*) AS lines"
                     + JOINS + " WHERE supplier < 4 GROUP BY site_id, receipt) b",
             "SELECT count(*) FROM stock",

@@ -48,7 +48,8 @@ final class TestingSites implements AutoCloseable {
             CREATE TABLE sites (site_id integer PRIMARY KEY, region text);
             CREATE TABLE suppliers (supplier integer PRIMARY KEY, country text);
             CREATE TABLE products (product integer PRIMARY KEY, category text, supplier integer, list_price numeric(8, 2));
-            CREATE TABLE stock (site_id integer NOT NULL, product integer NOT NULL, on_hand numeric(12, 3), PRIMARY KEY (site_id, product));
+            CREATE TABLE stock (site_id integer NOT NULL, product integer NOT NULL, on_hand numeric(12, 3), aisle integer,
+                PRIMARY KEY (site_id, product));
             CREATE TABLE sales (site_id integer NOT NULL, receipt bigint NOT NULL, day date, sold_at timestamp NOT NULL,
                 customer bigint, channel text, product integer NOT NULL, promotion integer, quantity numeric(9, 3) NOT NULL,
                 amount numeric(10, 2) NOT NULL, discount numeric(10, 2), ratio double precision, wide numeric(30, 2),
@@ -92,7 +93,7 @@ final class TestingSites implements AutoCloseable {
                 INSERT INTO sites SELECT range, 'r' || range % 2 FROM range(1, 5);
                 INSERT INTO suppliers SELECT range, nullif('c' || range % 3, 'c2') FROM range(5);
                 INSERT INTO products SELECT range, nullif('k' || range % 7, 'k0'), range % 6, range * 0.37 FROM range(38);
-                INSERT INTO stock SELECT a.range, b.range, hash(a.range, b.range) % 4 FROM range(1, 5) a, range(35) b;""");
+                INSERT INTO stock SELECT a.range, b.range, hash(a.range, b.range) % 4, b.range % 2 FROM range(1, 5) a, range(35) b;""");
         insertReceipts(1000, 0, HELD_DATE_COUNT);
         // A view by date is cached only if it has several rows for each cell.
         insertReceipts(2400, 29, 4);
@@ -107,6 +108,12 @@ final class TestingSites implements AutoCloseable {
                 }
             }
         }
+    }
+
+    /** Changes a product's category in the next version. */
+    void moveProduct(int product, String category) {
+        database.execute("UPDATE products SET category = '%s' WHERE product = %d".formatted(category, product));
+        changeVersions.put("products.category", version + 1);
     }
 
     /** Commits random changes, and replaces some segments. */
@@ -180,7 +187,7 @@ final class TestingSites implements AutoCloseable {
         return readSegment(sql, columns, new SegmentWriter(columns, dateName), 1);
     }
 
-    private Segment readSegment(String sql, List<Column> columns, SegmentWriter writer, int blockCount) {
+    Segment readSegment(String sql, List<Column> columns, SegmentWriter writer, int blockCount) {
         for (int block = 0; block < blockCount; block++) {
             String blockSql =
                     blockCount == 1 ? sql : "FROM (%s) r WHERE hash(r) %% %d = %d".formatted(sql, blockCount, block);

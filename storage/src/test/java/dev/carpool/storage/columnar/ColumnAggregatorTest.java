@@ -199,6 +199,18 @@ class ColumnAggregatorTest {
     }
 
     @Test
+    void productBeyond64BitsIsUnsupported() {
+        Expression product = createCall("*", "({0} * {1})", SqlType.numeric(38, 2), AMOUNT, RECEIPT);
+        ColumnBlock block = addRows(1, 10, 1, "100000000.00");
+        Aggregation aggregation = aggregator
+                .plan(Rollup.fromRows(define(List.of(), Measure.of(Kind.MAX, product)), null), layout, null)
+                .start();
+
+        assertThatThrownBy(() -> aggregation.add(block, IntRanges.ALL))
+                .isInstanceOf(UnsupportedAggregationException.class);
+    }
+
+    @Test
     void decimalKeyHasOneCodeInNarrowAndWideBatches() {
         layout = new BlockLayout(COLUMNS, Set.of("amount"), "day");
         Rollup rollup = Rollup.fromRows(define(List.of(AMOUNT)), null);
