@@ -1,8 +1,5 @@
 package dev.carpool.hub.compute;
 
-import java.util.HashSet;
-import java.util.Set;
-import dev.carpool.storage.columnar.PartialAggregation;
 import dev.carpool.core.IntRanges;
 import dev.carpool.storage.columnar.Aggregation;
 import dev.carpool.storage.columnar.AggregationPlan;
@@ -15,13 +12,8 @@ import java.util.Objects;
 
 /** The running aggregations of one task, one for each plan. It passes on their cells whenever they grow large. */
 final class PartialCells {
-/** Counts by a number key are partitioned once their hash table has outgrown a core's cache. */
-private static final long MAX_HASHED_COUNT_BYTES = 1 << 20;
 
-private final Set<Input> partitionedInputs = new HashSet<>();
-
-
-    private final Map<Input, PartialAggregation> aggregations = new LinkedHashMap<>();
+    private final Map<Input, Aggregation> aggregations = new LinkedHashMap<>();
     private final long flushBytes;
     private final long maxSharedBytes;
     private final Runnable cancellationCheck;
@@ -65,12 +57,13 @@ private final Set<Input> partitionedInputs = new HashSet<>();
 
     private void aggregateBlocks(Input input, List<? extends Block> blocks, IntRanges dates) {
         cancellationCheck.run();
-        PartialAggregation aggregation =
-                aggregations.computeIfAbsent(input, _ -> partitionedInputs.contains(input) ? input.plan().startPartitioned() : input.plan().start());
+        Aggregation aggregation =
+                aggregations.computeIfAbsent(input, _ -> input.plan().start());
         blocks.forEach(block -> aggregation.add(block, dates));
-        boolean startsPartitioning = input.plan().countsByNumber() && aggregation.getByteCount() > Math.min(MAX_HASHED_COUNT_BYTES, maxSharedBytes) && partitionedInputs.add(input);
-// A distinct count must see all of a site's values at once.
-if (startsPartitioning || (aggregation.getByteCount() > flushBytes && !input.plan().countsDistinctValues())) { flush(input); }
+        // A distinct count must see all of a site's values at once.
+        if (aggregation.getByteCount() > flushBytes && !input.plan().countsDistinctValues()) {
+            flush(input);
+        }
     }
 
     private void flush(Input input) {

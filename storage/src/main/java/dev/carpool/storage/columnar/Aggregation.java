@@ -13,8 +13,8 @@ import java.util.function.Predicate;
  * UnsupportedAggregationException}, its state is undefined. Its results have the columns of {@link Cells}, and omit a cell
  * whose counts and sums are all 0.
  */
-public final class Aggregation extends BlockScan implements PartialAggregation {
-    static final int BATCH_ROWS = 131_072;
+public final class Aggregation extends BlockScan {
+    private static final int BATCH_ROWS = 131_072;
     private static final int MIN_ROWS_FOR_RUNS = 64;
 
     private final Accumulators accumulators;
@@ -26,6 +26,7 @@ public final class Aggregation extends BlockScan implements PartialAggregation {
     private long constantKey = -1;
 
     Aggregation(AggregationPlan plan, Predicate<String> isClustered) {
+        // Hashing a rejected row costs more than removing it from the selection.
         super(plan, plan.hashesKeys() ? 1 : 0.5);
         hasDateKey = plan.findDateKey() >= 0;
 
@@ -34,7 +35,7 @@ public final class Aggregation extends BlockScan implements PartialAggregation {
     }
 
     /** Adds a block's rows with one of the dates. DuckDB evaluates expressions on the values that are new to them. */
-    @Override public void add(Block block, IntRanges dates) {
+    public void add(Block block, IntRanges dates) {
         scanBlock(block, dates);
         verifySize(getByteCount());
     }
@@ -44,7 +45,7 @@ public final class Aggregation extends BlockScan implements PartialAggregation {
         accumulators.clearDistinctSets();
     }
 
-    @Override
+    /** Estimates the heap that the groups occupy. */
     public long getByteCount() {
         return groups.getByteCount() + accumulators.getByteCount();
     }
@@ -59,7 +60,7 @@ public final class Aggregation extends BlockScan implements PartialAggregation {
         return toBlock(accumulators.findNonEmptyGroups(), sign, plan.findDateKey());
     }
 
-    @Override
+    /** Returns the cells of any sites as non-empty blocks without a date column. */
     public List<ColumnBlock> finishUndatedBlocks() {
         int[] cells = accumulators.findNonEmptyGroups();
         List<ColumnBlock> blocks = new ArrayList<>();

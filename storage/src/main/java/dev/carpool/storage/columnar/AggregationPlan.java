@@ -76,13 +76,7 @@ public final class AggregationPlan {
         return new Aggregation(this, _ -> false);
     }
 
-    /** Starts an aggregation that is faster for many groups. It requires {@link #countsByNumber}. */
-public PartialAggregation startPartitioned() { return new PartitionedCounts(this); }
-
-/** Returns whether the plan only counts rows, and has exactly one key without a dictionary. */
-public boolean countsByNumber() { return steps.numberKeys().size() == 1 && steps.terms().size() == 1; }
-
-/** Returns the cells of rows whose keys are all different, without a hash table. */
+    /** Returns the cells of rows whose keys are all different, without a hash table. */
     public ColumnBatch projectRows(Block block, IntRanges dates) {
         Projection projection = new Projection(this);
         projection.scanBlock(block, dates);
