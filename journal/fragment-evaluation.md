@@ -68,7 +68,7 @@ panels, whose combinations of keys and filters are mostly unique, and for shared
 ## Not done
 
 - Evaluating on runs: a receipt's columns are expanded to rows before they are mapped.
-- A distinct count of customers returns every (group, customer) pair. Compressed sets would shrink that and its residual query.
+- A distinct count of customers returns every (group, customer) pair. Its exchange and its count have [their own format](exchange-cost.md).
 - Building a narrow view from a wider one instead of from the rows.
 - Results of the SQL path are not cached.
 
