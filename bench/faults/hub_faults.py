@@ -116,5 +116,8 @@ def run_hub_faults(environment: Environment) -> Iterator[Case]:
             extra_counts = {key: count - control_counts[key] for key, count in byte_counts.items()}
             extra_bytes = extra_counts["link_bytes"] - extra_counts["first_copy_bytes"]
             replay.case.figures["extra_bytes"] = extra_bytes
-            replay.case.require_at_most("extra_bytes_percent", 100 * extra_bytes / control_counts["link_bytes"], 10)
+            control_bytes = control_counts["link_bytes"] - control_counts["first_copy_bytes"]
+            replay.case.require_at_most("extra_bytes_percent", 100 * extra_bytes / control_bytes, 10)
+            unadjusted_percent = 100 * extra_counts["link_bytes"] / control_counts["link_bytes"]
+            replay.case.figures["extra_link_bytes_percent"] = round(unadjusted_percent, 2)
             yield replay.case
