@@ -81,3 +81,84 @@ The runner first reported the offline site as a miss, because one error was 5701
 - The warm runs' bytes range from -58% to +21% of the run without a fault, so one run cannot show a 10% limit.
 - After an election, a new query waits behind the burst that the new leader compiles and runs again.
 - Not run: an outage of hours. promise-check.md covers partitions and loss of power.
+
+## Runs with the current hub store
+
+Every scenario ran, on reserved cores of a machine at a load average of 40 to 200. `faults` had
+`--sample 0.1`. "C1" means `CARPOOL_JAVA_OPTIONS=-XX:TieredStopAtLevel=1`.
+
+| Commit | Command | Cores |
+| --- | --- | --- |
+| b5f73f31 | `faults hub slow-node`; `soak.py` | 10; 4 |
+| 1f64678b | `faults hub coordinator slow-node`; `faults long-outage head-office slow-link`; `soak.py --seed 2` | 10; 5; 4 |
+| 4c6faf97, before its rebase | `faults hub` | 10 |
+| b5f73f31, and 4c6faf97 and a9b8e0cf before their rebases | `excess_load.py --cpus 0-3 --coordinator-cpus 4-7 --warm-up-seconds 90 --seconds 120`, the last without raw rows | 8, and 2 for the client |
+| a9b8e0cf, C1 | `faults long-outage offline clock disk columns aggregates membership`, `disk_faults.py`, `site_addition.py` | 4 or 5 |
+| a9b8e0cf | `faults hub`; `query_limits.py` | 10; 4 |
+
+### A null that the code cannot produce
+
+Some new connections closed with a NullPointerException in zstd-jni, on a buffer that the same method had just used.
+The first guess was a released Netty buffer. But 7 lines reproduce it: compress `ByteBuf.nioBuffer()` in a loop until C2
+has compiled it, and then use a new context, whose first call takes a branch that the compiled code lacks. On JDK 25.0.3 that failed in 5
+of 5 runs, and in 0 of 5 with `-XX:-ReduceAllocationMerges`. Keeping the buffer in a field would cure only this call, so the
+launcher sets the option. Its cost in speed was not measured.
+
+### A failed hub
+
+| Finding | How we knew | Change |
+| --- | --- | --- |
+| A replaced hub kept its windows, and so its transfers. | A ledger had the same 12 kB three times: to the hub, to its standby, and to the hub after the partition healed. | Heartbeats close those windows once the other hubs have the reassignment. |
+| A hub requested all due columns at once, and they waited undecoded behind the burst. | 260 kB reached a hub just before it was wiped, and were sent again. | Two background transfers for each site. Decoding first was rejected: 32 sites would take all of a hub's workers. |
+| A lease knew only the fragments of its hub's own sites, so at a taken-over site each fragment requested its own dates. | A warm burst took 203 and 260 transfers from a moved site, against 60 without a fault. | A lease knows all fragments. The next run took 84 to 122. |
+
+| Run | Cold: extra wait, s | Cold: extra kB | Warm: extra wait, s | Warm: extra kB |
+| --- | --- | --- | --- | --- |
+| Before; control 46.7 and 13.4 s | 7.5, -9.8, -12.7, -9.2 | 167, 66, 149, 49 | 2.9, -1.4, 0.4, 0.5 | 48, 22, 52, 353 |
+| The first two changes; 32.3 and 9.2 s | 1.3, 6.6, 6.4, 7.1 | 82, 112, 29, 215 | 2.0, 4.0, 4.0, 3.2 | 55, 31, 17, 82 |
+| All three; 35.6 and 11.6 s | -4.7, 4.2, 5.4, 4.6 | 138, 17, 89, 124 | -0.8, 0.3, 2.2, 4.6 | 48, 76, 43, 43 |
+
+Each cell lists killed, paused, cut off and wiped. The cold totals do not show a gain beyond the noise. The ledgers do show that each
+cause was real. In a cold burst, C2 took 35% of a coordinator's and of a hub's samples, and SQL compilation 21% of a coordinator's.
+
+### Overload
+
+| Version | First refusal | Goodput against the peak before | Other user's median and p99, s |
+| --- | --- | --- | --- |
+| Before | 61 to 76 s | 397 of 338 | 0.27, 0.89 |
+| The detector starts at the target backlog; followers stop compiling in an overload | 75 to 91 s | 347 of 403 | 0.25, 0.93 |
+| Queued submissions count as growth | 15 to 30 s | 348 of 472 | 0.27, 1.31 |
+
+The first change rested on a wrong guess, that the detector only started late. In fact the leader's admissions waited in the compiler's queue
+behind the user's backlog. The client then had 3,000 submissions pending, and the backlog stayed at 20 s without growing.
+The three peaks differ by 40%, so these runs do not show whether earlier refusals cost goodput.
+
+The other user's wait did not improve. Its two Raft commits take 60 to 90 ms each, against 10, on saturated coordinators. A second
+client process measured the same. These options were tried in one cluster, in turns of 15 s, and none was kept:
+
+| Option, all with `MaxGCPauseMillis=25` | Median, ms | p99, ms |
+| --- | --- | --- |
+| That alone; the longest pauses stayed at 110 to 240 ms | 300, 306, 435 | 858, 907, 995 |
+| The burst's compilations and hub tasks as `SCHED_BATCH` with a slice of 20 ms | 444, 354 | 2,448, 1,029 |
+| The same as `SCHED_IDLE` | 129, 153 | 1,004, 1,019 |
+
+`SCHED_IDLE` halves the median, but any other busy process would starve a burst. Even it is far from twice the normal p99.
+Sending compiled queries through the log was not built: compilation is half of the coordinators' samples, and two thirds of it are repeats.
+
+### Soak
+
+Both soaks passed the history check. In the first, a hub's heap after a full collection grew from 62 to 104 to 179 MB. Class
+histograms showed summaries and decoded blocks, which stay for 2 hours in a pool of several GiB. The soak now scales that pool
+too, and the heap stayed under 100 MB. Starting the second soak on the first one's cores was a mistake: for four minutes both had
+waits of up to 252 s and stale answers, and the second had 17 terms.
+
+### Changed tests
+
+- **The hub scenario's bytes.** First copies had left the difference but stayed in its base, so a warm burst could pass with 150% more. A
+  second model's review found that too. They now leave both, and every warm case misses.
+- **A store's catch-up.** The check counted only what the ledger charged to the probes: 167% in one run, and 0 bytes in the next. It now
+  counts all transfers, and forbids a repeated column. Its base grew from one aggregate to all transfers before the cut, since the log
+  serves all of them. That review noted that the allowance in bytes is larger. The new check missed, with 53%. It cannot separate the
+  first transfers of waiting queries from the log. In the earlier run's ledger, the one large transfer after the return was 82 kB, or about 21%.
+- **A slow hub.** The first run missed, with +45% and +27%, while each burst was faster than the one before. A second control now precedes the
+  faults. It also warms the JVMs, so the later pass cannot be credited to the closing of replaced windows alone.
