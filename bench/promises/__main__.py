@@ -18,7 +18,7 @@ from defects import check_defects
 from faults import FaultInjector
 from load import Load, LoadOptions
 from queries import QUERY_MIXES
-from record import Recorder, read_record
+from record import Exchange, Recorder, read_record
 from retention_faults import RetentionFaultInjector
 
 NODE_COUNT_PER_ROLE = 3
