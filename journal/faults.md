@@ -117,6 +117,7 @@ launcher sets the option. Its cost in speed was not measured.
 | Before; control 46.7 and 13.4 s | 7.5, -9.8, -12.7, -9.2 | 167, 66, 149, 49 | 2.9, -1.4, 0.4, 0.5 | 48, 22, 52, 353 |
 | The first two changes; 32.3 and 9.2 s | 1.3, 6.6, 6.4, 7.1 | 82, 112, 29, 215 | 2.0, 4.0, 4.0, 3.2 | 55, 31, 17, 82 |
 | All three; 35.6 and 11.6 s | -4.7, 4.2, 5.4, 4.6 | 138, 17, 89, 124 | -0.8, 0.3, 2.2, 4.6 | 48, 76, 43, 43 |
+| a9b8e0cf, with other changes; 41.5 and 16.6 s | 8.4, 5.1, 4.2, 9.3 | 53, 22, 113, -85 | 2.4, 0.5, 0.7, -0.5 | 9, 17, 19, 32 |
 
 Each cell lists killed, paused, cut off and wiped. The cold totals do not show a gain beyond the noise. The ledgers do show that each
 cause was real. In a cold burst, C2 took 35% of a coordinator's and of a hub's samples, and SQL compilation 21% of a coordinator's.
