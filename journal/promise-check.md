@@ -4,6 +4,50 @@ The fault scenarios in `bench/faults` share their author's assumptions and the p
 promises from the requirements and the docs, and tests them from outside with its own client and oracle.
 [docs/promise-check.md](../docs/promise-check.md) describes it.
 
+## At a9b8e0cf
+
+The reviewer was a model that had written none of the product's logic. It had only moved code between classes.
+[The manual](../docs/promise-check.md#results) has the six commands and their counts: 12,369 acknowledged HTTP queries,
+1,170 psql queries and 17,244 transactions under 47 faults. The first run had 107 stale HTTP answers, all naming the paused
+site, and psql got 6 errors and 5 warnings for stale answers. No sampled plan of it had a fragment from several covers.
+
+### The promises, and what the check lacked
+
+| Promise | Before | Now |
+| --- | --- | --- |
+| Exact for one snapshot, whose version it carries; `min_version` | Checked over HTTP | Exactness also through psql |
+| No acknowledged query or transaction is lost; one outcome for an id | Checked | |
+| At most 60 s old, or says so | The age ran only to the submission, so a query that waited could hide an old answer. `lagging_sites` was only printed. | Up to `completed_at_ms`; `lagging_sites` during a long pause; 72000 and the warning |
+| Overload refuses, and never falsifies | Checked, but a default run has no 429 | A run with a low limit |
+| An error fails only its query; timeouts | No such query was sent. | Both, every 2 s |
+| An invalid transaction or a reused key applies nothing | Not sent | Checked |
+| The ledger's lists add up | Checked, but not against an outside count | |
+| A restart costs only deltas | Not checked; the scenarios `columns` and `aggregates` do that. | |
+
+Power loss, partitions, clock jumps, PostgreSQL sources, and membership and schema changes were not part of these runs.
+
+### Findings
+
+- **A psql statement fails if all hubs are down for 5 s while it reads its rows.** The history shows that the query succeeded
+  0.15 s before the first hub was lost, and the client got 08006 5 s later, from `PageReader`. HTTP gives a 503, which the client
+  retries. The error is explicit, so the requirements hold, but the rule that no query fails does not. **Not fixed**, and the
+  run was not repeated. The remedy is to retry until the statement's timeout or cancellation.
+- **A transaction key from before an upgrade gets no 409.** 0ee5987 stored no digest of the changes, so 13 of 13 such requests
+  returned the old version and applied nothing. The changelog says so, and the check now exempts those keys.
+- Three earlier runs at 72296733 and 85fe34be had no violation: seeds 11 and 12, and 13 with `--faults retention`.
+
+My own mistakes: the rules for psql replies were at first not in the list of checks, which a planted defect showed. Both
+upgrade runs stopped once at a missing import, before the upgrade, and were repeated with the same seeds. And one planted defect
+moved a version back by 5 s, which changed nothing in a record whose last site commit was 6.2 s earlier; it now crosses a commit.
+
+### Changes to `bench/faults` since 1252e44
+
+| Commit | Change | Judgement |
+| --- | --- | --- |
+| 46b1554e | `hub` leaves first background copies out of the extra bytes. | **Less strict**, since they stayed in the base of the 10%. be13e23e removed them there too. A first copy that the fault itself provokes is still not counted, so the unadjusted percentage is printed. |
+| 4c6faf97 | `long-outage` counts all of a store's catch-up, and forbids repeated columns. | The count is stricter: the old one could be 0. The allowance is **larger**: 25% of all earlier transfers, not of one aggregate. |
+| 4c6faf97 | `slow-node` has another control before the slow hub. | The limit is the same, but the JVMs are warmer in the faulty runs, so the case is **easier** than before. |
+
 ## After the rewrite of the hubs
 
 The store, the engine, the column codec and the scheduler were new. No fault touched retained files or replaced a site's

@@ -35,7 +35,9 @@ def lose_transaction(history: History) -> None:
 
 
 def mislabel_snapshot(history: History) -> None:
-    find_answer(history, "SELECT * FROM events").read.reply["snapshot_version"] -= 5_000_000
+    """Labels the last answer with the version just before the last transaction that it contains."""
+    commit = next(each for each in reversed(history.ordered_commits) if each.body["changes"][0]["table"] == "events")
+    find_answer(history, "SELECT * FROM events").read.reply["snapshot_version"] = get_commit_version(commit) - 1
 
 
 def change_last_digit(history: History) -> None:
