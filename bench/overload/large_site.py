@@ -22,10 +22,10 @@ def is_site_idle(cluster: LocalCluster) -> bool:
 
 
 def write_rollup_trace(cluster: LocalCluster, burst_size: int, seed: int) -> Path:
-    cluster.generate_distinct_queries(burst_size, seed)
+    header, *queries = cluster.generate_trace("--workload=cold-burst", f"--burst-size={burst_size}", f"--seed={seed}")
+    entries = [header, *(query for query in queries if query["class"] == "roll-up")]
     trace_file = cluster.directory / f"trace-{seed}.jsonl"
-    header, *lines = trace_file.read_text().splitlines(keepends=True)
-    trace_file.write_text(header + "".join(line for line in lines if json.loads(line)["class"] == "roll-up"))
+    trace_file.write_text("".join(json.dumps(entry) + "\n" for entry in entries))
     return trace_file
 
 
