@@ -13,7 +13,10 @@ function createArray(length, createItem) {
 async function checkRealSites(page) {
   await openPage(page, "Sites");
   assert.equal(await getFigure(page, "Connected sites"), "3 of 3");
-  assert.match(await page.locator("tbody tr").nth(1).innerText(), /^1\s.*connected\s+hub-1.*Mbit\/s.*\d kB/s);
+  assert.match(
+    await page.locator("tbody tr").nth(1).innerText(),
+    /^1\s.*connected\s+(Absent tables: shipments\s+)?hub-1.*Mbit\/s.*\d kB/s,
+  );
   assert.equal(await page.getByLabel("Coordinators").innerText(), "coordinator-1: leader");
 }
 
