@@ -45,10 +45,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The hub's end of {@link HubMethods}: it executes the leader's windows and serves the results. */
 public final class HubExecutor implements AutoCloseable {
-    /** Results outlive their queries' records, whose retention starts a little later. */
     private static final OperatingSystemMXBean SYSTEM =
             ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
 
+    /** Results outlive their queries' records, whose retention starts a little later. */
     private static final Duration RETENTION_MARGIN = Duration.ofMinutes(10);
 
     private final Catalog catalog;
