@@ -129,8 +129,14 @@ public final class CoordinatorNode implements Node {
         components.push(new HubReachabilityCheck(log, peers, hubProbe));
         MembershipService membership =
                 components.push(new MembershipService(config, topology, log, peers, hubs, InstantSource.system()));
-        QueryService service = components.push(
-                new QueryService(config, log, peers, schedulerFactory, resultReader, InstantSource.system()));
+        QueryService service = components.push(new QueryService(
+                config,
+                log,
+                membership.getCatalogService(),
+                peers,
+                schedulerFactory,
+                resultReader,
+                InstantSource.system()));
 
         failureCheck = log::findFailure;
         routes.addHealth(log::findUnavailableReason);

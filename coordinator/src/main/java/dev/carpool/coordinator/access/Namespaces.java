@@ -3,6 +3,7 @@ package dev.carpool.coordinator.access;
 import dev.carpool.coordinator.log.Command;
 import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.coordinator.log.ViewState;
+import dev.carpool.coordinator.membership.CatalogService;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.ColumnSchema;
@@ -25,9 +26,11 @@ import java.util.stream.Collectors;
 /** Decides which relations exist for a requester, and commits its changes of views. */
 public final class Namespaces {
     private final Catalog catalog;
+    private final CatalogService catalogService;
     private final QueryLog log;
 
-    public Namespaces(Catalog catalog, QueryLog log) {
+    public Namespaces(Catalog catalog, CatalogService catalogService, QueryLog log) {
+        this.catalogService = catalogService;
         this.catalog = catalog;
         this.log = log;
     }
@@ -73,7 +76,8 @@ public final class Namespaces {
 
     /** Throws unless the requester's view changes apply to the latest views. */
     public void checkViewChanges(Requester requester) {
-        ViewState state = commit(new Command.Barrier());
+        catalogService.synchronizeWithLeader();
+        ViewState state = log.getTable().getViews();
         for (ViewChange change : requester.viewChanges()) {
             if (change instanceof ViewChange.Create create
                     && catalog.findDeclaredTable(create.view().name()).isPresent()) {

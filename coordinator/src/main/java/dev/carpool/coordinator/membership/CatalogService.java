@@ -30,6 +30,12 @@ public final class CatalogService {
                 .orElseThrow(() -> new CarpoolException(ErrorCode.CANNOT_CONNECT_NOW, "The cluster is starting"));
     }
 
+    /** Waits until this node has applied everything that was acknowledged before the call, the catalog included. */
+    public void synchronizeWithLeader() {
+        log.commit(new Command.Barrier());
+        var _ = applyLoggedCatalog();
+    }
+
     /**
      * Commits the tables of a schema file. It throws OBJECT_NOT_IN_PREREQUISITE_STATE unless the catalog is at
      * expectedVersion or already has these tables.

@@ -9,10 +9,12 @@ import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.coordinator.log.QueryRecord;
 import dev.carpool.coordinator.log.QueryTable;
 import dev.carpool.coordinator.log.Submission;
+import dev.carpool.coordinator.membership.CatalogService;
 import dev.carpool.coordinator.schedule.QueryScheduler;
 import dev.carpool.coordinator.schedule.ResultReader;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.Settings;
@@ -43,12 +45,13 @@ import org.slf4j.LoggerFactory;
 public final class QueryService implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(QueryService.class);
     private static final Duration BACKLOG_POLL_INTERVAL = Duration.ofMillis(250);
-    private static final Set<ErrorCode> OUTDATED_VIEW_ERRORS =
-            Set.of(ErrorCode.UNDEFINED_TABLE, ErrorCode.UNDEFINED_COLUMN, ErrorCode.SERIALIZATION_FAILURE);
+    private static final Set<ErrorCode> SCHEMA_INDEPENDENT_ERRORS =
+            Set.of(ErrorCode.CANNOT_CONNECT_NOW, ErrorCode.QUERY_CANCELED, ErrorCode.SYNTAX_ERROR);
 
     private final ScheduledExecutorService backlogPoller = Executors.newSingleThreadScheduledExecutor(
             Thread.ofVirtual().name("backlog-poller").factory());
     private final QueryLog log;
+    private final CatalogService catalog;
     private final Namespaces namespaces;
     private final PageReader pageReader;
     private final InstantSource clock;
@@ -65,13 +68,15 @@ public final class QueryService implements AutoCloseable {
     public QueryService(
             NodeConfig config,
             QueryLog log,
+            CatalogService catalog,
             CoordinatorPeers peers,
             QueryScheduler.Factory schedulerFactory,
             ResultReader resultReader,
             InstantSource clock) {
         Settings settings = config.settings();
         this.log = log;
-        namespaces = new Namespaces(config.catalog(), log);
+        this.catalog = catalog;
+        namespaces = new Namespaces(config.catalog(), catalog, log);
         pageReader = new PageReader(resultReader);
         this.clock = clock;
         maxClockSkew = settings.get(ClusterSettings.QUERY_MAX_CLOCK_SKEW);
@@ -136,14 +141,20 @@ public final class QueryService implements AutoCloseable {
         Optional<Long> existing = log.hasCaughtUp() ? log.getTable().findQueryId(user.name(), key) : Optional.empty();
         try {
             return existing.orElseGet(() -> admitQuery(requester, request, key));
-        } catch (OverloadException e) {
+        } catch (CarpoolException e) {
+            if (e.getCode() == ErrorCode.CANNOT_CONNECT_NOW) {
+                throw e;
+            }
             // The refusal states that the query does not exist, but this replica may lack an earlier attempt.
             synchronizeWithLeader();
             return log.getTable().findQueryId(user.name(), key).orElseThrow(() -> e);
         }
     }
 
-    /** Returns the columns and parameter types of a statement without running it. */
+    /**
+     * Returns the columns and parameter types of a statement without running it. It uses this replica's views and catalog,
+     * so call {@link #synchronizeWithLeader} first.
+     */
     public QueryDescription describeQuery(Requester requester, String sql, QueryContext context) {
         ExplainPrefix prefix = ExplainPrefix.parse(sql);
         QueryDescription description = callInNamespace(
@@ -177,11 +188,22 @@ public final class QueryService implements AutoCloseable {
         return getQuery(user, queryId);
     }
 
-    /** Waits until this replica holds any outcome of the query that another coordinator has returned. */
-    public void synchronizeIfActive(User user, long queryId) {
-        if (getQuery(user, queryId) instanceof QueryRecord.Active) {
-            synchronizeWithLeader();
+    /** Like {@link #awaitQuery}, but never returns as active a query whose outcome any coordinator has returned. */
+    public QueryRecord awaitLatestState(User user, long queryId, Duration maxWait) {
+        QueryRecord query = awaitQuery(user, queryId, maxWait);
+        if (query instanceof QueryRecord.Finished) {
+            return query;
         }
+        synchronizeWithLeader();
+        return getQuery(user, queryId);
+    }
+
+    /**
+     * The read barrier: waits until this node has every query state, view and schema change that any coordinator
+     * acknowledged before the call. It takes one log append, and throws CANNOT_CONNECT_NOW without a majority.
+     */
+    public void synchronizeWithLeader() {
+        catalog.synchronizeWithLeader();
     }
 
     /** Cancels a query unless it has finished, and returns its final state. */
@@ -214,21 +236,22 @@ public final class QueryService implements AutoCloseable {
     }
 
     /**
-     * Runs an action that compiles sql. This replica may lack a view change that another coordinator has acknowledged, so
-     * after a failure it catches up, and runs the action again if the names in sql now mean something else.
+     * Runs an action that compiles sql. This replica may lack a view or schema change that another coordinator has
+     * acknowledged, so after a failure it catches up, and runs the action again if the names in sql now mean something else.
      */
     private <T> T callInNamespace(Requester requester, String sql, Function<Namespace, T> action) {
         while (true) {
             Namespace namespace = namespaces.createNamespace(requester, sql);
+            CatalogSnapshot usedCatalog = compiler.getCatalog();
             try {
                 return action.apply(namespace);
             } catch (CarpoolException e) {
-                if (!OUTDATED_VIEW_ERRORS.contains(e.getCode())
-                        || log.findLeader().isEmpty()) {
+                if (e instanceof OverloadException || SCHEMA_INDEPENDENT_ERRORS.contains(e.getCode())) {
                     throw e;
                 }
                 synchronizeWithLeader();
-                if (namespaces.createNamespace(requester, sql).equals(namespace)) {
+                if (namespaces.createNamespace(requester, sql).equals(namespace)
+                        && compiler.getCatalog().version() == usedCatalog.version()) {
                     throw e;
                 }
             }
@@ -310,11 +333,6 @@ public final class QueryService implements AutoCloseable {
                 .filter(isVisible)
                 .orElseThrow(() -> new CarpoolException(
                         ErrorCode.UNDEFINED_OBJECT, "Query %d does not exist or has expired".formatted(queryId)));
-    }
-
-    /** Waits until this replica holds everything that any coordinator has acknowledged so far. */
-    private void synchronizeWithLeader() {
-        CarpoolException.joinOrThrow(log.append(new Command.Barrier()));
     }
 
     private void pollLoad() {

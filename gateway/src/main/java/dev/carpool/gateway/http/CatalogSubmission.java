@@ -40,6 +40,7 @@ record CatalogSubmission(Requester requester, String sql) {
         if (!catalog.isCatalogQuery(sql, schema)) {
             return new CatalogSubmission(requester, sql);
         }
+        service.synchronizeWithLeader();
         List<SessionStatement> statements = StatementParser.parseAll(sql);
         if (statements.size() != 1 || !(statements.getFirst() instanceof SessionStatement.Query query)) {
             throw new CarpoolException(ErrorCode.SYNTAX_ERROR, "a query must be a single SELECT statement");

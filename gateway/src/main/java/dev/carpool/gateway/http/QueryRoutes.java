@@ -98,12 +98,7 @@ public final class QueryRoutes {
     private QueryResponse getQuery(HttpRequest request) {
         Duration maxWait = Duration.ofMillis(Math.clamp(request.getLongParameter("wait_ms", 0), 0, MAX_WAIT_MS));
         long pageIndex = request.getLongParameter("page", 0);
-        long queryId = parseQueryId(request);
-        if (pageIndex > 0) {
-            // The client has read the first page, perhaps at a coordinator that is ahead of this one.
-            service.synchronizeIfActive(request.getUser(), queryId);
-        }
-        return createResponse(service.awaitQuery(request.getUser(), queryId, maxWait), pageIndex);
+        return createResponse(service.awaitLatestState(request.getUser(), parseQueryId(request), maxWait), pageIndex);
     }
 
     private JsonNode getAwaitedSites(HttpRequest request) {

@@ -53,6 +53,7 @@ public final class TableRoutes {
     }
 
     private HttpResponse listTables(HttpRequest request) {
+        service.synchronizeWithLeader();
         VisibleSchema schema = service.getNamespaces().getVisibleSchema(Requester.of(request.getUser()));
         Stream<Table> tables = schema.tables().stream()
                 .map(table -> new Table(
@@ -86,6 +87,7 @@ public final class TableRoutes {
         }
         StatementAudit audit = new StatementAudit(auditLog, HistoryRoutes.getActor(request));
         try {
+            service.synchronizeWithLeader();
             ViewChange change = ViewCommands.createChange(service, Requester.of(request.getUser()), statement);
             Requester requester = new Requester(request.getUser(), List.of(change), Map.of());
             service.getNamespaces().checkViewChanges(requester);
