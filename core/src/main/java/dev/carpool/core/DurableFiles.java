@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.Objects;
 
 /** File operations that stored formats share. */
 public final class DurableFiles {
@@ -18,10 +19,23 @@ public final class DurableFiles {
         }
     }
 
-    /** Writes a file so that a crash leaves either its old or its new content. It creates the directory. */
+    /** Creates a directory and its missing ancestors durably, and returns it. */
+    public static Path createDirectories(Path directory) throws IOException {
+        Path parent = directory.toAbsolutePath().getParent();
+        if (parent != null && !Files.isDirectory(directory)) {
+            createDirectories(parent);
+            syncParentDirectory(Files.createDirectories(directory));
+        }
+        return directory;
+    }
+
+    /**
+     * Writes a file so that a crash leaves either its old or its new content, and the new one once this returns. It
+     * creates the directory.
+     */
     public static void replaceFile(Path file, byte[] content) throws IOException {
         Path temporaryFile = file.resolveSibling(file.getFileName() + ".new");
-        Files.createDirectories(file.toAbsolutePath().getParent());
+        createParentDirectory(file);
         Files.write(
                 temporaryFile,
                 content,
@@ -29,16 +43,17 @@ public final class DurableFiles {
                 StandardOpenOption.TRUNCATE_EXISTING,
                 StandardOpenOption.SYNC);
         Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        syncParentDirectory(file);
     }
 
     /** Like {@link #replaceFile}, for a file that only its owner may read, whatever the umask. */
     public static void replacePrivateFile(Path file, byte[] content) throws IOException {
         // createTempFile sets mode 0600.
-        Path temporaryFile = Files.createTempFile(
-                Files.createDirectories(file.toAbsolutePath().getParent()), null, null);
+        Path temporaryFile = Files.createTempFile(createParentDirectory(file), null, null);
         try {
             Files.write(temporaryFile, content, StandardOpenOption.SYNC);
             Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+            syncParentDirectory(file);
         } finally {
             Files.deleteIfExists(temporaryFile);
         }
@@ -56,5 +71,9 @@ public final class DurableFiles {
                 isFull ? ErrorCode.DISK_FULL : ErrorCode.IO_ERROR,
                 "Cannot access %s: %s".formatted(file, error),
                 error);
+    }
+
+    private static Path createParentDirectory(Path file) throws IOException {
+        return createDirectories(Objects.requireNonNull(file.toAbsolutePath().getParent()));
     }
 }

@@ -2,7 +2,9 @@ package dev.carpool.core;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
@@ -36,8 +38,19 @@ public final class Json {
         }
     }
 
-    /** Applies the shared configuration to a mapper of any Jackson data format. */
+    /**
+     * Applies the shared configuration to a mapper of any Jackson data format. The mapper reads strings of any length,
+     * since it writes them. JSON keeps its limit on names, because clients send it and Jackson caches names.
+     */
     public static ObjectMapper configure(ObjectMapper mapper) {
+        JsonFactory factory = mapper.getFactory();
+        factory.setStreamReadConstraints(StreamReadConstraints.builder()
+                .maxStringLength(Integer.MAX_VALUE)
+                .maxNameLength(
+                        factory.canHandleBinaryNatively()
+                                ? Integer.MAX_VALUE
+                                : StreamReadConstraints.DEFAULT_MAX_NAME_LEN)
+                .build());
         return mapper.setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
                 .setAnnotationIntrospector(new RecordComponentIntrospector())
                 .registerModule(new SimpleModule().addSerializer(Path.class, ToStringSerializer.instance))

@@ -81,7 +81,6 @@ final class CommitGaps {
     private void writeGaps(List<Gap> gaps) {
         try {
             DurableFiles.replaceFile(path, Json.MAPPER.writeValueAsBytes(new Content(FORMAT_VERSION, gaps)));
-            DurableFiles.syncParentDirectory(path);
         } catch (IOException e) {
             throw DurableFiles.translate(e, path);
         }
