@@ -1,30 +1,46 @@
 package dev.carpool.site.postgres;
 
+import dev.carpool.storage.Database;
 import dev.carpool.storage.version.Change;
-import java.sql.Connection;
+import java.io.IOException;
 import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the messages of one stream to changes. Tables and columns outside Carpool's schema are ignored. */
 final class ChangeDecoder {
     private final Map<Long, TableDecoder> decoders = new LinkedHashMap<>();
+    private final Map<Long, SourceTable> tablesByLeafOid = new HashMap<>();
+
+    /** By the oid of a followed table, the leaves that this stream has described. */
+    private final Map<Long, Set<Long>> describedLeaves = new HashMap<>();
+
+    private final Database database;
     private Repair repair;
+    private long describedRootOid;
     /** The last relation that was described since the previous change. The next row is stored in it. */
     private PgOutput.@Nullable Relation leaf;
 
-    ChangeDecoder(SourceCatalog catalog, Repair repair, ColumnBackfill backfill, int siteId, Connection connection) {
+    ChangeDecoder(
+            SourceCatalog catalog,
+            Repair repair,
+            Database database,
+            Function<SourceTable, TableDecoder> createDecoder) {
         this.repair = repair;
-        catalog.tables()
-                .forEach(table -> decoders.put(
-                        table.relation().oid(),
-                        new TableDecoder(
-                                table, column -> backfill.isPending(table.schema(), column), siteId, connection)));
+        this.database = database;
+        for (SourceTable table : catalog.tables()) {
+            decoders.put(table.relation().oid(), createDecoder.apply(table));
+            table.relation().leaves().keySet().forEach(oid -> tablesByLeafOid.put(oid, table));
+        }
     }
 
     /** The repair's snapshot must not be consulted for ever, since transaction ids wrap around. */
@@ -42,6 +58,12 @@ final class ChangeDecoder {
         if (decoder != null) {
             decoder.setTupleColumns(relation.columnNames());
         }
+        if (describedRootOid != 0) {
+            describedLeaves
+                    .computeIfAbsent(describedRootOid, _ -> new HashSet<>())
+                    .add(relation.oid());
+        }
+        describedRootOid = decoder != null && decoder.getTable().relation().isPartitioned() ? relation.oid() : 0;
     }
 
     List<Change> decodeTruncate(PgOutput.Truncate truncate) {
@@ -53,27 +75,65 @@ final class ChangeDecoder {
     }
 
     /** Throws {@link CopyRequiredException} or {@link SessionRestartException} if the row contradicts the catalog. */
-    List<Change> decodeRow(PgOutput.Row row, int xid) throws SQLException {
+    List<Change> decodeRow(PgOutput.Row row, int xid) throws SQLException, IOException, InterruptedException {
         PgOutput.Relation newLeaf = leaf;
         leaf = null;
+        if (newLeaf != null) {
+            checkRoot(newLeaf.oid(), row.oid(), xid);
+        }
         TableDecoder decoder = decoders.get(row.oid());
-        Optional<RepairPlanner.TableRepair> coveringRepair = repair.findCoveringRepair(row.oid(), xid);
-        if (decoder == null
-                || coveringRepair.filter(found -> found.keptRowsSql() == null).isPresent()) {
+        if (decoder == null || isReadAgain(row.oid(), xid)) {
             return List.of();
         }
         SourceTable table = decoder.getTable();
+        RepairPlanner.TableRepair partialRepair =
+                repair.findCoveringRepair(row.oid(), xid).orElse(null);
         if (newLeaf != null
-                && coveringRepair.isEmpty()
+                && (partialRepair == null || !partialRepair.coversFormerPartitions())
                 && !table.relation().leaves().containsKey(newLeaf.oid())) {
             throw new SessionRestartException(
                     "The stream has rows of a former partition of " + table.getSqlName(),
-                    table.schema().name());
+                    table,
+                    RepairScope.FORMER_PARTITIONS);
         }
         if (newLeaf != null && !decoder.isSufficientIdentity(newLeaf.identityColumns())) {
             throw new CopyRequiredException("The replica identity of %s changed.".formatted(table.getSqlName()));
         }
-        return decoder.decodeRow(row);
+        List<Change> changes = decoder.decodeRow(row, xid);
+        if (partialRepair == null
+                || partialRepair.keptOids().containsAll(describedLeaves.getOrDefault(row.oid(), Set.of()))) {
+            return changes;
+        }
+        // The store lacks the rows that a partition was attached with, and the repair replaces all that it does not
+        // keep.
+        String keptRowsSql = Objects.requireNonNull(partialRepair.keptRowsSql());
+        return changes.stream()
+                .filter(change -> !KeptRows.needsStoredRow(table.schema(), change)
+                        || KeptRows.isKept(database, table.schema(), keptRowsSql, change))
+                .toList();
+    }
+
+    /** While a followed table is a partition of another published table, its rows carry the oid of that one. */
+    private void checkRoot(long leafOid, long rootOid, int xid) {
+        SourceTable table = tablesByLeafOid.get(leafOid);
+        if (table == null || table.relation().oid() == rootOid) {
+            return;
+        }
+        boolean isCovered = repair.findCoveringRepair(table.relation().oid(), xid)
+                .filter(found -> !found.keptOids().contains(leafOid))
+                .isPresent();
+        if (!isCovered) {
+            throw new SessionRestartException(
+                    "The stream has rows of %s under another table".formatted(table.getSqlName()),
+                    table,
+                    RepairScope.ALL_ROWS);
+        }
+    }
+
+    private boolean isReadAgain(long tableOid, int xid) {
+        return repair.findCoveringRepair(tableOid, xid)
+                .filter(found -> found.keptRowsSql() == null)
+                .isPresent();
     }
 
     /** Returns the error of a row that the source has at this point of the stream, and that the site cannot hold. */

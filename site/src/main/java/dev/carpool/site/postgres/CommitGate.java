@@ -34,7 +34,7 @@ final class CommitGate {
 
     /** The gate's access to the database. */
     interface Source {
-        SourceCatalog readCatalog() throws SQLException;
+        SourceCatalog readCatalog() throws SQLException, IOException;
 
         /** Called repeatedly while the stream cannot advance. */
         void handleStall(String reason) throws SQLException, IOException;

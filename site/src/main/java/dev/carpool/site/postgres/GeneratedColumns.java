@@ -3,38 +3,36 @@ package dev.carpool.site.postgres;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.SqlText;
-import dev.carpool.storage.Database;
-import java.sql.Connection;
-import java.sql.ResultSet;
+import java.io.IOException;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Appends a table's generated columns to its tuples, since the stream omits them. PostgreSQL evaluates each expression
- * on the tuple's values. The expression is immutable, so the result is the stored value.
+ * Appends the generated columns that the stream omits to a table's tuples. Evaluating an expression again need not give
+ * the stored value: its functions may have been replaced, or depend on the writer's settings. So a row with a key gets the
+ * value that PostgreSQL has stored, unless its inputs have changed again. Then a later change of the stream replaces it.
  */
 final class GeneratedColumns {
+    /** Every instant has two dates in these zones. */
+    private static final List<String> PROBE_ZONES = List.of("Etc/GMT-14", "Etc/GMT+12");
+
     private final SourceTable table;
-    private final Connection source;
+    private final ControlConnection source;
     private final Map<String, SourceTable.Generation> generations = new TreeMap<>();
     private List<String> streamedNames = List.of();
 
-    GeneratedColumns(SourceTable table, Connection source) {
+    GeneratedColumns(SourceTable table, ControlConnection source) {
         this.table = table;
         this.source = source;
-        table.relation().columns().forEach((name, column) -> {
-            if (column.generation() != null) {
-                generations.put(name, column.generation());
-            }
-        });
     }
 
     boolean isGenerated(String columnName) {
@@ -44,51 +42,112 @@ final class GeneratedColumns {
     /** Returns the column names of a completed tuple. */
     List<String> setStreamedNames(List<String> columnNames) {
         streamedNames = columnNames;
+        generations.clear();
+        table.relation().columns().forEach((name, column) -> {
+            if (column.generation() != null && !columnNames.contains(name)) {
+                generations.put(name, column.generation());
+            }
+        });
         return Stream.concat(columnNames.stream(), generations.keySet().stream())
                 .toList();
     }
 
     /** An old tuple only identifies its row, so it needs the values only in a table without a key. */
-    PgOutput.Row completeRow(PgOutput.Row row) throws SQLException {
+    PgOutput.Row completeRow(PgOutput.Row row, int xid) throws SQLException, IOException, InterruptedException {
         if (generations.isEmpty()) {
             return row;
         }
         PgOutput.Tuple oldTuple = row.oldTuple();
         if (oldTuple != null) {
             oldTuple = table.schema().primaryKey().isEmpty()
-                    ? completeTuple(oldTuple, null)
+                    ? completeTuple(oldTuple, null, xid)
                     : appendValues(oldTuple, Collections.nCopies(generations.size(), null), oldTuple.unchanged());
         }
         return new PgOutput.Row(
                 row.oid(),
                 row.isInsert(),
                 oldTuple,
-                row.newTuple() == null ? null : completeTuple(row.newTuple(), oldTuple));
+                row.newTuple() == null ? null : completeTuple(row.newTuple(), oldTuple, xid));
     }
 
-    private PgOutput.Tuple completeTuple(PgOutput.Tuple tuple, PgOutput.@Nullable Tuple oldTuple) throws SQLException {
+    private PgOutput.Tuple completeTuple(PgOutput.Tuple tuple, PgOutput.@Nullable Tuple oldTuple, int xid)
+            throws SQLException, IOException, InterruptedException {
+        boolean isKeyless = table.schema().primaryKey().isEmpty();
         BitSet unchanged = (BitSet) tuple.unchanged().clone();
         List<String> valuesSql = new ArrayList<>();
-        for (SourceTable.Generation generation : generations.values()) {
-            List<String> inputsSql = getInputsSql(generation, tuple, oldTuple);
-            if (inputsSql.size() == generation.inputCasts().size()) {
-                valuesSql.add("(SELECT %s FROM (SELECT %s) inputs)"
-                        .formatted(generation.expressionSql(), String.join(", ", inputsSql)));
-            } else if (inputsSql.isEmpty()) {
+        List<String> isKnownSql = new ArrayList<>(List.of("true"));
+        for (Map.Entry<String, SourceTable.Generation> entry : generations.entrySet()) {
+            SourceTable.Generation generation = entry.getValue();
+            Map<String, String> inputsSql = getLiteralsSql(generation.inputCasts(), tuple, oldTuple);
+            boolean hasAllInputs = inputsSql.size() == generation.inputCasts().size();
+            if (inputsSql.isEmpty() && !hasAllInputs) {
                 unchanged.set(streamedNames.size() + valuesSql.size());
                 valuesSql.add("NULL");
-            } else {
-                throw createRepairRequest("the stream omits one of several inputs");
+                continue;
+            }
+            if (isKeyless
+                    && (!hasAllInputs
+                            || Objects.requireNonNull(table.relation().columns().get(entry.getKey()))
+                                    .hasPartitionExpressions())) {
+                throw createRepairRequest("the stream does not determine column " + entry.getKey());
+            }
+            String computedSql = hasAllInputs
+                    ? "(SELECT %s FROM (SELECT %s) inputs)"
+                            .formatted(generation.expressionSql(), joinSql(inputsSql, "%2$s AS %1$s", ", "))
+                    : "NULL";
+            if (isKeyless) {
+                valuesSql.add(computedSql);
+                continue;
+            }
+            String isCurrentSql = hasAllInputs
+                    ? "stored.tableoid IS NOT NULL"
+                            + joinSql(inputsSql, " AND stored.%s::text IS NOT DISTINCT FROM (%s)::text", "")
+                    : "stored.xmin = '%s'".formatted(Integer.toUnsignedString(xid));
+            valuesSql.add("CASE WHEN %s THEN stored.%s ELSE %s END"
+                    .formatted(isCurrentSql, SqlText.quoteIdentifier(entry.getKey()), computedSql));
+            if (!hasAllInputs) {
+                isKnownSql.add(isCurrentSql);
             }
         }
-        return appendValues(tuple, evaluateValues(valuesSql), unchanged);
+        String sql = "SELECT %s, %s".formatted(String.join(", ", valuesSql), String.join(" AND ", isKnownSql));
+        if (!isKeyless) {
+            Map<String, String> keyCasts = table.relation().keyNames().stream()
+                    .filter(table::isFollowed)
+                    .collect(Collectors.toMap(name -> name, _ -> ""));
+            sql += " FROM (SELECT) one LEFT JOIN %s stored ON true%s"
+                    .formatted(
+                            table.getSqlName(),
+                            joinSql(getLiteralsSql(keyCasts, tuple, oldTuple), " AND stored.%s = %s", ""));
+            source.awaitCommit(xid);
+        }
+        List<@Nullable String> values = selectRow(sql);
+        if (!"t".equals(values.removeLast())) {
+            throw createRepairRequest("the stream omits one of several inputs");
+        }
+        if (isKeyless) {
+            checkIndependentOfSettings(valuesSql);
+        }
+        return appendValues(tuple, values, unchanged);
     }
 
-    /** Returns a select item for each input, apart from the unchanged TOAST values that neither tuple has. */
-    private List<String> getInputsSql(
-            SourceTable.Generation generation, PgOutput.Tuple tuple, PgOutput.@Nullable Tuple oldTuple) {
-        List<String> inputsSql = new ArrayList<>();
-        generation.inputCasts().forEach((name, castSql) -> {
+    /** Compares the values under several settings, in their binary format, which depends on none. */
+    private void checkIndependentOfSettings(List<String> valuesSql) throws SQLException, IOException {
+        String rowSql = "ROW(%s)".formatted(String.join(", ", valuesSql));
+        String sql = PROBE_ZONES.stream()
+                .map(zone ->
+                        "SET LOCAL TimeZone = '%s'; SET LOCAL extra_float_digits = 0; SET LOCAL bytea_output = escape; SELECT md5(record_send(%s))"
+                                .formatted(zone, rowSql))
+                .collect(Collectors.joining("; ", "SELECT md5(record_send(%s)); ".formatted(rowSql), ""));
+        if (selectRow(sql).stream().distinct().count() > 1) {
+            throw createRepairRequest("an expression depends on the session's settings");
+        }
+    }
+
+    /** Returns a literal for each column of {@code casts}, apart from the unchanged TOAST values that neither tuple has. */
+    private Map<String, String> getLiteralsSql(
+            Map<String, String> casts, PgOutput.Tuple tuple, PgOutput.@Nullable Tuple oldTuple) {
+        Map<String, String> literalsSql = new TreeMap<>();
+        casts.forEach((name, castSql) -> {
             int index = streamedNames.indexOf(name);
             if (index < 0) {
                 throw createRepairRequest("the stream lacks column " + name);
@@ -100,22 +159,22 @@ final class GeneratedColumns {
                 throw createRepairRequest("the site cannot read a value of column " + name);
             }
             if (text != null || !isUnchanged) {
-                inputsSql.add("%s%s AS %s"
-                        .formatted(
-                                text == null ? "NULL" : SqlText.quoteLiteral(text),
-                                castSql,
-                                SqlText.quoteIdentifier(name)));
+                literalsSql.put(name, (text == null ? "NULL" : SqlText.quoteLiteral(text)) + castSql);
             }
         });
-        return inputsSql;
+        return literalsSql;
     }
 
-    /** A prepared statement would take the jsonb operator {@code ?} for a parameter. */
-    private List<@Nullable String> evaluateValues(List<String> valuesSql) throws SQLException {
-        try (Statement statement = source.createStatement();
-                ResultSet result = statement.executeQuery("SELECT " + String.join(", ", valuesSql))) {
-            result.next();
-            return Database.getTexts(result, 1);
+    /** {@code format} receives a column's quoted name and its literal. */
+    private static String joinSql(Map<String, String> literalsSql, String format, String separator) {
+        return literalsSql.entrySet().stream()
+                .map(entry -> format.formatted(SqlText.quoteIdentifier(entry.getKey()), entry.getValue()))
+                .collect(Collectors.joining(separator));
+    }
+
+    private List<@Nullable String> selectRow(String sql) throws SQLException, IOException {
+        try {
+            return source.selectRow(sql);
         } catch (SQLException e) {
             if (source.isClosed()) {
                 throw e;
@@ -141,6 +200,7 @@ final class GeneratedColumns {
     private SessionRestartException createRepairRequest(String reason) {
         return new SessionRestartException(
                 "Cannot compute the generated columns of %s: %s".formatted(table.getSqlName(), reason),
-                table.schema().name());
+                table,
+                RepairScope.ALL_ROWS);
     }
 }

@@ -12,6 +12,7 @@ import dev.carpool.storage.version.StoreOptions;
 import dev.carpool.storage.version.TableLoader;
 import dev.carpool.storage.version.VersionedStore;
 import dev.carpool.storage.version.VersionedTable;
+import java.nio.file.Files;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -33,6 +34,9 @@ final class InitialCopy implements TableLoader {
     private final StoreOptions options;
     private final Consumer<String> progress;
 
+    /** False also after a lost disk, which the marker survives. */
+    private final boolean isFirstCopy;
+
     InitialCopy(
             Connection source,
             SourceCatalog catalog,
@@ -44,6 +48,7 @@ final class InitialCopy implements TableLoader {
         this.catalog = catalog;
         this.options = options;
         this.progress = progress;
+        this.isFirstCopy = !Files.exists(options.markerFile());
     }
 
     /** Replaces the slot and the rows of a fenced store. */
@@ -80,7 +85,7 @@ final class InitialCopy implements TableLoader {
     public List<ColumnSchema> getMissingColumns(TableSchema table) {
         return catalog.findTable(candidate -> candidate.schema().equals(table)).stream()
                 .flatMap(found -> found.getMissingColumns().stream())
-                .filter(column -> store.getIncarnation() == 0
+                .filter(column -> (store.getIncarnation() == 0 && isFirstCopy)
                         || store.getColumnStates()
                                         .getState(table.name(), column.name())
                                         .status()

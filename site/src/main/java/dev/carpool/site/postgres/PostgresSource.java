@@ -53,6 +53,7 @@ public final class PostgresSource implements SiteSource {
     private final SourceState state = new SourceState();
     private final Heartbeats heartbeats = state.heartbeats;
     private final VersionedStore store;
+    private final Database database;
     /** Held during a session, all of whose changes have the columns of one catalog. */
     private final ReentrantLock sessionLock = new ReentrantLock(true);
 
@@ -67,6 +68,7 @@ public final class PostgresSource implements SiteSource {
         this.address = address;
         this.options = options;
         this.dataDirectory = dataDirectory;
+        this.database = database;
         this.store = VersionedStore.openReplica(database, options, heartbeats);
     }
 
@@ -211,7 +213,8 @@ public final class PostgresSource implements SiteSource {
                 Exception error = runSession();
                 if (error instanceof SessionRestartException restart) {
                     LOGGER.debug("Restarting the stream: {}", restart.getMessage());
-                    restart.findTableToRepair().ifPresent(state.tablesToRepair::add);
+                    restart.getRepairs()
+                            .forEach((table, scope) -> state.tablesToRepair.merge(table, scope, RepairScope::getWider));
                     delay = Duration.ZERO;
                     continue;
                 }
@@ -242,7 +245,8 @@ public final class PostgresSource implements SiteSource {
     }
 
     private Exception runSession(StoreOptions sessionOptions) {
-        ReplicationSession current = new ReplicationSession(address, sessionOptions, store, state, dataDirectory);
+        ReplicationSession current =
+                new ReplicationSession(address, sessionOptions, store, database, state, dataDirectory);
         session = current;
         if (closed.getCount() == 0) {
             current.abort();

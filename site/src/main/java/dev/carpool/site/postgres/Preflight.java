@@ -16,9 +16,6 @@ import java.util.stream.Collectors;
 /** Checks that a database can be followed, and creates the publication if the user may. */
 final class Preflight {
     private static final int MIN_MAJOR_VERSION = 15;
-    private static final String INSUFFICIENT_PRIVILEGE = ErrorCode.INSUFFICIENT_PRIVILEGE.getSqlState();
-
-    private static final String DUPLICATE_OBJECT = "42710";
 
     /** Each row is a defect and its remedy. */
     private static final String SERVER_SQL = """
@@ -33,8 +30,6 @@ final class Preflight {
                 (NOT has_function_privilege((SELECT min(oid) FROM pg_proc WHERE proname = 'pg_logical_emit_message'), 'EXECUTE'),
                     'the user cannot write heartbeats: GRANT EXECUTE ON FUNCTION pg_logical_emit_message')
             ) AS checks (has_failed, defect) WHERE has_failed""";
-
-    private static final String PUBLICATION_COMMENT = "Created by Carpool, which adds tables to it";
 
     private Preflight() {}
 
@@ -69,12 +64,17 @@ final class Preflight {
         }
         List<String> defects =
                 new ArrayList<>(Database.query(connection, SERVER_SQL, row -> row.getString(1), slotName));
-        SourceCatalog catalog = SourceCatalog.read(connection, schemas, slotName);
+        Publication publication = new Publication(slotName);
+        SourceCatalog found = SourceCatalog.read(connection, schemas, slotName);
+        SourceCatalog catalog = publication.unblockWrites(connection, found)
+                ? SourceCatalog.read(connection, schemas, slotName)
+                : found;
         if (requiresWalLimit && !catalog.hasWalLimit()) {
             defects.add(SourceState.WAL_WARNING);
         }
         for (SourceTable table : catalog.tables()) {
             defects.addAll(table.findDefects());
+            defects.addAll(TypeConversions.findZoneDefects(connection, table));
             table.getMissingColumns().stream()
                     .filter(column -> !mayBeMissing(table.schema(), column, isRequired.test(table.schema())))
                     .forEach(column -> defects.add("%s has no column \"%s\", or it is generated"
@@ -105,11 +105,11 @@ final class Preflight {
         }
         connection.setAutoCommit(false);
         try {
-            publishTables(connection, slotName, unpublishedSql);
+            publication.addTables(connection, unpublishedSql);
             if (SourceCatalog.read(connection, schemas, slotName)
                     .findTable(table -> !table.relation().isPublished())
                     .isPresent()) {
-                throw createPublicationError(slotName, unpublishedSql);
+                throw publication.createIncompleteError(unpublishedSql);
             }
             connection.commit();
         } finally {
@@ -119,44 +119,10 @@ final class Preflight {
         return SourceCatalog.read(connection, schemas, slotName);
     }
 
-    /** A store may get an added column later. For a table's first copy, any other missing column is taken for a mistake. */
+    /** A store may get an added column later. For an original table's first copy, any other missing column is taken for a mistake. */
     private static boolean mayBeMissing(TableSchema table, ColumnSchema column, boolean isFollowed) {
-        return (isFollowed || column.addedVersion() > 0 || column.defaultValue() != null)
+        return (isFollowed || table.addedVersion() > 0 || column.addedVersion() > 0 || column.defaultValue() != null)
                 && !table.findDateColumn().equals(Optional.of(column));
-    }
-
-    /** Creates the publication, or extends one that Carpool created. */
-    private static void publishTables(Connection connection, String name, String tablesSql) throws SQLException {
-        List<String> comments = Database.query(
-                connection,
-                "SELECT coalesce(obj_description(oid, 'pg_publication'), '') FROM pg_publication WHERE pubname = ?",
-                row -> row.getString(1),
-                name);
-        if (!comments.stream().allMatch(PUBLICATION_COMMENT::equals)) {
-            throw createPublicationError(name, tablesSql);
-        }
-        String sql = comments.isEmpty()
-                ? "CREATE PUBLICATION \"%s\" FOR TABLE %s WITH (publish_via_partition_root)".formatted(name, tablesSql)
-                : "ALTER PUBLICATION \"%s\" ADD TABLE %s".formatted(name, tablesSql);
-        try {
-            Database.execute(
-                    connection, "%s; COMMENT ON PUBLICATION \"%s\" IS '%s'".formatted(sql, name, PUBLICATION_COMMENT));
-        } catch (SQLException e) {
-            if (INSUFFICIENT_PRIVILEGE.equals(e.getSQLState())) {
-                throw createError(List.of("the user cannot publish the tables; run this as their owner: " + sql));
-            }
-            if (DUPLICATE_OBJECT.equals(e.getSQLState())) {
-                throw createPublicationError(name, tablesSql);
-            }
-            throw e;
-        }
-    }
-
-    private static CarpoolException createPublicationError(String name, String tablesSql) {
-        return createError(List.of(
-                ("publication %s does not publish all rows, columns and operations of %s, and Carpool does not overwrite it."
-                                + " Extend it with ALTER PUBLICATION (partitioned tables need publish_via_partition_root), or choose another name with slot= in the URL")
-                        .formatted(name, tablesSql)));
     }
 
     private static CarpoolException createError(List<String> defects) {

@@ -6,10 +6,12 @@ import dev.carpool.storage.version.Change;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
@@ -19,7 +21,7 @@ import java.util.stream.Collectors;
  */
 record Repair(TransactionSnapshot snapshot, List<TableRepair> tables) {
     /** Below PostgreSQL's deadlock_timeout, so that a deadlock with the store's DDL fails the site's transaction. */
-    private static final int LOCK_TIMEOUT_MS = 500;
+    static final int LOCK_TIMEOUT_MS = 500;
 
     /**
      * Plans the repair of the tables that changed since {@code position}. Unless there are none, {@code source} is left
@@ -29,12 +31,18 @@ record Repair(TransactionSnapshot snapshot, List<TableRepair> tables) {
             Connection source,
             SourcePosition position,
             SourceCatalog catalog,
-            Set<String> tablesToRepair,
+            Map<String, RepairScope> tablesToRepair,
             ColumnBackfill backfill,
-            String publication)
+            String publication,
+            Consumer<String> waitReasons)
             throws SQLException, InterruptedException {
+        Map<String, RepairScope> scopes = new HashMap<>(tablesToRepair);
+        for (SourceTable table : catalog.tables()) {
+            position.findUpgradeRepair(table)
+                    .ifPresent(scope -> scopes.merge(table.schema().name(), scope, RepairScope::getWider));
+        }
         List<SourceTable> changedTables = catalog.tables().stream()
-                .filter(table -> tablesToRepair.contains(table.schema().name())
+                .filter(table -> scopes.containsKey(table.schema().name())
                         || backfill.needsCompleteRepair(table)
                         || !table.getFingerprint().equals(position.tables().get(SourcePosition.getKey(table.schema()))))
                 .toList();
@@ -42,8 +50,13 @@ record Repair(TransactionSnapshot snapshot, List<TableRepair> tables) {
             return new Repair(catalog.snapshot(), List.of());
         }
         for (SourceTable table : changedTables) {
-            if (!position.tables().containsKey(SourcePosition.getKey(table.schema()))) {
-                awaitWriters(source, table);
+            // The stream does not tell the rows of a detaching partition from others, so the snapshot must contain
+            // them.
+            List<Long> oids = table.relation().detachingOids();
+            Set<String> writers = TableWriters.findWriters(source, oids);
+            while (!TableWriters.awaitWriters(source, oids, writers)) {
+                waitReasons.accept(
+                        "DETACH PARTITION of %s waits for an open transaction".formatted(table.getSqlName()));
             }
         }
         source.setAutoCommit(false);
@@ -61,8 +74,7 @@ record Repair(TransactionSnapshot snapshot, List<TableRepair> tables) {
         RepairPlanner planner = new RepairPlanner(source, position, snapshot, backfill);
         List<TableRepair> repairs = new ArrayList<>();
         for (SourceTable table : changedTables) {
-            planner.planRepair(table, tablesToRepair.contains(table.schema().name()))
-                    .ifPresent(repairs::add);
+            planner.planRepair(table, scopes.get(table.schema().name())).ifPresent(repairs::add);
         }
         return new Repair(snapshot, repairs);
     }
@@ -93,21 +105,5 @@ record Repair(TransactionSnapshot snapshot, List<TableRepair> tables) {
                 : tables.stream()
                         .filter(repair -> repair.table().relation().oid() == tableOid)
                         .findFirst();
-    }
-
-    /** The stream omits what a transaction wrote before the table was published, so the snapshot must contain it. */
-    private static void awaitWriters(Connection source, SourceTable table) throws SQLException, InterruptedException {
-        Set<String> writers = new HashSet<>(findWriters(source, table));
-        while (!writers.isEmpty()) {
-            Thread.sleep(100);
-            writers.retainAll(findWriters(source, table));
-        }
-    }
-
-    private static List<String> findWriters(Connection source, SourceTable table) throws SQLException {
-        return Database.query(source, """
-                SELECT virtualtransaction FROM pg_locks JOIN pg_database d ON d.oid = database
-                WHERE datname = current_database() AND relation::bigint = ANY (?::bigint[]) AND mode = 'RowExclusiveLock'""", row -> row.getString(1), (Object)
-                table.relation().leaves().keySet().toArray(Long[]::new));
     }
 }

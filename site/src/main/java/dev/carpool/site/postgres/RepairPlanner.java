@@ -4,13 +4,15 @@ import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.storage.Database;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which rows DDL may have changed since the stored position, without the stream carrying the change. */
@@ -25,8 +27,15 @@ final class RepairPlanner {
      *
      * @param keptRowsSql a DuckDB condition for the stored rows that the stream keeps right; null if there are none
      * @param readConditions PostgreSQL conditions that together select all other rows
+     * @param keptOids the leaves that hold the rows of {@code keptRowsSql}
+     * @param coversFormerPartitions whether {@code keptRowsSql} is false for the rows of any other partition
      */
-    record TableRepair(SourceTable table, @Nullable String keptRowsSql, List<String> readConditions) {}
+    record TableRepair(
+            SourceTable table,
+            @Nullable String keptRowsSql,
+            List<String> readConditions,
+            Set<Long> keptOids,
+            boolean coversFormerPartitions) {}
 
     /** {@code source} is in a transaction with {@code snapshot} that has locked the tables. */
     RepairPlanner(Connection source, SourcePosition position, TransactionSnapshot snapshot, ColumnBackfill backfill) {
@@ -39,13 +48,12 @@ final class RepairPlanner {
     /**
      * Returns the table's repair, or empty if the stream carries all its changes.
      *
-     * @param hasUndecodableRows whether the stream has rows of a partition that no fingerprint lists, or rows whose
-     *     generated columns cannot be computed
+     * @param scope what to repair regardless of the fingerprint
      * @throws CopyRequiredException if only a new copy helps
      */
-    Optional<TableRepair> planRepair(SourceTable table, boolean hasUndecodableRows) throws SQLException {
+    Optional<TableRepair> planRepair(SourceTable table, @Nullable RepairScope scope) throws SQLException {
         TableFingerprint earlier = position.tables().get(SourcePosition.getKey(table.schema()));
-        TableRepair completeRepair = new TableRepair(table, null, List.of("true"));
+        TableRepair completeRepair = new TableRepair(table, null, List.of("true"), Set.of(), true);
         if (earlier == null) {
             return Optional.of(completeRepair);
         }
@@ -78,34 +86,64 @@ final class RepairPlanner {
                         || (table.findColumn(column).isPresent()
                                 && (earlier.columns().containsKey(column.declaredName())
                                         || !backfill.isPending(table.schema(), column))));
-        boolean hasGeneratedColumn =
-                table.relation().columns().values().stream().anyMatch(column -> column.generation() != null);
-        if (hasChangedValues || (hasUndecodableRows && hasGeneratedColumn) || backfill.needsCompleteRepair(table)) {
+        if (hasChangedValues || scope == RepairScope.ALL_ROWS || backfill.needsCompleteRepair(table)) {
             return Optional.of(completeRepair);
         }
-        if (!hasUndecodableRows
-                && continuousOids.equals(current.leaves().keySet())
-                && continuousOids.equals(earlier.leaves().keySet())) {
+        boolean hasSameLeaves = scope == null
+                && earlier.detachingOids().isEmpty()
+                && current.leaves().keySet().equals(earlier.leaves().keySet());
+        if (hasSameLeaves && continuousOids.equals(current.leaves().keySet())) {
             return Optional.empty();
         }
-        List<String> keptConstraints = new ArrayList<>();
-        List<String> readConditions = new ArrayList<>();
-        table.relation().leaves().forEach((oid, leaf) -> {
-            // A default partition's constraint also holds for the rows of a dropped sibling.
-            if (continuousOids.contains(oid) && !leaf.isDefault()) {
-                keptConstraints.add(constraints.get(oid));
-            } else {
-                readConditions.add(getLeafSql(oid, constraints));
-            }
-        });
-        if (keptConstraints.isEmpty()) {
+        // A default partition's constraint also holds for the rows of a dropped sibling.
+        Set<Long> keptOids = new HashSet<>(continuousOids);
+        keptOids.removeIf(oid ->
+                Objects.requireNonNull(table.relation().leaves().get(oid)).isDefault());
+        Set<Long> boundOids = keptOids;
+        boolean hasLeafBounds = translateBounds(table, keptOids).isPresent();
+        if (!hasLeafBounds && hasSameLeaves) {
+            boundOids = selectEvaluableBounds(table, keptOids);
+        }
+        if (keptOids.isEmpty()) {
             return Optional.of(completeRepair);
         }
-        String keptRowsSql = PartitionConditions.translate(table, keptConstraints)
+        String keptRowsSql = translateBounds(table, boundOids)
                 .orElseThrow(() -> new CopyRequiredException(
                         "The partitions of %s changed, and the site cannot evaluate their bounds."
                                 .formatted(table.getSqlName())));
-        return Optional.of(new TableRepair(table, keptRowsSql, readConditions));
+        List<String> readConditions = current.leaves().keySet().stream()
+                .filter(oid -> !keptOids.contains(oid))
+                .map(oid -> getLeafSql(oid, constraints))
+                .toList();
+        return Optional.of(new TableRepair(table, keptRowsSql, readConditions, keptOids, hasLeafBounds));
+    }
+
+    /**
+     * Returns the partitions, at any level, whose bounds the site can evaluate and all of whose leaves are in
+     * {@code keptOids}. It removes the other leaves from that set.
+     */
+    private Set<Long> selectEvaluableBounds(SourceTable table, Set<Long> keptOids) throws SQLException {
+        Map<Long, Set<Long>> leavesByOid = new HashMap<>();
+        table.relation()
+                .leaves()
+                .forEach((oid, leaf) -> Stream.concat(Stream.of(oid), leaf.ancestorOids().stream())
+                        .forEach(partition -> leavesByOid
+                                .computeIfAbsent(partition, _ -> new HashSet<>())
+                                .add(oid)));
+        leavesByOid.values().removeIf(leaves -> !keptOids.containsAll(leaves));
+        readConstraints(leavesByOid.keySet()).forEach((oid, constraint) -> {
+            if (PartitionConditions.translate(table, List.of(constraint)).isEmpty()) {
+                leavesByOid.remove(oid);
+            }
+        });
+        keptOids.clear();
+        leavesByOid.values().forEach(keptOids::addAll);
+        return leavesByOid.keySet();
+    }
+
+    private Optional<String> translateBounds(SourceTable table, Set<Long> oids) throws SQLException {
+        return PartitionConditions.translate(
+                table, List.copyOf(readConstraints(oids).values()));
     }
 
     /**

@@ -10,13 +10,15 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,7 +29,12 @@ import org.slf4j.LoggerFactory;
  */
 final class ReplicationSession {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicationSession.class);
-    private static final int CONTROL_TIMEOUT_MILLIS = 30_000;
+    /**
+     * PostgreSQL does not reveal when DDL committed. A repair's version is this long before the site first saw the DDL, so
+     * that the query which made it read the catalog has the repair.
+     */
+    private static final long REPAIR_LEAD_MICROS = 1_000_000;
+
     private static final long BACKFILL_POLL_MILLIS = 100;
     private static final long ADDITION_RETRY_MILLIS = 2000;
 
@@ -36,6 +43,7 @@ final class ReplicationSession {
     private final StoreOptions options;
     private List<TableSchema> schemas;
     private final VersionedStore store;
+    private final Database database;
     private final SourceState state;
     private final Heartbeats heartbeats;
     private final Path dataDirectory;
@@ -43,10 +51,16 @@ final class ReplicationSession {
     private final CountDownLatch aborted = new CountDownLatch(1);
     private volatile @Nullable Exception heartbeatError;
     private boolean isCopying;
-    private volatile boolean isBackfilling;
+    private volatile @Nullable Connection backfillConnection;
 
     ReplicationSession(
-            SourceAddress address, StoreOptions options, VersionedStore store, SourceState state, Path dataDirectory) {
+            SourceAddress address,
+            StoreOptions options,
+            VersionedStore store,
+            Database database,
+            SourceState state,
+            Path dataDirectory) {
+        this.database = database;
         this.address = address;
         this.slot = new ReplicationSlot(address.getSlotName());
         this.options = options;
@@ -68,15 +82,17 @@ final class ReplicationSession {
                 slot.awaitRelease(control);
                 slot.dropIfExists(control);
             }
-            SourceCatalog catalog = prepareSource(
-                    control,
-                    table -> position.filter(json -> SourcePosition.hasTable(json, table))
-                            .isPresent(),
-                    isFenced);
+            AddedTables addedTables = new AddedTables(options.getTables(), slot.name(), store, state);
+            state.additionError = null;
+            AddedTables.Selection selection = addedTables.selectTables(control);
+            SourceCatalog catalog = selection.catalog();
+            schemas = catalog.schemas();
+            state.additionError = selection.error();
             state.setCatalog(catalog, schemas);
             Connection replication = register(address.connectForReplication());
             Connection heartbeat = register(address.connect());
-            heartbeat.setNetworkTimeout(Runnable::run, CONTROL_TIMEOUT_MILLIS);
+            Database.execute(heartbeat, "SET lock_timeout = " + Repair.LOCK_TIMEOUT_MS);
+            new BackendMonitor(heartbeat, List.of(control, replication)).start(aborted, this::fail);
             isCopying = true;
             if (isFenced) {
                 new InitialCopy(control, catalog, store, options, this::reportProgress)
@@ -93,6 +109,8 @@ final class ReplicationSession {
                 checkWalLimit(connection, e.getMessage());
             }
             throw e;
+        } catch (SQLException | IOException e) {
+            throw Objects.requireNonNullElse(heartbeatError, e);
         } finally {
             abort();
         }
@@ -105,41 +123,29 @@ final class ReplicationSession {
 
     /** Like {@link #abort()}, with the reason that the site reports until the next session. */
     void abort(String reason) {
-        heartbeatError = new IOException(reason);
+        fail(new IOException(reason));
+    }
+
+    /** Ends the session with {@code error}, unless it has ended already. */
+    private void fail(Exception error) {
+        if (aborted.getCount() > 0) {
+            heartbeatError = error;
+        }
         abort();
     }
 
     /** Closes the connections, which makes {@link #run} throw. */
     void abort() {
         aborted.countDown();
-        for (Connection connection : connections) {
-            try {
-                connection.abort(Runnable::run);
-            } catch (SQLException e) {
-                LOGGER.debug("Cannot abort a connection to {}", address, e);
-            }
-        }
+        connections.forEach(this::abortConnection);
     }
 
-    /** A table that the site has not followed yet and cannot read is left out, so that only its own queries fail. */
-    private SourceCatalog prepareSource(Connection control, Predicate<TableSchema> isFollowed, boolean isFenced)
-            throws SQLException {
-        state.additionError = null;
-        SourceCatalog catalog;
+    private void abortConnection(Connection connection) {
         try {
-            catalog = Preflight.prepare(control, schemas, slot.name(), isFollowed);
-        } catch (CarpoolException e) {
-            if (isFenced) {
-                throw e;
-            }
-            SourceCatalog complete = SourceCatalog.read(control, schemas, slot.name());
-            schemas = schemas.stream()
-                    .filter(table -> isFollowed.test(table) || !complete.hasTable(table))
-                    .toList();
-            catalog = Preflight.prepare(control, schemas, slot.name(), isFollowed);
-            state.additionError = e.getMessage();
+            connection.abort(Runnable::run);
+        } catch (SQLException e) {
+            LOGGER.debug("Cannot abort a connection to {}", address, e);
         }
-        return catalog;
     }
 
     /** Makes the queries of the tables that the session does not follow fail. It runs before any version can be closed. */
@@ -172,26 +178,20 @@ final class ReplicationSession {
     }
 
     /** Returns the delay before the next attempt, in milliseconds. */
-    private long attemptAdditions(ColumnBackfill backfill, @Nullable String tableError) {
+    private long attemptAdditions(ColumnBackfill backfill, @Nullable String tableError) throws InterruptedException {
         long startNanos = System.nanoTime();
         try (Connection connection = register(address.connect())) {
             try {
-                isBackfilling = backfill.hasWork();
-                if (isBackfilling) {
+                if (backfill.hasWork()) {
+                    backfillConnection = connection;
+                    connection.setNetworkTimeout(Runnable::run, 0);
                     backfill.run(connection, slot.name());
                     state.additionError = tableError;
                 } else {
-                    Preflight.prepare(
-                            connection,
-                            options.getTables(),
-                            slot.name(),
-                            table -> SourcePosition.hasTable(
-                                    store.getSourcePosition().orElseThrow(), table));
-                    heartbeatError = new SessionRestartException("An added table can be read now");
-                    abort();
+                    checkLeftOutTables(connection);
                 }
             } finally {
-                isBackfilling = false;
+                backfillConnection = null;
                 connections.remove(connection);
             }
         } catch (SQLException | RuntimeException e) {
@@ -205,6 +205,25 @@ final class ReplicationSession {
                         * TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
     }
 
+    /** Ends the session if one of the left-out tables can be read now. */
+    private void checkLeftOutTables(Connection connection) throws SQLException, InterruptedException {
+        AddedTables addedTables = new AddedTables(options.getTables(), slot.name(), store, state);
+        SourceCatalog complete = SourceCatalog.read(connection, options.getTables(), slot.name());
+        List<String> errors = new ArrayList<>();
+        for (TableSchema table : options.getTables()) {
+            if (!schemas.contains(table)) {
+                Optional<String> error =
+                        complete.hasTable(table) ? addedTables.findDefect(connection, table) : Optional.empty();
+                if (error.isEmpty()) {
+                    fail(new SessionRestartException("An added table can be read now"));
+                    return;
+                }
+                errors.add(error.get());
+            }
+        }
+        state.additionError = String.join("; ", errors);
+    }
+
     private record Connections(Connection control, Connection heartbeat, Connection replication) {}
 
     private void followStream(
@@ -212,18 +231,23 @@ final class ReplicationSession {
             throws Exception {
         // The commits of an earlier session that are still in memory count towards the position.
         store.flush();
-        SourcePosition position =
-                SourcePosition.parse(store.getSourcePosition().orElseThrow(), source.control, catalog, slot.name());
+        SourcePosition position = SourcePosition.parse(store.getSourcePosition().orElseThrow());
         long confirmedLsn = slot.requireContinuation(source.control, position.lsn());
+        long repairMicros = state.observeCatalog(catalog) - REPAIR_LEAD_MICROS;
         ColumnBackfill backfill = new ColumnBackfill(store, heartbeats, catalog, options.siteId());
         backfill.updateStatuses();
-        Repair repair = Repair.begin(source.control, position, catalog, state.tablesToRepair, backfill, slot.name());
+        Repair repair = Repair.begin(
+                source.control,
+                position,
+                catalog,
+                state.tablesToRepair,
+                backfill,
+                slot.name(),
+                heartbeats::setOutageReason);
         repair.readRows(new TableReader(source.control, options.siteId(), this::reportProgress), buffer);
         // The repair's locks are held until its end is verified, so frequent truncations cannot starve it.
         long heartbeatNanos = heartbeats.writeHeartbeat(source.heartbeat);
-        SourceCatalog verified = catalog.readUnchanged(source.heartbeat, slot.name());
-        source.control.setAutoCommit(true);
-        source.control.setNetworkTimeout(Runnable::run, CONTROL_TIMEOUT_MILLIS);
+        SourceCatalog verified = endRepair(source, catalog);
         isCopying = false;
         state.copyError = null;
 
@@ -235,16 +259,29 @@ final class ReplicationSession {
         if (heartbeats.findOutageReason().isPresent()) {
             LOGGER.info("Following {} through slot {}", address, slot.name());
         }
-        CommitGate gate = new CommitGate(store, heartbeats, createGateSource(source.control, stream), verified);
+        StallHandler stalls = new StallHandler(source.control, stream);
+        ControlConnection control = new ControlConnection(source.control, stalls);
+        CommitGate gate = new CommitGate(store, heartbeats, createGateSource(control, stalls), verified);
         TransactionAssembler assembler = new TransactionAssembler(
-                new ChangeDecoder(verified, repair, backfill, options.siteId(), source.control),
+                new ChangeDecoder(
+                        verified,
+                        repair,
+                        database,
+                        table -> new TableDecoder(
+                                table,
+                                column -> backfill.isPending(table.schema(), column),
+                                options.siteId(),
+                                control,
+                                verified.snapshot(),
+                                position.xmin())),
                 gate,
                 heartbeats,
                 buffer,
                 repair.tables().isEmpty()
                         ? null
                         : new TransactionAssembler.OpenRepair(repair.snapshot(), repairBuffer, heartbeatNanos),
-                position.commitMicros());
+                repair.tables().isEmpty() ? position.commitMicros() : Math.max(position.commitMicros(), repairMicros),
+                this::isPlausibleVersion);
         StreamReader reader = new StreamReader(store, stream, assembler, gate);
         Thread writer =
                 Thread.ofPlatform().name("postgres-heartbeat").daemon().start(() -> writeHeartbeats(source.heartbeat));
@@ -254,15 +291,14 @@ final class ReplicationSession {
             if (confirmedLsn < position.lsn()) {
                 reader.skipThrough(position);
             }
-            reader.readMessages(verified.isStandbyCandidate(), () -> isBackfilling);
+            reader.readMessages(verified.isStandbyCandidate(), () -> backfillConnection != null);
         } catch (SessionRestartException e) {
             releaseSlot(source, verified.isStandbyCandidate() ? gate.getAppliedLsn() : 0);
             throw e;
-        } catch (SQLException | IOException e) {
-            throw Objects.requireNonNullElse(heartbeatError, e);
         } finally {
             if (gate.getAppliedLsn() > 0) {
                 state.tablesToRepair.clear();
+                schemas.forEach(table -> state.unpublishedWriters.remove(table.name()));
             }
             abort();
             writer.interrupt();
@@ -271,20 +307,66 @@ final class ReplicationSession {
         }
     }
 
-    private CommitGate.Source createGateSource(Connection control, ReplicationStream stream) {
+    /** Verifies the catalog and releases the repair's locks: in that order, unless the store's DDL waits for them. */
+    private SourceCatalog endRepair(Connections source, SourceCatalog catalog) throws SQLException {
+        try {
+            return catalog.readUnchanged(source.heartbeat, slot.name());
+        } catch (SQLException e) {
+            if (!ControlConnection.isLockTimeout(e)) {
+                throw e;
+            }
+            source.control.setAutoCommit(true);
+            return catalog.readUnchanged(source.control, slot.name());
+        } finally {
+            source.control.setAutoCommit(true);
+        }
+    }
+
+    private boolean isPlausibleVersion(long version) {
+        return version <= store.getLatestCommitVersion()
+                || version
+                        <= ChronoUnit.MICROS.between(
+                                Instant.EPOCH, options.clock().instant().plus(options.maxClockSkew()));
+    }
+
+    private CommitGate.Source createGateSource(ControlConnection control, StallHandler stalls) {
         return new CommitGate.Source() {
             @Override
-            public SourceCatalog readCatalog() throws SQLException {
-                return SourceCatalog.read(control, schemas, slot.name());
+            public SourceCatalog readCatalog() throws SQLException, IOException {
+                SourceCatalog catalog = control.readCatalog(schemas, slot.name());
+                state.observeCatalog(catalog);
+                return catalog;
             }
 
             @Override
             public void handleStall(String reason) throws SQLException, IOException {
-                heartbeats.setOutageReason(reason);
-                stream.sendStatusIfDue();
-                checkWalLimit(control, reason);
+                stalls.handleStall(reason);
             }
         };
+    }
+
+    /** Keeps the stream's connection alive while the session does not read it. */
+    private final class StallHandler implements ControlConnection.Listener {
+        private final Connection control;
+        private final ReplicationStream stream;
+
+        StallHandler(Connection control, ReplicationStream stream) {
+            this.control = control;
+            this.stream = stream;
+        }
+
+        @Override
+        public void handleLockTimeout() throws IOException {
+            Optional.ofNullable(backfillConnection).ifPresent(ReplicationSession.this::abortConnection);
+            stream.sendStatusIfDue();
+        }
+
+        @Override
+        public void handleStall(String reason) throws SQLException, IOException {
+            heartbeats.setOutageReason(reason);
+            stream.sendStatusIfDue();
+            checkWalLimit(control, reason);
+        }
     }
 
     /** Ends the stream, and confirms {@code appliedLsn} unless it is 0. */
@@ -315,8 +397,7 @@ final class ReplicationSession {
                 heartbeats.writeHeartbeat(connection);
             }
         } catch (SQLException | RuntimeException e) {
-            heartbeatError = e;
-            abort();
+            fail(e);
         }
     }
 

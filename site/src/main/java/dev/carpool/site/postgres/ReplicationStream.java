@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.carpool.storage.Database;
 import java.io.IOException;
-import java.lang.reflect.Field;
 import java.nio.ByteBuffer;
 import java.nio.charset.Charset;
 import java.sql.Connection;
@@ -12,7 +11,6 @@ import java.sql.SQLException;
 import java.util.concurrent.TimeUnit;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.PGStream;
-import org.postgresql.core.QueryExecutorBase;
 import org.postgresql.replication.LogSequenceNumber;
 import org.postgresql.util.PSQLException;
 import org.postgresql.util.ServerErrorMessage;
@@ -28,7 +26,7 @@ final class ReplicationStream {
 
     private final PGStream socket;
     private final PgOutputReader reader;
-    private long confirmedLsn;
+
     private long lastStatusNanos = System.nanoTime();
 
     ReplicationStream(Connection connection, ReplicationSlot slot, long startLsn, SourceCatalog catalog)
@@ -41,14 +39,7 @@ final class ReplicationStream {
                                 .formatted(
                                         slot.name(),
                                         LogSequenceNumber.valueOf(startLsn).asString()));
-        try {
-            // The driver has no public accessor of its socket stream.
-            Field field = QueryExecutorBase.class.getDeclaredField("pgStream");
-            field.setAccessible(true);
-            socket = (PGStream) field.get(driver.getQueryExecutor());
-        } catch (ReflectiveOperationException e) {
-            throw new LinkageError("pgjdbc has no field QueryExecutorBase.pgStream", e);
-        }
+        socket = SourceAddress.getSocketStream(connection);
         reader = new PgOutputReader(socket, charset, catalog);
     }
 
@@ -77,9 +68,12 @@ final class ReplicationStream {
         }
     }
 
-    /** Releases the WAL before {@code lsn}. Until the first call, PostgreSQL cannot choose the site as a synchronous standby. */
+    /**
+     * Releases the WAL before {@code lsn}. PostgreSQL can choose a walsender as a synchronous standby only while its last
+     * status has a flush position, so a status without one follows in the same packet.
+     */
     void confirmLsn(long lsn) throws IOException {
-        confirmedLsn = lsn;
+        writeStatus(lsn);
         sendStatus();
     }
 
@@ -91,6 +85,12 @@ final class ReplicationStream {
     }
 
     private void sendStatus() throws IOException {
+        writeStatus(0);
+        socket.flush();
+        lastStatusNanos = System.nanoTime();
+    }
+
+    private void writeStatus(long confirmedLsn) throws IOException {
         socket.sendChar('d');
         socket.sendInteger4(Integer.BYTES + STATUS_BYTES);
         socket.send(ByteBuffer.allocate(STATUS_BYTES)
@@ -100,8 +100,6 @@ final class ReplicationStream {
                 .putLong(confirmedLsn)
                 .putLong(System.currentTimeMillis() * 1000 - PgOutput.POSTGRES_EPOCH_MICROS)
                 .array());
-        socket.flush();
-        lastStatusNanos = System.nanoTime();
     }
 
     /**

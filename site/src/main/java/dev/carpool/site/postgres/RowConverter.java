@@ -8,8 +8,11 @@ import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.storage.value.RowParser;
 import dev.carpool.storage.value.ValueParser;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,8 +33,7 @@ final class RowConverter {
     /** The text columns whose values must not be normalized: 8 and 008 are different keys, and trailing spaces count. */
     private final int[] verbatimIndexes;
 
-    /** The shortest text of a real, such as 0.1, denotes another value as a double. */
-    private final int[] widenedRealIndexes;
+    private final Map<Integer, UnaryOperator<String>> conversions = new HashMap<>();
 
     RowConverter(SourceTable table, int siteId) {
         this.table = table;
@@ -40,9 +42,11 @@ final class RowConverter {
         this.verbatimIndexes = IntStream.range(0, columns.size())
                 .filter(index -> isVerbatim(columns.get(index)))
                 .toArray();
-        this.widenedRealIndexes = IntStream.range(0, columns.size())
-                .filter(index -> table.isWidenedReal(columns.get(index)))
-                .toArray();
+        for (ColumnSchema column : columns) {
+            table.findColumn(column)
+                    .flatMap(source -> TypeConversions.findConversion(source, column.type()))
+                    .ifPresent(conversion -> conversions.put(columns.indexOf(column), conversion));
+        }
     }
 
     /**
@@ -61,7 +65,7 @@ final class RowConverter {
                                     .formatted(MAX_VALUE_BYTES));
                 }
             }
-            List<@Nullable String> values = parser.parseRow(widenReals(texts), omittedIndexes);
+            List<@Nullable String> values = parser.parseRow(convertTypes(texts, omittedIndexes), omittedIndexes);
             for (int index : verbatimIndexes) {
                 String text = texts.get(index);
                 if (text != null
@@ -82,15 +86,19 @@ final class RowConverter {
         }
     }
 
-    private List<@Nullable String> widenReals(List<@Nullable String> texts) {
-        List<@Nullable String> widened = widenedRealIndexes.length == 0 ? texts : new ArrayList<>(texts);
-        for (int index : widenedRealIndexes) {
+    private List<@Nullable String> convertTypes(List<@Nullable String> texts, List<Integer> omittedIndexes) {
+        List<@Nullable String> converted = conversions.isEmpty() ? texts : new ArrayList<>(texts);
+        conversions.forEach((index, conversion) -> {
             String text = texts.get(index);
-            if (text != null) {
-                widened.set(index, Double.toString(Float.parseFloat(text)));
+            if (text != null && !omittedIndexes.contains(index)) {
+                try {
+                    converted.set(index, conversion.apply(text));
+                } catch (CarpoolException e) {
+                    throw RowParser.addColumnName(e, columns.get(index));
+                }
             }
-        }
-        return widened;
+        });
+        return converted;
     }
 
     private boolean isVerbatim(ColumnSchema column) {

@@ -1,25 +1,26 @@
 package dev.carpool.site.postgres;
 
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
+import java.util.Map;
 
 /** The session ends without a fault, and the next one starts at once. */
 final class SessionRestartException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    private final @Nullable String tableToRepair;
+    private final transient Map<String, RepairScope> repairs;
 
     SessionRestartException(String reason) {
-        this(reason, null);
-    }
-
-    /** {@code tableToRepair} names a table whose rows cannot be decoded, even if its fingerprint has not changed. */
-    SessionRestartException(String reason, @Nullable String tableToRepair) {
         super(reason);
-        this.tableToRepair = tableToRepair;
+        this.repairs = Map.of();
     }
 
-    Optional<String> findTableToRepair() {
-        return Optional.ofNullable(tableToRepair);
+    /** {@code table} has rows that cannot be decoded, even if its fingerprint has not changed. */
+    SessionRestartException(String reason, SourceTable table, RepairScope scope) {
+        super(reason);
+        this.repairs = Map.of(table.schema().name(), scope);
+    }
+
+    /** Returns the repairs that the next session must make, by table name. */
+    Map<String, RepairScope> getRepairs() {
+        return repairs;
     }
 }

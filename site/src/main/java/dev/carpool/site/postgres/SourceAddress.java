@@ -5,6 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.storage.Database;
+import java.io.IOException;
+import java.lang.reflect.Field;
+import java.net.Socket;
 import java.net.URLDecoder;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -16,6 +19,10 @@ import java.util.Optional;
 import java.util.Properties;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import jdk.net.ExtendedSocketOptions;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.core.PGStream;
+import org.postgresql.core.QueryExecutorBase;
 
 /** A site's PostgreSQL database, from a URL of the form {@code postgresql://user:password@host:port/database?option=value}. */
 final class SourceAddress {
@@ -28,6 +35,7 @@ final class SourceAddress {
             SET TimeZone = 'UTC'; SET IntervalStyle = postgres; SET extra_float_digits = 3; SET row_security = off;
             SET statement_timeout = 0; SET idle_in_transaction_session_timeout = 0; SET synchronous_commit = local;
             SELECT set_config(name, '0', false) FROM pg_settings WHERE name IN ('idle_session_timeout', 'transaction_timeout');
+            SET tcp_keepalives_idle = 30; SET tcp_keepalives_interval = 10; SET tcp_keepalives_count = 3;
             SET bytea_output = hex; SET standard_conforming_strings = on;
             SET default_transaction_isolation = 'read committed'; SET jit = off; SET plan_cache_mode = force_generic_plan""";
 
@@ -52,6 +60,8 @@ final class SourceAddress {
                 "carpool",
                 "tcpKeepAlive",
                 "true",
+                "socketTimeout",
+                "30",
                 "binaryTransfer",
                 "false",
                 "logServerErrorDetail",
@@ -117,11 +127,36 @@ final class SourceAddress {
         allProperties.putAll(extraProperties);
         Connection connection = DriverManager.getConnection("jdbc:postgresql://" + location, allProperties);
         try {
+            shortenKeepalives(getSocketStream(connection).getSocket());
             Database.execute(connection, SESSION_SQL);
             return connection;
         } catch (SQLException e) {
             connection.close();
             throw e;
+        }
+    }
+
+    /** The driver has no public accessor of its socket stream. */
+    static PGStream getSocketStream(Connection connection) throws SQLException {
+        try {
+            Field field = QueryExecutorBase.class.getDeclaredField("pgStream");
+            field.setAccessible(true);
+            return (PGStream) field.get(connection.unwrap(BaseConnection.class).getQueryExecutor());
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("pgjdbc has no field QueryExecutorBase.pgStream", e);
+        }
+    }
+
+    /** Linux would notice a connection that a firewall has dropped only after two hours. */
+    private static void shortenKeepalives(Socket socket) throws SQLException {
+        try {
+            if (socket.supportedOptions().contains(ExtendedSocketOptions.TCP_KEEPIDLE)) {
+                socket.setOption(ExtendedSocketOptions.TCP_KEEPIDLE, 30)
+                        .setOption(ExtendedSocketOptions.TCP_KEEPINTERVAL, 10)
+                        .setOption(ExtendedSocketOptions.TCP_KEEPCOUNT, 3);
+            }
+        } catch (IOException e) {
+            throw new SQLException("Cannot set the TCP keepalive options", e);
         }
     }
 

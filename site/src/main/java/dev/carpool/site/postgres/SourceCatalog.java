@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param unloggedNames the declared names of the tables that PostgreSQL cannot replicate, which are not listed either
  * @param isStandbyCandidate whether {@code synchronous_standby_names} may match the site's replication connection
  * @param hasWalLimit whether {@code max_slot_wal_keep_size} is set
+ * @param readMicros the time of this read, on the source's clock
  */
 record SourceCatalog(
         List<TableSchema> schemas,
@@ -36,7 +37,8 @@ record SourceCatalog(
         Set<String> unloggedNames,
         TransactionSnapshot snapshot,
         boolean isStandbyCandidate,
-        boolean hasWalLimit) {
+        boolean hasWalLimit,
+        long readMicros) {
     private static final String SQL = readSql();
 
     record Declaration(String name, @Nullable String namespace, List<String> columnNames) {}
@@ -45,6 +47,7 @@ record SourceCatalog(
             TransactionSnapshot snapshot,
             boolean isStandbyCandidate,
             boolean hasWalLimit,
+            long readMicros,
             Map<String, SourceTable.Relation> tables) {}
 
     static SourceCatalog read(Connection connection, List<TableSchema> schemas, String publication)
@@ -74,7 +77,13 @@ record SourceCatalog(
             Set<String> unloggedNames = new TreeSet<>(reply.tables.keySet());
             tables.forEach(table -> unloggedNames.remove(table.schema().declaredName()));
             return new SourceCatalog(
-                    schemas, tables, unloggedNames, reply.snapshot, reply.isStandbyCandidate, reply.hasWalLimit);
+                    schemas,
+                    tables,
+                    unloggedNames,
+                    reply.snapshot,
+                    reply.isStandbyCandidate,
+                    reply.hasWalLimit,
+                    reply.readMicros);
         } catch (JsonProcessingException e) {
             throw new UncheckedIOException(e);
         }

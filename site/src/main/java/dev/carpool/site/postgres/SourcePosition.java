@@ -6,10 +6,11 @@ import com.fasterxml.jackson.databind.util.RawValue;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Json;
+import dev.carpool.core.catalog.ColumnSchema;
+import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.TableSchema;
-import java.sql.Connection;
-import java.sql.SQLException;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Where the store is in the source's history. The store persists it together with the rows.
@@ -20,7 +21,7 @@ import java.util.Map;
  * @param tables by {@link #getKey}
  */
 record SourcePosition(int formatVersion, long lsn, long commitMicros, long xmin, Map<String, TableFingerprint> tables) {
-    static final int FORMAT_VERSION = 2;
+    static final int FORMAT_VERSION = 3;
 
     /** Writes positions. It encodes the fingerprints once, since every commit has a position. */
     static final class Encoder {
@@ -43,20 +44,57 @@ record SourcePosition(int formatVersion, long lsn, long commitMicros, long xmin,
         }
     }
 
-    /** Reads a position. One of format 1 is migrated with the help of the source and its current catalog. */
-    static SourcePosition parse(String json, Connection source, SourceCatalog catalog, String publication)
-            throws SQLException {
+    /** Reads a position. Nothing tells which rows of format 1 are wrong, so it requires a new copy. */
+    static SourcePosition parse(String json) {
         JsonNode tree = parseTree(json);
         int version = tree.path("format_version").asInt(1);
         return switch (version) {
-            case 1 -> Json.MAPPER.convertValue(tree, SourcePositionV1.class).migrate(source, catalog, publication);
-            case FORMAT_VERSION -> Json.MAPPER.convertValue(tree, SourcePosition.class);
+            case 1 ->
+                throw new CopyRequiredException(
+                        "The release that wrote the site's rows could miss changes of PostgreSQL.");
+            case 2, FORMAT_VERSION -> Json.MAPPER.convertValue(tree, SourcePosition.class);
             default ->
                 throw new CarpoolException(
                         ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
                         "The source position has format %d, but this release reads up to format %d"
                                 .formatted(version, FORMAT_VERSION));
         };
+    }
+
+    /** Returns the rows of a table that the release which wrote format 2 may have stored wrongly. */
+    Optional<RepairScope> findUpgradeRepair(SourceTable table) {
+        if (formatVersion == FORMAT_VERSION) {
+            return Optional.empty();
+        }
+        if (table.schema().columns().stream().anyMatch(column -> mayHaveWrongValues(table, column))) {
+            return Optional.of(RepairScope.ALL_ROWS);
+        }
+        return table.relation().isPartitioned() ? Optional.of(RepairScope.FORMER_PARTITIONS) : Optional.empty();
+    }
+
+    private static boolean mayHaveWrongValues(SourceTable table, ColumnSchema column) {
+        SourceTable.Column source = table.findColumn(column).orElse(null);
+        if (source == null) {
+            return false;
+        }
+        SqlType.Kind kind = TypeConversions.getElementType(column.type()).kind();
+        boolean isScalarReal = source.baseType().equals("float4");
+        boolean mayBeWidened = kind == SqlType.Kind.DOUBLE && !column.name().equals(column.declaredName());
+        boolean isAlteredEnum = source.fingerprint().enumLabels().keySet().stream()
+                        .map(TableFingerprint::getLabelXid)
+                        .distinct()
+                        .count()
+                > 1;
+        boolean mayBeRecomputed = source.generation() != null
+                && (source.isText()
+                        || source.hasPartitionExpressions()
+                        || !source.functionVersions().isEmpty());
+        return isAlteredEnum
+                || mayBeRecomputed
+                || (!isScalarReal
+                        && (mayBeWidened
+                                || TypeConversions.findConversion(source, column.type())
+                                        .isPresent()));
     }
 
     /** Returns a key that stays the same for as long as the table keeps its rows, unlike its name. */

@@ -2,9 +2,11 @@ package dev.carpool.site.postgres;
 
 import dev.carpool.core.catalog.TableSchema;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,8 +19,14 @@ final class SourceState {
                     + " run ALTER SYSTEM SET max_slot_wal_keep_size = '10GB', then SELECT pg_reload_conf()";
 
     final Heartbeats heartbeats = new Heartbeats();
-    /** The tables of which the stream has shown a partition that the catalog lacks. Only the source's thread uses it. */
-    final Set<String> tablesToRepair = new HashSet<>();
+    /** The tables whose stream has contradicted the catalog. Only the source's thread uses it. */
+    final Map<String, RepairScope> tablesToRepair = new HashMap<>();
+
+    /** By an added table's name, the open transactions that may have written it before it was published. */
+    final Map<String, Set<String>> unpublishedWriters = new ConcurrentHashMap<>();
+
+    private @Nullable Map<String, TableFingerprint> lastFingerprints;
+    private long firstSeenMicros;
 
     volatile @Nullable String copyError;
     /** Why an added column or table cannot be read. The site follows the others meanwhile. */
@@ -26,6 +34,16 @@ final class SourceState {
 
     volatile List<String> absentTables = List.of();
     volatile List<String> warnings = List.of();
+
+    /** Returns since when, on the source's clock, the site has read the fingerprints of {@code catalog}. */
+    long observeCatalog(SourceCatalog catalog) {
+        Map<String, TableFingerprint> fingerprints = catalog.getFingerprints();
+        if (!fingerprints.equals(lastFingerprints)) {
+            lastFingerprints = fingerprints;
+            firstSeenMicros = catalog.readMicros();
+        }
+        return firstSeenMicros;
+    }
 
     void setCatalog(SourceCatalog catalog, List<TableSchema> schemas) {
         absentTables = schemas.stream()

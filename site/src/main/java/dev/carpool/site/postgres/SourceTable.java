@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,8 @@ record SourceTable(TableSchema schema, Relation relation) {
      * @param replicaIdentity {@code pg_class.relreplident}
      * @param columns the declared columns that the site can follow, by declared name
      * @param leaves the relations that hold the rows, by oid: the partitions, or the table itself
+     * @param omitsGeneratedColumns whether the publication exists with {@code publish_generated_columns = none}
+     * @param detachingOids the former leaves whose DETACH PARTITION CONCURRENTLY has not finished
      */
     record Relation(
             long oid,
@@ -34,25 +37,38 @@ record SourceTable(TableSchema schema, Relation relation) {
             boolean hasUsage,
             boolean isReadable,
             boolean isPublished,
+            boolean omitsGeneratedColumns,
             List<String> keyNames,
             String identity,
             Map<String, Column> columns,
-            Map<Long, Leaf> leaves) {}
+            Map<Long, Leaf> leaves,
+            List<Long> detachingOids) {}
 
     /**
-     * {@code category} is {@code pg_type.typcategory}, and {@code baseType} is the type's name below any domains. Only
-     * dropping an earlier column lowers a column's index in the stream's tuples, so that index lies within the two bounds.
+     * {@code category} is {@code pg_type.typcategory}, and {@code baseType} is the type's name below any domains.
+     *
+     * @param elementType the type's name below any domains and arrays
+     * @param functionVersions changes with the user-defined functions that {@code generation} calls
+     * @param hasPartitionExpressions whether a partition overrides {@code generation}
+     * @param minTupleIndex with {@code maxTupleIndex}, the bounds of the column's current index in the stream's tuples
+     * @param dropXids the transactions that dropped an earlier column, and so lowered that index
      */
     record Column(
             char category,
             String baseType,
+            String elementType,
+            boolean hasEnumElements,
             @Nullable Generation generation,
+            String functionVersions,
+            boolean hasPartitionExpressions,
             int minTupleIndex,
             int maxTupleIndex,
+            List<Long> dropXids,
             TableFingerprint.Column fingerprint) {
         /** Returns false for -1, and for the index of another column that had this one's name for a time. */
-        boolean mayHaveTupleIndex(int index) {
-            return generation != null || (index >= minTupleIndex && index <= maxTupleIndex);
+        boolean mayHaveTupleIndex(int index, LongPredicate isRecentXid) {
+            long dropCount = dropXids.stream().filter(isRecentXid::test).count();
+            return generation != null || (index >= minTupleIndex && index <= maxTupleIndex + dropCount);
         }
 
         boolean isEnum() {
@@ -72,11 +88,16 @@ record SourceTable(TableSchema schema, Relation relation) {
      *
      * @param isDefault whether it or an ancestor is a default partition
      * @param replicaIdentity {@code pg_class.relreplident}, but {@code n} for the default without a primary key
+     * @param ancestorOids the parent first, and the root last
+     * @param generatedIdentityKinds from PostgreSQL 18 on, {@code pg_attribute.attgenerated} of each generated column in the
+     *     replica identity. The server refuses updates and deletes while a publication has the table without such a column.
      */
     record Leaf(
             String sqlName,
             boolean isOrdinary,
             boolean isDefault,
+            List<Long> ancestorOids,
+            Set<String> generatedIdentityKinds,
             char replicaIdentity,
             TableFingerprint.Leaf fingerprint) {}
 
@@ -96,12 +117,18 @@ record SourceTable(TableSchema schema, Relation relation) {
                                 column.generation != null && column.generation.inputCasts.containsKey(columnName));
     }
 
-    /** Returns whether the column is declared double precision, and is real at the source. */
-    boolean isWidenedReal(ColumnSchema column) {
-        return column.type().equals(SqlType.DOUBLE)
-                && findColumn(column)
-                        .filter(found -> found.baseType.equals("float4"))
-                        .isPresent();
+    /** Returns whether no publication can have this table without blocking its updates and deletes. */
+    boolean hasVirtualIdentity() {
+        return hasGeneratedIdentity("v");
+    }
+
+    /** Returns whether the publication blocks this table's updates and deletes until it publishes generated columns. */
+    boolean needsGeneratedColumnsPublished() {
+        return relation.omitsGeneratedColumns && hasGeneratedIdentity("s");
+    }
+
+    private boolean hasGeneratedIdentity(String kind) {
+        return relation.leaves.values().stream().anyMatch(leaf -> leaf.generatedIdentityKinds.contains(kind));
     }
 
     /** Returns the declared columns that the source lacks, apart from the site column, which the site supplies. */
@@ -113,11 +140,23 @@ record SourceTable(TableSchema schema, Relation relation) {
 
     TableFingerprint getFingerprint() {
         Map<String, TableFingerprint.Column> columns = new TreeMap<>();
-        relation.columns.forEach((name, column) -> columns.put(name, column.fingerprint));
+        relation.columns.forEach((name, column) -> columns.put(name, getColumnFingerprint(name, column)));
         columns.keySet().removeIf(this::isSiteColumn);
         Map<Long, TableFingerprint.Leaf> leaves = new TreeMap<>();
         relation.leaves.forEach((oid, leaf) -> leaves.put(oid, leaf.fingerprint));
-        return new TableFingerprint(relation.identity, columns, leaves);
+        return new TableFingerprint(relation.identity, columns, leaves, relation.detachingOids);
+    }
+
+    /** Adds what else determines the site's values: their rounding to real, and the functions that the site evaluates. */
+    private TableFingerprint.Column getColumnFingerprint(String name, Column column) {
+        boolean isRounded = !column.elementType.equals("float4")
+                && schema.findDeclaredColumn(name)
+                        .filter(declared ->
+                                TypeConversions.getElementType(declared.type()).kind() == SqlType.Kind.REAL)
+                        .isPresent();
+        String prefix = (isRounded ? "real/" : "") + (schema.primaryKey().isEmpty() ? column.functionVersions : "");
+        return new TableFingerprint.Column(
+                prefix + column.fingerprint.identity(), column.fingerprint.version(), column.fingerprint.enumLabels());
     }
 
     /** Returns why the table cannot be followed, apart from its publication and its missing columns. */
@@ -130,6 +169,17 @@ record SourceTable(TableSchema schema, Relation relation) {
         if (!relation.isReadable) {
             defects.add(
                     "the user cannot read all rows of %1$s: GRANT SELECT ON %1$s, and BYPASSRLS if it has row security"
+                            .formatted(getSqlName()));
+        }
+        if (hasVirtualIdentity()) {
+            defects.add(
+                    ("the replica identity of %s has a virtual generated column, so PostgreSQL refuses its updates and deletes"
+                                    + " while it is published: make the column STORED, or use a primary key with REPLICA IDENTITY DEFAULT")
+                            .formatted(getSqlName()));
+        } else if (needsGeneratedColumnsPublished()) {
+            defects.add(
+                    ("the replica identity of %s has a generated column, so PostgreSQL refuses its updates and deletes"
+                                    + " without ALTER PUBLICATION ... SET (publish_generated_columns = stored)")
                             .formatted(getSqlName()));
         }
         Set<String> withoutIdentity = new TreeSet<>();

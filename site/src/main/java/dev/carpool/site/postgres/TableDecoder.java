@@ -5,9 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.Json;
 import dev.carpool.core.catalog.ColumnSchema;
+import dev.carpool.storage.value.ArrayText;
 import dev.carpool.storage.version.Change;
 import dev.carpool.storage.version.Change.Operation;
-import java.sql.Connection;
+import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +42,12 @@ final class TableDecoder {
     private final List<Integer> identityIndexes;
 
     private final List<Integer> otherIndexes;
-    private final Map<Integer, Set<String>> enumLabels = new HashMap<>();
+    private final TransactionSnapshot catalogSnapshot;
+    private final long positionXmin;
+
+    /** By column index, the transaction that last wrote each label. */
+    private final Map<Integer, Map<String, Long>> enumLabelXids = new HashMap<>();
+
     private final Map<UUID, Deque<InvalidRow>> invalidRows = new LinkedHashMap<>();
     private int invalidRowCount;
     /** The position in a tuple of each column, or -1. */
@@ -58,9 +65,18 @@ final class TableDecoder {
     private record InvalidRow(
             String message, @Nullable List<@Nullable String> storedKey, List<Integer> storedIndexes) {}
 
-    /** The stream may still have rows from before the source got a column that {@code isPending}. */
-    TableDecoder(SourceTable table, Predicate<ColumnSchema> isPending, int siteId, Connection connection) {
-        this.generatedColumns = new GeneratedColumns(table, connection);
+    /** The stream may still have rows from before the source got a column that {@code isPending}, and from before
+     * DDL with a transaction id from {@code positionXmin} on. */
+    TableDecoder(
+            SourceTable table,
+            Predicate<ColumnSchema> isPending,
+            int siteId,
+            ControlConnection control,
+            TransactionSnapshot catalogSnapshot,
+            long positionXmin) {
+        this.generatedColumns = new GeneratedColumns(table, control);
+        this.catalogSnapshot = catalogSnapshot;
+        this.positionXmin = positionXmin;
         this.isPending = isPending;
         this.table = table;
         this.name = table.schema().name();
@@ -77,9 +93,12 @@ final class TableDecoder {
                                     .keyNames()
                                     .contains(columns.get(index).declaredName()));
             (isIdentity ? identityIndexes : otherIndexes).add(index);
-            if (source != null && source.isEnum()) {
-                enumLabels.put(
-                        index, Set.copyOf(source.fingerprint().enumLabels().values()));
+            if (source != null && source.hasEnumElements()) {
+                enumLabelXids.put(
+                        index,
+                        source.fingerprint().enumLabels().entrySet().stream()
+                                .collect(Collectors.toMap(
+                                        Map.Entry::getValue, label -> TableFingerprint.getLabelXid(label.getKey()))));
             }
         }
     }
@@ -100,7 +119,9 @@ final class TableDecoder {
         hasAllColumns = table.getFingerprint().columns().keySet().stream()
                 .allMatch(name ->
                         Objects.requireNonNull(table.relation().columns().get(name))
-                                        .mayHaveTupleIndex(columnNames.indexOf(name))
+                                        .mayHaveTupleIndex(
+                                                columnNames.indexOf(name),
+                                                xid -> catalogSnapshot.isAtOrAfter(xid, positionXmin))
                                 || table.schema()
                                         .findDeclaredColumn(name)
                                         .filter(isPending)
@@ -131,11 +152,12 @@ final class TableDecoder {
     }
 
     /** An update of the identity becomes a delete and an upsert. An invalid row yields no upsert until it is corrected. */
-    List<Change> decodeRow(PgOutput.Row streamedRow) throws SQLException {
+    List<Change> decodeRow(PgOutput.Row streamedRow, int xid) throws SQLException, IOException, InterruptedException {
         if (!hasAllColumns) {
-            throw new CopyRequiredException("The stream lacks a column of %s.".formatted(table.getSqlName()));
+            throw new SessionRestartException(
+                    "The stream lacks a column of " + table.getSqlName(), table, RepairScope.ALL_ROWS);
         }
-        PgOutput.Row row = generatedColumns.completeRow(streamedRow);
+        PgOutput.Row row = generatedColumns.completeRow(streamedRow, xid);
         PgOutput.Tuple newTuple = row.newTuple();
         PgOutput.Tuple oldTuple = row.oldTuple();
         List<@Nullable String> oldTexts = selectColumns(oldTuple == null ? Objects.requireNonNull(newTuple) : oldTuple);
@@ -155,7 +177,7 @@ final class TableDecoder {
         if (storedKey != null && isMoved) {
             changes.add(new Change(name, Operation.DELETE, storedKey));
         }
-        checkEnumLabels(texts);
+        checkEnumLabels(texts, xid);
         List<Integer> storedIndexes = previous == null
                 ? unchangedIndexes
                 : unchangedIndexes.stream()
@@ -204,13 +226,35 @@ final class TableDecoder {
         return unchangedIndexes;
     }
 
-    /** A label that was added, used and renamed between two reads of the catalog shows only in the stream. */
-    private void checkEnumLabels(List<@Nullable String> texts) {
-        enumLabels.forEach((index, labels) -> {
-            if (texts.get(index) != null && !labels.contains(texts.get(index))) {
-                throw new CopyRequiredException("An enum label of %s was renamed.".formatted(table.getSqlName()));
+    /**
+     * A label that was added, used and renamed between two reads of the catalog shows only in the stream: the catalog lacks
+     * it, or has it from a later transaction than the row's.
+     */
+    private void checkEnumLabels(List<@Nullable String> texts, int xid) {
+        enumLabelXids.forEach((index, labelXids) -> {
+            String text = texts.get(index);
+            for (Object label : text == null ? List.of() : getEnumLabels(index, text)) {
+                Long labelXid = labelXids.get(String.valueOf(label));
+                if (label != null && (labelXid == null || catalogSnapshot.isAtOrAfter(labelXid, xid))) {
+                    throw new SessionRestartException(
+                            "An enum label of %s was renamed".formatted(table.getSqlName()),
+                            table,
+                            RepairScope.ALL_ROWS);
+                }
             }
         });
+    }
+
+    private List<@Nullable Object> getEnumLabels(int index, String text) {
+        if (table.findColumn(columns.get(index)).orElseThrow().isEnum()) {
+            return List.of(text);
+        }
+        try {
+            return ArrayText.parse(text, label -> label);
+        } catch (CarpoolException e) {
+            // The converter refuses an array with several dimensions, and an unreadable value.
+            return List.of();
+        }
     }
 
     private List<@Nullable String> convertIdentity(List<@Nullable String> texts) {

@@ -4,6 +4,7 @@ import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.TableSchema;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * Reveals the DDL that changes a table's rows without replicating them. It is stored in the {@link SourcePosition}.
@@ -11,8 +12,14 @@ import java.util.Map;
  * @param identity changes when the table, its primary key or its entry in the publication is replaced
  * @param columns by declared name, without the site column
  * @param leaves the partitions, or the table itself, by oid
+ * @param detachingOids the former partitions that open transactions may still write through the table
  */
-record TableFingerprint(String identity, Map<String, Column> columns, Map<Long, Leaf> leaves) {
+record TableFingerprint(
+        String identity, Map<String, Column> columns, Map<Long, Leaf> leaves, List<Long> detachingOids) {
+    TableFingerprint {
+        // Format 2 of the position has no detaching_oids.
+        detachingOids = Objects.requireNonNullElse(detachingOids, List.of());
+    }
     /**
      * One column.
      *
@@ -29,6 +36,11 @@ record TableFingerprint(String identity, Map<String, Column> columns, Map<Long, 
 
     /** {@code attachment} is changed by detaching the leaf or an ancestor, and {@code file} by any rewrite or truncation. */
     record Leaf(String attachment, long file) {}
+
+    /** Returns the transaction that added or renamed a label, given its key in {@link Column#enumLabels}. */
+    static long getLabelXid(String labelKey) {
+        return Long.parseLong(labelKey.substring(labelKey.indexOf('/') + 1));
+    }
 
     /** For a table with a primary key, whose oid is the second part of the identity. */
     String getIdentityWithoutKey() {

@@ -12,6 +12,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
@@ -95,8 +96,11 @@ final class TableReader {
                 fields.add("CASE WHEN NOT %s THEN %s END".formatted(isOversizedSql, name));
             }
         }
-        return "COPY (SELECT %s, %s END FROM %s WHERE %s) TO STDOUT"
-                .formatted(String.join(", ", fields), oversizedIndexSql, table.getSqlName(), conditionSql);
+        // A snapshot does not hide a partition or an inheritance child that was attached after the catalog was read.
+        String leavesSql =
+                table.relation().leaves().keySet().stream().map(String::valueOf).collect(Collectors.joining(","));
+        return "COPY (SELECT %s, %s END FROM %s WHERE tableoid = ANY ('{%s}') AND %s) TO STDOUT"
+                .formatted(String.join(", ", fields), oversizedIndexSql, table.getSqlName(), leavesSql, conditionSql);
     }
 
     /** Parses COPY's text format. It removes the escapes in place. */

@@ -5,11 +5,13 @@ import dev.carpool.storage.version.Change;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Metrics;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,6 +29,7 @@ final class TransactionAssembler {
     private final CommitGate gate;
     private final Heartbeats heartbeats;
     private final TransactionBuffer buffer;
+    private final LongPredicate isPlausibleVersion;
     private final Counter rowCounter = Metrics.counter("carpool.site.replicated_rows");
     private final List<Integer> xids = new ArrayList<>();
     private @Nullable OpenRepair repair;
@@ -52,7 +55,9 @@ final class TransactionAssembler {
             Heartbeats heartbeats,
             TransactionBuffer buffer,
             @Nullable OpenRepair repair,
-            long startMicros) {
+            long startMicros,
+            LongPredicate isPlausibleVersion) {
+        this.isPlausibleVersion = isPlausibleVersion;
         this.lastWriteMicros = startMicros;
         this.decoder = decoder;
         this.gate = gate;
@@ -86,7 +91,7 @@ final class TransactionAssembler {
         }
     }
 
-    private void addRow(PgOutput.Row row) throws SQLException {
+    private void addRow(PgOutput.Row row) throws SQLException, IOException, InterruptedException {
         if (contradiction == null) {
             try {
                 getBuffer().add(decoder.decodeRow(row, xid));
@@ -106,24 +111,39 @@ final class TransactionAssembler {
             if (message.prefix().equals(Heartbeats.PREFIX)) {
                 heartbeatNanos = heartbeats.parseNanos(message.content());
             } else if (message.prefix().equals(MIN_VERSION_PREFIX)) {
-                minVersion =
-                        Math.max(minVersion, Long.parseLong(message.content().strip()));
+                minVersion = Math.max(minVersion, parseVersion(message.content().strip()));
             }
         } catch (NumberFormatException e) {
             LOGGER.error(
-                    "Ignoring message {}={}, which is not an integer",
+                    "Ignoring message {}={}, which is not a number",
                     message.prefix(),
                     ValueParser.quote(message.content()));
         }
     }
 
+    /** Applications also pass a version through double precision or numeric. A double holds it exactly until the year 2255. */
+    private static long parseVersion(String text) {
+        return (long) Math.ceil(new BigDecimal(text).doubleValue());
+    }
+
+    /** Returns why the transactions so far cannot become a version yet. */
+    private Optional<String> findStallReason() {
+        return decoder.findInvalidRowMessage()
+                .or(() -> isPlausibleVersion.test(minVersion)
+                        ? Optional.empty()
+                        : Optional.of(
+                                ("a transaction has %s=%d, more than site.max_clock_skew_s ahead of the site's clock;"
+                                                + " the site waits for that time, unless its data directory is deleted for a new copy")
+                                        .formatted(MIN_VERSION_PREFIX, minVersion)));
+    }
+
     /** Merged transactions end only at a heartbeat. */
     private void endTransaction(PgOutput.Commit commit) throws SQLException, IOException, InterruptedException {
         if (heartbeatNanos.isEmpty()) {
-            lastWriteMicros = commit.commitMicros();
+            lastWriteMicros = repair == null ? commit.commitMicros() : Math.max(lastWriteMicros, commit.commitMicros());
         }
-        Optional<String> invalidRowMessage = decoder.findInvalidRowMessage();
-        isMerged |= repair != null || invalidRowMessage.isPresent();
+        Optional<String> stallReason = findStallReason();
+        isMerged |= repair != null || stallReason.isPresent();
         boolean canEndMerge =
                 heartbeatNanos.isPresent() && (repair == null || heartbeatNanos.getAsLong() - repair.endNanos >= 0);
         if (isMerged && !canEndMerge && contradiction == null) {
@@ -136,11 +156,11 @@ final class TransactionAssembler {
             gate.awaitVisibility(boundary);
             throw contradiction;
         }
-        if (invalidRowMessage.isPresent()) {
+        if (stallReason.isPresent()) {
             if (repair != null) {
                 decoder.checkRepairedTables();
             }
-            gate.reportStall(boundary, invalidRowMessage.get());
+            gate.reportStall(boundary, stallReason.get());
             return;
         }
         if (isMerged || buffer.isSpilled()) {

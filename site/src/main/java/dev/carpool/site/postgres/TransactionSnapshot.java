@@ -29,6 +29,11 @@ record TransactionSnapshot(long xmin, long xmax, Set<Long> runningXids) {
         return distance < 0 && !runningXids.contains(xmax + distance);
     }
 
+    /** Returns whether the 32-bit id {@code xid} lies from {@code firstXid} to this snapshot's last id. */
+    boolean isAtOrAfter(long xid, long firstXid) {
+        return Integer.compareUnsigned((int) (xid - firstXid), Math.max(0, (int) (xmax - firstXid))) < 0;
+    }
+
     /** Returns whether every transaction that has ended in {@code other} has ended in this snapshot. */
     boolean includes(TransactionSnapshot other) {
         return LongStream.concat(runningXids.stream().mapToLong(Long::longValue), LongStream.range(xmax, other.xmax))

@@ -1,6 +1,8 @@
 -- Returns a SourceCatalog as JSON. The parameters are the publication's name and the declared tables.
 -- It is one statement, so its snapshot tells which transactions' DDL it has seen.
-WITH publication AS (
+WITH server AS (
+    SELECT current_setting('server_version_num')::int >= 180000 AS can_publish_generated
+), publication AS (
     SELECT xmin, * FROM pg_publication WHERE pubname = ?
 ), published AS MATERIALIZED (
     SELECT schemaname, tablename, attnames::text[] FROM pg_publication_tables JOIN publication USING (pubname)
@@ -27,8 +29,8 @@ WITH publication AS (
            t.relreplident AS replica_identity,
            has_schema_privilege(t.relnamespace, 'USAGE') AS has_usage,
            has_table_privilege(t.oid, 'SELECT') AND NOT row_security_active(t.oid) AS is_readable,
-           EXISTS (SELECT FROM published WHERE schemaname = t.nspname AND tablename = t.name::name
-                   AND attnames @> coalesce(columns.names, '{}')) AS is_published,
+           coalesce(b.attnames @> coalesce(columns.names, '{}'), false) AS is_published,
+           EXISTS (SELECT FROM publication p WHERE to_jsonb(p) ->> 'pubgencols' = 'n') AS omits_generated_columns,
            ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = t.oid AND attnum = ANY (k.conkey) ORDER BY attnum) AS key_names,
            -- A publication of a schema omits a table for as long as the table is in another schema.
            concat_ws('/', t.oid, k.oid, (
@@ -39,33 +41,47 @@ WITH publication AS (
                       AND objid = t.oid AND refclassid = 'pg_namespace'::regclass)))
                FROM publication p)) AS identity,
            coalesce(columns.by_name, '{}') AS columns,
-           coalesce(leaves.by_oid, '{}') AS leaves
+           coalesce(leaves.by_oid, '{}') AS leaves,
+           coalesce(leaves.detaching_oids, '{}') AS detaching_oids
     FROM found t
+    LEFT JOIN published b ON schemaname = t.nspname AND tablename = t.name::name
     LEFT JOIN pg_constraint k ON conrelid = t.oid AND contype = 'p' AND NOT condeferrable,
     LATERAL (
         SELECT array_agg(attname::text) FILTER (WHERE attgenerated = '') AS names,
                json_object_agg(attname, json_build_object(
                    'category', (SELECT typcategory FROM pg_type WHERE oid = atttypid),
                    'base_type', types.base_type,
+                   'element_type', types.element_type,
+                   'has_enum_elements', types.has_enum_elements,
                    'generation', generation.definition,
+                   'function_versions', coalesce(generation.function_versions, ''),
+                   'has_partition_expressions', coalesce(generation.has_partition_expressions, false),
                    'min_tuple_index', (SELECT count(*) FROM pg_attribute e WHERE e.attrelid = t.oid
-                                       AND e.attnum BETWEEN 1 AND a.attnum - 1 AND NOT e.attisdropped AND e.attgenerated = ''),
-                   'max_tuple_index', attnum - 1,
+                                       AND e.attnum BETWEEN 1 AND a.attnum - 1 AND e.attname::text = ANY (b.attnames) AND e.attgenerated = ''),
+                   'max_tuple_index', (SELECT count(*) FROM pg_attribute e, server WHERE e.attrelid = t.oid
+                                       AND e.attnum BETWEEN 1 AND a.attnum - 1 AND e.attname::text = ANY (b.attnames)
+                                       AND (e.attgenerated = '' OR can_publish_generated)),
+                   'drop_xids', ARRAY(SELECT e.xmin::text::bigint FROM pg_attribute e WHERE e.attrelid = t.oid
+                                      AND e.attnum BETWEEN 1 AND a.attnum - 1 AND e.attisdropped),
                    'fingerprint', json_build_object(
                        'identity', concat_ws('/', md5(generation.definition::text), attnum, types.identity), 'version', a.xmin,
                        'enum_labels', coalesce(types.enum_labels, '{}')))) AS by_name
         FROM pg_attribute a, LATERAL (
             -- Every type that the column's values are made of: through domains, arrays, ranges and composite types.
-            WITH RECURSIVE parts (oid, is_outermost) AS (
-                SELECT a.atttypid, true
+            WITH RECURSIVE parts (oid, is_outermost, is_element) AS (
+                SELECT a.atttypid, true, true
                 UNION ALL
-                SELECT part.oid, is_outermost AND typtype = 'd' FROM parts JOIN pg_type y USING (oid), LATERAL (
+                SELECT part.oid, is_outermost AND typtype = 'd', is_element AND (typtype = 'd' OR typcategory = 'A')
+                FROM parts JOIN pg_type y USING (oid), LATERAL (
                     VALUES (typbasetype), (typelem)
                     UNION ALL SELECT rngsubtype FROM pg_range WHERE typtype IN ('r', 'm') AND y.oid IN (rngtypid, rngmultitypid)
                     UNION ALL SELECT f.atttypid FROM pg_attribute f WHERE f.attrelid = typrelid AND f.attnum > 0) part (oid)
                 WHERE part.oid <> 0)
             SELECT string_agg(oid::text, ',' ORDER BY oid) AS identity,
                    min((SELECT typname::text FROM pg_type y WHERE y.oid = parts.oid AND is_outermost AND typtype <> 'd')) AS base_type,
+                   min((SELECT typname::text FROM pg_type y WHERE y.oid = parts.oid AND is_element
+                        AND typtype <> 'd' AND typcategory <> 'A')) AS element_type,
+                   bool_or(is_element AND EXISTS (SELECT FROM pg_type y WHERE y.oid = parts.oid AND typtype = 'e')) AS has_enum_elements,
                    (SELECT json_object_agg(e.oid || '/' || e.xmin, enumlabel)
                     FROM pg_enum e WHERE enumtypid = ANY (ARRAY(SELECT oid FROM parts))) AS enum_labels
             FROM parts) types
@@ -77,31 +93,47 @@ WITH publication AS (
                         '::', format_type(i.atttypid, i.atttypmod), ' COLLATE ' || nullif(i.attcollation, 0)::regcollation)), '{}')
                     FROM pg_depend JOIN pg_attribute i ON i.attrelid = refobjid AND i.attnum = refobjsubid
                     WHERE classid = 'pg_attrdef'::regclass AND objid = d.oid AND refclassid = 'pg_class'::regclass
-                      AND refobjid = t.oid AND refobjsubid <> a.attnum)) AS definition
+                      AND refobjid = t.oid AND refobjsubid <> a.attnum)) AS definition,
+                (SELECT string_agg(f.xmin::text, ',' ORDER BY f.oid) FROM pg_depend JOIN pg_proc f ON f.oid = refobjid
+                 WHERE classid = 'pg_attrdef'::regclass AND objid = d.oid AND refclassid = 'pg_proc'::regclass) AS function_versions,
+                t.relkind = 'p' AND EXISTS (
+                    SELECT FROM pg_partition_tree(t.oid) JOIN pg_attribute i ON i.attrelid = relid AND i.attname = a.attname
+                    JOIN pg_attrdef o ON o.adrelid = relid AND o.adnum = i.attnum
+                    WHERE pg_get_expr(o.adbin, o.adrelid) <> pg_get_expr(d.adbin, d.adrelid)) AS has_partition_expressions
             FROM pg_attrdef d WHERE adrelid = t.oid AND adnum = a.attnum AND a.attgenerated <> '') generation ON true
         -- A delete carries only the key, from which a generated key column cannot be computed.
         WHERE attrelid = t.oid AND attname = ANY (t.column_names) AND attnum > 0
           AND (attgenerated = '' OR attnum <> ALL (coalesce(k.conkey, '{}')))) columns,
     LATERAL (
-        WITH RECURSIVE tree (oid, attachment, is_default) AS (
-            SELECT t.oid, '', false
+        WITH RECURSIVE tree (oid, attachment, is_default, is_detaching, ancestor_oids) AS (
+            SELECT t.oid, '', false, false, '{}'::bigint[]
             UNION ALL
-            SELECT inhrelid, attachment || '/' || i.xmin, is_default OR inhrelid = partdefid
+            SELECT inhrelid, attachment || '/' || i.xmin, is_default OR inhrelid = partdefid,
+                   is_detaching OR inhdetachpending, tree.oid::bigint || ancestor_oids
             FROM tree JOIN pg_partitioned_table ON partrelid = tree.oid
-            JOIN pg_inherits i ON inhparent = tree.oid AND NOT inhdetachpending)
+            JOIN pg_inherits i ON inhparent = tree.oid)
         SELECT json_object_agg(oid, json_build_object(
                    'sql_name', oid::regclass::text,
                    'is_ordinary', relkind = 'r' AND relpersistence = 'p' AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhparent = tree.oid),
                    'is_default', is_default,
+                   'ancestor_oids', ancestor_oids,
+                   'generated_identity_kinds', CASE WHEN (TABLE server) THEN ARRAY(
+                       SELECT attgenerated::text FROM pg_attribute WHERE attrelid = tree.oid AND attgenerated <> '' AND NOT attisdropped
+                       AND (relreplident = 'f' OR EXISTS (
+                           SELECT FROM pg_index WHERE indrelid = tree.oid AND attnum = ANY (indkey)
+                           AND CASE relreplident WHEN 'd' THEN indisprimary ELSE indisreplident END))) ELSE '{}' END,
                    'replica_identity', CASE WHEN relreplident <> 'd' OR EXISTS (
                        SELECT FROM pg_index WHERE indrelid = tree.oid AND indisprimary AND indimmediate) THEN relreplident ELSE 'n' END,
-                   'fingerprint', json_build_object('attachment', attachment, 'file', relfilenode::bigint))) AS by_oid
+                   'fingerprint', json_build_object('attachment', attachment, 'file', relfilenode::bigint)))
+                   FILTER (WHERE NOT is_detaching) AS by_oid,
+               array_agg(oid::bigint ORDER BY oid) FILTER (WHERE is_detaching) AS detaching_oids
         FROM tree, LATERAL (SELECT relkind, relpersistence, relreplident, relfilenode FROM pg_class c WHERE c.oid = tree.oid LIMIT 1) c
         WHERE relkind <> 'p') leaves
 )
 SELECT json_build_object(
     'snapshot', pg_current_snapshot()::text,
     'is_standby_candidate', strpos(names, '*') > 0 OR (names <> '' AND strpos(names, lower(current_setting('application_name'))) > 0),
+    'read_micros', (extract(epoch FROM statement_timestamp()) * 1000000)::bigint,
     'has_wal_limit', current_setting('max_slot_wal_keep_size') <> '-1',
     'tables', (SELECT coalesce(json_object_agg(name, to_jsonb(tables) - 'name'), '{}') FROM tables))
 FROM lower(current_setting('synchronous_standby_names')) AS names

@@ -1,16 +1,16 @@
 package dev.carpool.site.postgres;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.carpool.storage.version.Change;
 import io.micrometer.core.instrument.Metrics;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -190,6 +190,9 @@ class SourceTablesTest extends TestingSourceBase {
             id text PRIMARY KEY    | id char(3) PRIMARY KEY    | ('a'), ('a ')
             id text                | id varchar(1)             | ('a ')
             id float8              | id real                   | (1234567.89)
+            id float8              | id real                   | (19.99)
+            id float8[]            | id real[]                 | ('{1.5,19.99}')
+            id bigint              | id real                   | (1234567000)
             """)
     void refusesInexactConversion(String sourceColumn, String declaredColumn, String rows) throws SQLException {
         createSite(
@@ -205,25 +208,37 @@ class SourceTablesTest extends TestingSourceBase {
         site.awaitUnavailableReason("column \"id\" of table \"t\"");
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void migratesPositionOfFormatOne(boolean hasChangedColumn) throws Exception {
+    @Test
+    void copiesAgainAfterPositionOfFormatOne() throws Exception {
         createSite("CREATE TABLE t (id int PRIMARY KEY, amount int)");
+        site.execute("INSERT INTO t VALUES (1, 1)");
         long incarnation = site.startAndAwait();
-        List<UUID> digests = site.querySource("""
-                SELECT format('[%s/id:1:23,amount:2:23/%s/%s/%s]', c.oid, p.xmin, p.oid, r.oid), format('[%1$s,%1$s]', a.xmin), format('[%s]', relfilenode)
-                FROM pg_class c, pg_publication p, pg_publication_rel r, pg_attribute a WHERE relname = 't' AND attrelid = c.oid AND attnum = 1""").getFirst().stream()
-                .map(text -> UUID.nameUUIDFromBytes(text.getBytes(UTF_8)))
-                .toList();
         site.close();
-        site.replacePosition(position -> """
-                {"lsn":%s,"commit_micros":%s,"fingerprint":{"table_names":["t"],"structure":"%s","column_versions":"%s","files":"%s"}}""".formatted(
-                position.get("lsn"), position.get("commit_micros"), digests.get(0), digests.get(1), digests.get(2)));
-        site.execute("INSERT INTO t VALUES (1, 1)"
-                + (hasChangedColumn ? "; ALTER TABLE t ALTER amount TYPE int USING 2" : ""));
+        site.replacePosition(
+                position -> """
+                {"lsn":%s,"commit_micros":%s,"fingerprint":{"table_names":["t"]}}""".formatted(position.get("lsn"), position.get("commit_micros")),
+                new Change("t", Change.Operation.TRUNCATE, List.of()));
         site.start();
-
         site.assertEqualToSource("SELECT id, amount FROM %s", "t");
-        assertThat(site.getIncarnation() > incarnation).isEqualTo(hasChangedColumn);
+        assertThat(site.getIncarnation()).isGreaterThan(incarnation);
+    }
+
+    @Test
+    void readsOnlySuspectTablesAgainAfterPositionOfFormatTwo() throws Exception {
+        String schemaSql = "CREATE TABLE t (id int PRIMARY KEY, code %s); CREATE TABLE other (id int PRIMARY KEY)";
+        createSite("", schemaSql.formatted("char(3)"), schemaSql.formatted("text"));
+        site.execute("INSERT INTO t VALUES (1, 'a'); INSERT INTO other VALUES (1)");
+        long incarnation = site.startAndAwait();
+        site.close();
+        site.replacePosition(
+                position -> ((ObjectNode) position)
+                        .put("format_version", 2)
+                        .toString()
+                        .replace(",\"detaching_oids\":[]", ""),
+                new Change("t", Change.Operation.UPSERT, List.of("1", "a  ", "7")));
+        site.start();
+        site.assertEqualToSource("SELECT id, CAST(code AS text) FROM %s", "t");
+        assertThat(site.getIncarnation()).isEqualTo(incarnation);
+        assertThat(site.source.getStore().hasCommits("other")).isFalse();
     }
 }

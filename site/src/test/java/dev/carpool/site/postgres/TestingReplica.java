@@ -14,6 +14,7 @@ import dev.carpool.core.testing.TestingPostgres;
 import dev.carpool.site.source.SchemaStatus;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.schema.SchemaParser;
+import dev.carpool.storage.version.Change;
 import dev.carpool.storage.version.ReplicatedCommit;
 import dev.carpool.storage.version.StoreOptions;
 import dev.carpool.storage.version.StoreReader;
@@ -109,13 +110,13 @@ final class TestingReplica implements AutoCloseable {
         waitUntil(() -> SchemaStatus.of(source.getStore()).pending().isEmpty());
     }
 
-    /** Rewrites the stored source position of the stopped site. */
-    void replacePosition(Function<JsonNode, String> replacement) throws IOException {
+    /** Rewrites the stored source position of the stopped site, and applies changes that the source has not made. */
+    void replacePosition(Function<JsonNode, String> replacement, Change... changes) throws IOException {
         try (Database stopped = openDatabase();
                 VersionedStore store = VersionedStore.openReplica(stopped, options, new Heartbeats())) {
             String position = replacement.apply(
                     Json.MAPPER.readTree(store.getSourcePosition().orElseThrow()));
-            store.addReplicated(new ReplicatedCommit(0, 0, position), List.of());
+            store.addReplicated(new ReplicatedCommit(0, 0, position), List.of(changes));
             store.flush();
         }
     }

@@ -6,6 +6,7 @@ import dev.carpool.core.catalog.SqlType;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Locale;
+import java.util.UUID;
 import java.util.regex.Pattern;
 
 /**
@@ -56,7 +57,7 @@ public final class ValueParser {
         return '"' + (text.length() > MAX_QUOTED_LENGTH ? text.substring(0, MAX_QUOTED_LENGTH) + "..." : text) + '"';
     }
 
-    static CarpoolException createLossError(String text, String typeName) {
+    public static CarpoolException createLossError(String text, String typeName) {
         return new CarpoolException(
                 ErrorCode.DATA_EXCEPTION, "type %s cannot hold the value %s exactly".formatted(typeName, quote(text)));
     }
@@ -91,7 +92,8 @@ public final class ValueParser {
         return text;
     }
 
-    private static String stripPadding(String text) {
+    /** Removes the trailing spaces of a character(n) value. */
+    public static String stripPadding(String text) {
         int end = text.length();
         while (end > 0 && text.charAt(end - 1) == ' ') {
             end--;

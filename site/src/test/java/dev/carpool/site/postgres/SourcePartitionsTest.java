@@ -1,0 +1,196 @@
+package dev.carpool.site.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.storage.Database;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** DDL that overlaps with the site's reads, or that is undone before the site reads the catalog. */
+class SourcePartitionsTest extends TestingSourceBase {
+    private static final String SCHEMA = """
+            CREATE TABLE t (id int PRIMARY KEY, amount int) PARTITION BY RANGE (id);
+            CREATE TABLE t_0 PARTITION OF t FOR VALUES FROM (0) TO (100);
+            """;
+    private static final String NEW_PARTITION =
+            "CREATE TABLE t_1 (LIKE t, CHECK (id >= 100 AND id < 200)); INSERT INTO t_1 VALUES (100, 1), (101, 1);";
+    private static final String ATTACH = "ALTER TABLE t ATTACH PARTITION t_1 FOR VALUES FROM (100) TO (200);";
+    private static final String ROWS = "SELECT id, amount FROM %s ORDER BY id";
+
+    @Test
+    void omitsRowsThatAreCommittedDuringConcurrentDetach() throws Exception {
+        createSite("", SCHEMA + NEW_PARTITION + ATTACH, SCHEMA);
+        site.startAndAwait();
+        try (Connection first = server.connect(site.name);
+                Connection second = server.connect(site.name);
+                ExecutorService executor = Executors.newSingleThreadExecutor()) {
+            Database.execute(first, "BEGIN; INSERT INTO t VALUES (102, 1)");
+            Database.execute(second, "BEGIN; INSERT INTO t VALUES (103, 1)");
+            Future<?> detach = executor.submit(() -> {
+                site.execute("ALTER TABLE t DETACH PARTITION t_1 CONCURRENTLY");
+                return null;
+            });
+            site.waitUntilSourceHasRow("SELECT 1 FROM pg_inherits WHERE inhdetachpending");
+            for (Connection writer : List.of(first, second)) {
+                awaitVersionOrStall("DETACH PARTITION");
+                Database.execute(writer, "COMMIT");
+            }
+            detach.get();
+        }
+
+        site.assertEqualToSource(ROWS, "t");
+    }
+
+    @Test
+    void copiesNoPartitionThatTheCatalogLacks() throws SQLException {
+        createSite("", SCHEMA + NEW_PARTITION + "INSERT INTO t VALUES (1, 1)", SCHEMA);
+        site.startAndAwait();
+        try (Connection connection = server.connect(site.name)) {
+            SourceCatalog catalog = SourceCatalog.read(
+                    connection, site.source.getStore().getCatalog().tables(), site.name);
+            site.execute(ATTACH);
+
+            assertThat(new TableReader(connection, 7, _ -> {})
+                            .readRows(catalog.tables().getFirst(), "true", _ -> {}))
+                    .isOne();
+        }
+    }
+
+    @Test
+    void repairsPartitionThatIsWrittenRightAfterItsAttachment() throws SQLException {
+        String schemaSql = SCHEMA.replace(" PRIMARY KEY", "") + "ALTER TABLE t_0 REPLICA IDENTITY FULL;";
+        createSite(
+                "",
+                schemaSql + NEW_PARTITION
+                        + "INSERT INTO t VALUES (1, 1), (2, 2); ALTER TABLE t_1 REPLICA IDENTITY FULL",
+                schemaSql);
+        long incarnation = site.startAndAwait();
+        site.execute(ATTACH + "DELETE FROM t WHERE id IN (1, 100)");
+
+        site.assertEqualToSource(ROWS, "t");
+        assertThat(site.getIncarnation()).isEqualTo(incarnation);
+    }
+
+    @Test
+    void readsNoRowsAfterVacuumFullOfEmptyHashPartitions() throws SQLException {
+        String partitionSql = """
+                CREATE TABLE t_%1$d PARTITION OF t FOR VALUES FROM (%1$d00) TO (%1$d99) PARTITION BY HASH (id);
+                CREATE TABLE t_%1$d_0 PARTITION OF t_%1$d FOR VALUES WITH (MODULUS 2, REMAINDER 0);
+                CREATE TABLE t_%1$d_1 PARTITION OF t_%1$d FOR VALUES WITH (MODULUS 2, REMAINDER 1);""";
+        createSite(SCHEMA + partitionSql.formatted(1) + partitionSql.formatted(2));
+        site.execute("INSERT INTO t SELECT generate_series(90, 150), 1");
+        long incarnation = site.startAndAwait();
+        long version = site.awaitVersion();
+        site.execute("VACUUM FULL t");
+        assertThat(site.queryChanges(ROWS, "t", version)).isEmpty();
+
+        site.execute("TRUNCATE t_1_0");
+        site.assertEqualToSource(ROWS, "t");
+        assertThat(site.getIncarnation()).isEqualTo(incarnation);
+    }
+
+    @Test
+    void givesRepairNoVersionFromBeforeAnOutage() throws Exception {
+        createSite("", SCHEMA + NEW_PARTITION, SCHEMA);
+        site.startAndAwait();
+        site.close();
+        long outageVersion = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+        site.execute("SELECT pg_sleep(1.1)");
+        site.execute(ATTACH);
+        site.startAndAwait();
+
+        assertThat(site.querySite(ROWS, "t", outageVersion)).isEmpty();
+        site.assertEqualToSource(ROWS, "t");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                """
+        CREATE TABLE root (id int PRIMARY KEY, amount int, state state, states state[]) PARTITION BY RANGE (id);
+        ALTER TABLE root ATTACH PARTITION t DEFAULT; UPDATE root SET amount = 5; ALTER TABLE root DETACH PARTITION t""",
+                "ALTER TYPE state ADD VALUE 'a'; COMMIT; UPDATE t SET states = '{a}'; COMMIT; ALTER TYPE state RENAME VALUE 'a' TO 'b'",
+                """
+        ALTER TYPE state ADD VALUE 'a'; COMMIT; UPDATE t SET state = 'a'; COMMIT;
+        ALTER TYPE state RENAME VALUE 'a' TO 'b'; ALTER TYPE state ADD VALUE 'a'""",
+                """
+        ALTER TABLE t RENAME states TO x; ALTER TABLE t ADD states state[]; UPDATE t SET states = '{}';
+        ALTER TABLE t DROP states; ALTER TABLE t RENAME x TO states"""
+            })
+    void repairsTableAfterDdlThatWasUndone(String sql) throws SQLException {
+        createSite("", """
+                CREATE TYPE state AS ENUM ('open');
+                CREATE TABLE t (former int, id int PRIMARY KEY, amount int, state state, states state[]);
+                ALTER TABLE t DROP former; INSERT INTO t VALUES (1, 1, 'open', '{open}')""", "CREATE TABLE t (id int PRIMARY KEY, amount int, state text, states text[])");
+        site.execute("CREATE PUBLICATION %s FOR ALL TABLES WITH (publish_via_partition_root)".formatted(site.name));
+        long incarnation = site.startAndAwait();
+        site.close();
+        site.execute(sql);
+        site.start();
+
+        site.assertEqualToSource("SELECT id, amount, CAST(state AS text), CAST(states AS text) FROM %s", "t");
+        assertThat(site.getIncarnation()).isEqualTo(incarnation);
+    }
+
+    @Test
+    void followsOtherTablesWhileAnAddedOneHasAnOpenTransaction() throws SQLException {
+        String addedSql = "CREATE TABLE added (id int PRIMARY KEY, amount int)";
+        createSite("", SCHEMA + addedSql, SCHEMA);
+        site.startAndAwait();
+        try (Connection writer = server.connect(site.name)) {
+            Database.execute(writer, "BEGIN; INSERT INTO added VALUES (1, 1)");
+            site.beginSchemaChange(SCHEMA + addedSql);
+            site.execute("INSERT INTO t VALUES (1, 1)");
+            site.assertEqualToSource(ROWS, "t");
+            assertThat(site.source.findUnavailableReason().orElseThrow())
+                    .contains("added waits for an open transaction");
+            Database.execute(writer, "COMMIT");
+        }
+        site.waitUntil(() -> site.source.findUnavailableReason().isEmpty());
+        site.awaitBackfill();
+
+        site.assertEqualToSource(ROWS, "added");
+    }
+
+    @Test
+    void leavesOutOnlyTheUnreadableAddedTableAlsoInANewCopy() throws SQLException {
+        String addedSql = "CREATE TABLE good (id int PRIMARY KEY, amount int); CREATE TABLE bad (id int PRIMARY KEY);";
+        createSite(
+                "",
+                SCHEMA + addedSql + "ALTER TABLE bad REPLICA IDENTITY NOTHING; INSERT INTO good VALUES (1, 1)",
+                SCHEMA);
+        site.startAndAwait();
+        site.changeSchema(SCHEMA + addedSql);
+        site.assertEqualToSource(ROWS, "good");
+
+        site.execute(
+                "ALTER PUBLICATION %1$s DROP TABLE t; INSERT INTO t VALUES (1, 1); ALTER PUBLICATION %1$s ADD TABLE t"
+                        .formatted(site.name));
+        site.assertEqualToSource(ROWS, "t");
+        site.assertEqualToSource(ROWS, "good");
+        assertThatThrownBy(() -> site.source.getStore().checkReadable(Map.of("bad", List.of()), site.awaitVersion()))
+                .hasMessageContaining("cannot read table bad");
+    }
+
+    private void awaitVersionOrStall(String expectedReason) {
+        site.waitUntil(() -> {
+            try {
+                return site.source.awaitCommitVersion() > 0;
+            } catch (CarpoolException e) {
+                return e.getMessage().contains(expectedReason);
+            }
+        });
+    }
+}
