@@ -3,6 +3,7 @@ package dev.carpool.coordinator.schedule;
 import dev.carpool.coordinator.schedule.QueryScheduler.ExplainMode;
 import dev.carpool.core.SharingMode;
 import dev.carpool.core.config.Membership;
+import dev.carpool.core.query.CompiledQuery;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -61,7 +62,7 @@ final class AttemptTable {
             onAdded.accept(attempt);
             return attempt;
         };
-        return sharing != SharingMode.NONE && key.explainMode() == ExplainMode.NONE
+        return sharing != SharingMode.NONE && key.explainMode() == ExplainMode.NONE && isDeterministic(key)
                 ? shared.computeIfAbsent(key, adder)
                 : adder.apply(key);
     }
@@ -109,5 +110,11 @@ final class AttemptTable {
                 .toList();
         running.forEach(attempt -> attempt.membership = membership);
         return invalid;
+    }
+
+    /** The snapshot version is part of the key, so its token does not make two executions differ. */
+    private static boolean isDeterministic(Attempt.Key key) {
+        return !CompiledQuery.isVolatile(
+                key.compiled().residualSql().replace(CompiledQuery.SNAPSHOT_VERSION_TOKEN, ""));
     }
 }

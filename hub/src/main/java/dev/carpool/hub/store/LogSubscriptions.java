@@ -52,6 +52,7 @@ final class LogSubscriptions {
                 .entrySet()
                 .removeIf(entry -> services.hasElapsed(
                                 entry.getValue(), services.settings().subscriptionTimeout())
+                        || !services.catalog().isCurrent(entry.getKey().table())
                         || !getCurrentColumns(entry.getKey().table())
                                 .containsAll(entry.getKey().columnNames()));
         Map<String, Set<String>> columns = new HashMap<>();

@@ -1,6 +1,7 @@
 package dev.carpool.hub.store;
 
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.catalog.Catalog;
 import dev.carpool.hub.store.AggregateRevision.ReferenceVersion;
 import dev.carpool.hub.store.table.ChangedDates;
 import dev.carpool.hub.store.table.TableReplica;
@@ -31,7 +32,12 @@ sealed interface Route {
 
     /** Chooses the routes to readDates at a version. */
     record Finder(
-            SiteState state, DefinitionInputs inputs, IntRanges readDates, long version, ReferenceVersion references)
+            Catalog catalog,
+            SiteState state,
+            DefinitionInputs inputs,
+            IntRanges readDates,
+            long version,
+            ReferenceVersion references)
             implements SiteAggregates.Router {
         @Override
         public Route findRoute(IntRanges dates, NavigableMap<Long, AggregateRevision> revisions) {
@@ -57,14 +63,15 @@ sealed interface Route {
                     : ChangedDates.UNKNOWN;
             if (laterReferences.lastChangeVersion() > earlierVersion
                     || inputs.joinedSiteTables().stream()
-                            .anyMatch(table -> !changes.getDatesChangedAfter(table, earlierVersion)
+                            .anyMatch(table -> !changes.getDatesChangedAfter(catalog, table, earlierVersion)
                                     .isEmpty())) {
                 return new Diff(source, dates);
             }
             String table = inputs.table();
             IntRanges changedDates = table == null
                     ? IntRanges.EMPTY
-                    : changes.getDatesChangedAfter(table, earlierVersion).intersect(dates);
+                    : changes.getDatesChangedAfter(catalog, table, earlierVersion)
+                            .intersect(dates);
             // A cell without the date as a key is computed from all dates of its partition.
             if (table == null || !changedDates.intersects(inputs.dateKey() == null ? dates : readDates)) {
                 return new Held(source);

@@ -5,6 +5,7 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.hub.store.disk.JsonSegments;
 import dev.carpool.hub.store.disk.SegmentDirectory;
+import dev.carpool.hub.store.table.ChangedDates;
 import dev.carpool.storage.segment.Segment;
 import java.io.IOException;
 import java.time.Duration;
@@ -95,7 +96,9 @@ final class SiteFiles {
 
     private void restoreContent(SegmentDirectory.Content content) {
         SiteManifest manifest = JsonSegments.decodeValue(content.manifest(), SiteManifest.class);
-        if (manifest.formatVersion() != SiteManifest.FORMAT_VERSION || manifest.siteId() != site.siteId) {
+        if (manifest.formatVersion() < SiteManifest.FIRST_FORMAT_VERSION
+                || manifest.formatVersion() > SiteManifest.FORMAT_VERSION
+                || manifest.siteId() != site.siteId) {
             throw new CarpoolException(
                     ErrorCode.DATA_CORRUPTED,
                     "Unexpected manifest: format_version=%d, site_id=%d"
@@ -106,5 +109,16 @@ final class SiteFiles {
         site.importState(manifest.createState(content.segments(), createdAtNanos, true), _ -> true);
         site.policy.restoreHistory(manifest.policy());
         manifest.importAggregates(content.segments(), site.getState(), services.getNanos());
+        if (manifest.formatVersion() == SiteManifest.FIRST_FORMAT_VERSION) {
+            site.getState().aggregates().removeRevisions(this::readsRenamedTable);
+        }
+    }
+
+    private boolean readsRenamedTable(AggregateRevision revision) {
+        return revision.description.definition().getReadColumns().keySet().stream()
+                .anyMatch(table -> services.catalog().findTable(table).isEmpty()
+                        || ChangedDates.streamOtherNames(services.catalog(), table)
+                                .findAny()
+                                .isPresent());
     }
 }

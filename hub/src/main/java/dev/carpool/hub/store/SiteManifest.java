@@ -37,7 +37,10 @@ record SiteManifest(
         ChangedDates changedDates,
         List<List<Long>> aggregates,
         MaterializationPolicy.History policy) {
-    static final int FORMAT_VERSION = 1;
+    static final int FORMAT_VERSION = 2;
+
+    /** It has the same fields, but its aggregates of renamed tables may lack changes. */
+    static final int FIRST_FORMAT_VERSION = 1;
 
     /** A state that is this much older than another loses to it, unless it has over twice the data. */
     private static final long MAX_LAG_MICROS = TimeUnit.MINUTES.toMicros(10);

@@ -110,7 +110,13 @@ final class SiteReader {
         return state.aggregates()
                 .isReadableOffline(
                         new CellRequest(definition, updater.inputs.dateKey() != null, missingDates, dates),
-                        new Route.Finder(state, updater.inputs, missingDates, version, updater.referenceVersion));
+                        new Route.Finder(
+                                services.catalog(),
+                                state,
+                                updater.inputs,
+                                missingDates,
+                                version,
+                                updater.referenceVersion));
     }
 
     /** Returns nothing if the site's state has changed so that the read must be planned again. */
@@ -142,7 +148,13 @@ final class SiteReader {
                 request,
                 () -> widenRequest(request, state, fragments),
                 context.version(),
-                new Route.Finder(state, inputs, missingDates, context.version(), access.updater().referenceVersion),
+                new Route.Finder(
+                        services.catalog(),
+                        state,
+                        inputs,
+                        missingDates,
+                        context.version(),
+                        access.updater().referenceVersion),
                 services.getNanos());
         for (AggregateUpdate update : updates) {
             if (update.addReader(context.version())) {

@@ -273,6 +273,10 @@ final class SiteStore {
     /** Adds the changes from fromVersion to the state's head version to a log that ends at fromVersion. */
     private SiteState appendChanges(
             SiteState current, String table, List<String> columnNames, long fromVersion, SiteAdvance advance) {
+        if (ChangedDates.streamOtherNames(services.catalog(), table).anyMatch(advance.changes()::containsKey)) {
+            // The site renamed the table during the request, so the reply lacks the rows of this name.
+            return current.updateTable(table, _ -> TableReplica.EMPTY);
+        }
         TableChanges changes = advance.changes().getOrDefault(table, new TableChanges(IntRanges.EMPTY, List.of()));
         subscriptions.recordLogBytes(table, ChunkCodec.getByteCount(changes.chunks()));
         return current.updateTable(

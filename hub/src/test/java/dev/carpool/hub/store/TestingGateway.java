@@ -67,6 +67,10 @@ final class TestingGateway implements SiteGateway, ReferenceStore {
 
     volatile IntRanges connectedSites;
     volatile long oldestVersion;
+
+    /** The name under which the sites store their sales. */
+    volatile String salesName = "sales";
+
     volatile CompletableFuture<Boolean> columnGate = CompletableFuture.completedFuture(true);
     private final TestingSources sources;
     private final Database database;
@@ -107,10 +111,10 @@ final class TestingGateway implements SiteGateway, ReferenceStore {
                             && change.version() <= toVersion)
                     .toList();
             List<List<Long>> rows = changes.stream()
-                    .filter(_ -> changeColumns.containsKey("sales"))
+                    .filter(_ -> changeColumns.containsKey(salesName))
                     .map(change -> Stream.concat(
                                     Stream.of(change.version(), change.weight()),
-                                    changeColumns.get("sales").stream().map(change.row()::get))
+                                    changeColumns.get(salesName).stream().map(change.row()::get))
                             .toList())
                     .toList();
             IntRanges dates = IntRanges.from(
@@ -119,7 +123,9 @@ final class TestingGateway implements SiteGateway, ReferenceStore {
                     sources.incarnations.get(siteId),
                     sources.getVersion(),
                     clock.getAsLong(),
-                    changes.isEmpty() ? Map.of() : Map.of("sales", new TableChanges(dates, countBytes(encode(rows)))));
+                    changes.isEmpty()
+                            ? Map.of()
+                            : Map.of(salesName, new TableChanges(dates, countBytes(encode(rows)))));
         });
     }
 

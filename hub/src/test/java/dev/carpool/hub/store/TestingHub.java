@@ -6,6 +6,7 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Measure.Kind;
 import dev.carpool.core.aggregate.Slice;
+import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.LiveCatalog;
 import dev.carpool.core.config.Settings;
 import dev.carpool.core.query.WindowPlan;
@@ -62,6 +63,11 @@ final class TestingHub implements AutoCloseable {
             new FragmentEvaluator(catalog, database, workers, new MemoryPool(256 << 20), Settings.EMPTY);
 
     TestingHub(TestingSources sources, StoreSettings settings, Path directory) {
+        this(sources, settings, directory, TestingDefinitions.CATALOG);
+    }
+
+    TestingHub(TestingSources sources, StoreSettings settings, Path directory, Catalog initialCatalog) {
+        catalog.update(initialCatalog.getSnapshot());
         this.sources = sources;
         gateway = new TestingGateway(sources, SITES, database, nanos::get);
         services = new StoreServices(

@@ -1,6 +1,9 @@
 package dev.carpool.hub.store.table;
 
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.CatalogSnapshot;
+import dev.carpool.core.catalog.TableSchema;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,8 +25,27 @@ public record ChangedDates(long startVersion, Map<String, List<Change>> changes)
         return new ChangedDates(version, Map.of());
     }
 
-    /** Returns a superset of the dates that differ between a version and any later one up to the head version. */
-    public IntRanges getDatesChangedAfter(String table, long version) {
+    /**
+     * Returns a superset of the dates that differ between a version and any later one up to the head version. A change
+     * that was reported under another name of the table counts for all dates, since the date column may differ.
+     */
+    public IntRanges getDatesChangedAfter(Catalog catalog, String table, long version) {
+        return streamOtherNames(catalog, table)
+                        .allMatch(name -> getReportedDates(name, version).isEmpty())
+                ? getReportedDates(table, version)
+                : IntRanges.ALL;
+    }
+
+    /** Returns the names that a table had before schema changes, or has after them. A site reports under the one it knows. */
+    public static Stream<String> streamOtherNames(Catalog catalog, String table) {
+        CatalogSnapshot snapshot = catalog.getSnapshot();
+        TableSchema schema = snapshot.getTable(table);
+        return Stream.concat(snapshot.tables().stream(), snapshot.droppedTables().stream())
+                .filter(other -> other.isSameTable(schema) && !other.name().equals(table))
+                .map(TableSchema::name);
+    }
+
+    private IntRanges getReportedDates(String table, long version) {
         return version < startVersion
                 ? IntRanges.ALL
                 : changes.getOrDefault(table, List.of()).stream()

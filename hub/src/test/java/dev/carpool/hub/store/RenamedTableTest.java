@@ -1,0 +1,123 @@
+package dev.carpool.hub.store;
+
+import static dev.carpool.hub.store.TestingHub.SITES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.Json;
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.Slice;
+import dev.carpool.core.aggregate.Source;
+import dev.carpool.core.catalog.CatalogSnapshot;
+import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.hub.store.disk.JsonSegments;
+import dev.carpool.hub.store.disk.SegmentDirectory;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A table gets a new name when its key or its date column is widened. */
+class RenamedTableTest {
+    private static final String NEW_NAME = "sales#1";
+    private static final Slice TOTAL = new Slice(TestingDefinitions.TOTAL, SITES, IntRanges.ALL);
+
+    private final TestingSources sources = new TestingSources(1, SITES, 100);
+
+    @TempDir
+    private Path directory;
+
+    private TestingHub hub;
+
+    @AfterEach
+    void closeHub() {
+        hub.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void changesUnderTheOldNameSeparateVersionsOfTheNewName(boolean readsOlderVersionFirst) {
+        hub = new TestingHub(sources, TestingHub.AGGREGATES, directory);
+        hub.verifyRead(TOTAL, 1);
+        long version = sources.insert(2, 3);
+        hub.verifyRead(TOTAL, version);
+        renameSales();
+
+        for (AggregateDefinition definition : List.of(TestingDefinitions.TOTAL, TestingDefinitions.FINE)) {
+            hub.verifyRead(createRenamedSlice(definition), readsOlderVersionFirst ? 1 : version);
+            hub.verifyRead(createRenamedSlice(definition), readsOlderVersionFirst ? version : 1);
+        }
+    }
+
+    @Test
+    void readUnderTheOldNameSeesChangesUnderTheNewName() {
+        hub = new TestingHub(sources, TestingHub.AGGREGATES, directory);
+        hub.verifyRead(TOTAL, 1);
+        renameSales();
+
+        hub.verifyRead(TOTAL, sources.insert(2, 3));
+    }
+
+    @Test
+    void subscriptionWithoutColumnsEndsWithItsTable() {
+        hub = new TestingHub(sources, TestingHub.AGGREGATES, directory);
+        hub.verifyRead(TOTAL, 1);
+        hub.store.getSites().getSite(1).store().getSubscriptions().subscribe("sales", Set.of());
+        renameSales();
+
+        hub.verifyRead(createRenamedSlice(TestingDefinitions.TOTAL), sources.insert(1, 3));
+
+        assertThat(hub.gateway.advances).noneMatch(columns -> columns.containsKey("sales"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, true, false", "1, false, true", "2, true, true"})
+    void upgradeDiscardsOnlyAggregatesOfRenamedTables(int formatVersion, boolean isRenamed, boolean isKept)
+            throws IOException {
+        hub = new TestingHub(sources, TestingHub.AGGREGATES, directory);
+        if (isRenamed) {
+            renameSales();
+        }
+        Slice slice = isRenamed ? createRenamedSlice(TestingDefinitions.TOTAL) : TOTAL;
+        hub.verifyRead(slice, 1);
+        hub.runMaintenance();
+        CatalogSnapshot catalog = hub.catalog.getSnapshot();
+        hub.close();
+        for (int siteId : SITES.stream().toArray()) {
+            SegmentDirectory files = new SegmentDirectory(directory.resolve("retained/site-" + siteId));
+            SegmentDirectory.Content content = files.loadContent().orElseThrow();
+            ObjectNode manifest =
+                    Json.MAPPER.valueToTree(JsonSegments.decodeValue(content.manifest(), SiteManifest.class));
+            files.commitManifest(
+                    JsonSegments.encodeValue(manifest.put("format_version", formatVersion)),
+                    Set.copyOf(content.segments().values()));
+        }
+
+        hub = new TestingHub(sources, TestingHub.AGGREGATES, directory, catalog);
+
+        assertThat(hub.store.getRetained()).isEqualTo(isKept ? List.of(slice) : List.of());
+    }
+
+    private void renameSales() {
+        TableSchema old = hub.catalog.getTable("sales");
+        TableSchema renamed =
+                new TableSchema(NEW_NAME, old.columns(), List.of(), "site_id", "sales", List.of(), null, 0, null);
+        hub.catalog.update(new CatalogSnapshot(1, List.of(renamed, hub.catalog.getTable("products")), List.of(old)));
+        hub.gateway.salesName = NEW_NAME;
+    }
+
+    private static Slice createRenamedSlice(AggregateDefinition definition) {
+        return new Slice(
+                new AggregateDefinition(
+                        new Source.Table(NEW_NAME), List.of(), definition.keys(), definition.measures()),
+                SITES,
+                IntRanges.ALL);
+    }
+}
