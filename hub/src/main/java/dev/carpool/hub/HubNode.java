@@ -17,6 +17,7 @@ import dev.carpool.hub.execute.ObservedSiteGateway;
 import dev.carpool.hub.link.ReferenceStore;
 import dev.carpool.hub.link.SiteLinks;
 import dev.carpool.hub.link.UserRelay;
+import dev.carpool.hub.memory.DatabaseMemory;
 import dev.carpool.hub.memory.MemoryPool;
 import dev.carpool.hub.store.HubStore;
 import dev.carpool.protocol.HubConnections;
@@ -75,10 +76,13 @@ public final class HubNode implements Node {
         Routes routes = new Routes().addMetrics();
         Settings settings = config.settings();
         long threadCount = settings.get(ClusterSettings.HUB_THREADS);
-        long memoryMib = settings.get(ClusterSettings.HUB_MEMORY_MIB);
-        Database database = openDatabase(1, memoryMib, config.dataDirectory().resolve("spill"));
-        Database parallelDatabase =
-                openDatabase(threadCount, memoryMib / 2, config.dataDirectory().resolve("parallel-spill"));
+        DatabaseMemory databaseMemory = DatabaseMemory.from(settings);
+        Database database = openDatabase(
+                1, databaseMemory.serialMib(), config.dataDirectory().resolve("spill"));
+        Database parallelDatabase = openDatabase(
+                threadCount,
+                databaseMemory.parallelMib(),
+                config.dataDirectory().resolve("parallel-spill"));
         LiveTopology topology = new LiveTopology(config);
         RpcHandlers handlers = new RpcHandlers();
         HubConnections peers = components.push(new HubConnections(config, topology));

@@ -34,7 +34,6 @@ import org.duckdb.DuckDBTableFunctionBuilder;
 /** Moves rows between DuckDB and chunks. An empty result has no chunks. */
 public final class ChunkIo {
     private static final int CHUNK_ROWS = 131_072;
-    private static final int CHUNK_TEXT_LENGTH = 4 << 20;
 
     /** Each chunk that is being encoded holds about 20 MB. */
     private static final int MAX_PARALLEL_CHUNKS =
@@ -193,26 +192,13 @@ public final class ChunkIo {
                         connection.prepareStatement(sql).unwrap(DuckDBPreparedStatement.class);
                 DuckDBChunkedResult result = statement.query()) {
             long totalRowCount = 0;
-            for (boolean isFull = true; isFull; ) {
-                List<VectorBuilder> builders =
-                        layouts.stream().map(VectorBuilder::new).toList();
-                int rowCount = 0;
-                isFull = false;
-                while (!isFull && result.nextChunk()) {
-                    rowCount += appendVectors(result.chunk(), builders);
-                    isFull = rowCount >= batchRowCount
-                            || builders.stream()
-                                            .mapToLong(VectorBuilder::getTextLength)
-                                            .sum()
-                                    >= CHUNK_TEXT_LENGTH;
-                }
-                if (rowCount > 0) {
-                    consumer.accept(new ColumnBatch(
-                            rowCount,
-                            builders.stream().map(VectorBuilder::build).toList()));
-                }
-                totalRowCount += rowCount;
+            BatchCollector collector = new BatchCollector(layouts, batchRowCount, consumer);
+            while (result.nextChunk()) {
+                DuckDBDataChunkReader vectors = result.chunk();
+                totalRowCount += vectors.rowCount();
+                collector.addVectors(vectors);
             }
+            collector.flushBatch();
             throwIfFailed(result);
             return totalRowCount;
         }
@@ -256,13 +242,5 @@ public final class ChunkIo {
 
     private static String toSortKeySql(List<SqlType> types, int index) {
         return types.get(index).toSortKeySql("#" + (index + 1)) + " NULLS FIRST";
-    }
-
-    private static int appendVectors(DuckDBDataChunkReader vectors, List<VectorBuilder> builders) {
-        int rowCount = (int) vectors.rowCount();
-        for (int index = 0; index < builders.size(); index++) {
-            builders.get(index).append(vectors.vector(index), rowCount);
-        }
-        return rowCount;
     }
 }

@@ -36,6 +36,10 @@ public final class ConnectionInterrupter implements AutoCloseable {
                 .execute(this::interruptUntilClosed);
     }
 
+    synchronized boolean isClosed() {
+        return isClosed;
+    }
+
     @Override
     public synchronized void close() {
         isClosed = true;

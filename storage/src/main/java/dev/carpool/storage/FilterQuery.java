@@ -34,8 +34,8 @@ public final class FilterQuery {
             if (bound == null) {
                 conjuncts.add(conjunct);
             } else {
-                selected = selected.intersect(database.query(
-                                bound.toSql(tableSql), row -> bound.selectDates(row.getObject(1, Long.class)))
+                selected = selected.intersect(queryRows(
+                                database, bound.toSql(tableSql), row -> bound.selectDates(row.getObject(1, Long.class)))
                         .getFirst());
             }
         }
@@ -64,7 +64,7 @@ public final class FilterQuery {
                         + joins.getFromSql(toCandidateDatesSql(catalog, filter, date, tableSql)) + where;
             }
         };
-        return IntRanges.from(database.query(sql, row -> row.getLong(1)).stream()
+        return IntRanges.from(queryRows(database, sql, row -> row.getLong(1)).stream()
                 .mapToInt(filter.domain() == FragmentFilter.Domain.DATES ? DateRanges::toExactDate : Math::toIntExact));
     }
 
@@ -88,5 +88,9 @@ public final class FilterQuery {
                                 SqlText.quoteIdentifier(date.name()),
                                 tableSql.apply(table)))
                 .collect(Collectors.joining(" UNION ", "(", ")"));
+    }
+
+    private static <T> List<T> queryRows(Database database, String sql, Database.RowMapper<T> mapper) {
+        return CancellationScope.callDatabase(database, connection -> Database.query(connection, sql, mapper));
     }
 }

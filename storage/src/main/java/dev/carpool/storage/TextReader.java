@@ -29,6 +29,19 @@ final class TextReader {
         this.data = VectorLayout.getData(vector);
     }
 
+    /** Adds the byte length of each row's text to {@code lengths}, without reading the texts. */
+    static void addLengths(DuckDBReadableVector vector, long[] lengths) {
+        ByteBuffer entries = VectorLayout.getData(vector);
+        for (int first = 0; first < lengths.length; first += Long.SIZE) {
+            long nullBits = VectorLayout.getNullBits(vector, first / Long.SIZE);
+            for (int row = first; row < Math.min(lengths.length, first + Long.SIZE); row++) {
+                lengths[row] += (nullBits >>> row & 1) == 0
+                        ? Integer.toUnsignedLong(entries.getInt(row * VectorLayout.WIDE))
+                        : 0;
+            }
+        }
+    }
+
     /** The row must not be NULL. */
     String readText(int row) {
         int offset = row * VectorLayout.WIDE;

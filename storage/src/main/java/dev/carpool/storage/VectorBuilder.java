@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.duckdb.DuckDBReadableVector;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,21 @@ final class VectorBuilder {
             texts.add(text);
             textLength += text == null ? 0 : text.length();
         }
+    }
+
+    /** Returns the rows of a vector from {@code start}, inclusive, to {@code end}. It reads no text of other rows. */
+    static ColumnVector readRange(VectorLayout layout, DuckDBReadableVector vector, int start, int end) {
+        if (layout.isText()) {
+            TextReader reader = new TextReader(vector);
+            List<@Nullable String> texts = new ArrayList<>();
+            for (int row = start; row < end; row++) {
+                texts.add(vector.isNull(row) ? null : reader.readText(row));
+            }
+            return new ColumnVector.Texts(texts);
+        }
+        VectorBuilder builder = new VectorBuilder(layout);
+        builder.append(vector, end);
+        return builder.build().selectRows(IntStream.range(start, end).toArray());
     }
 
     ColumnVector build() {

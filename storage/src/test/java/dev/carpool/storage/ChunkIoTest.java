@@ -9,6 +9,7 @@ import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.SqlType.Kind;
 import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.storage.segment.ColumnBatches;
 import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.ColumnVector;
@@ -194,6 +195,28 @@ class ChunkIoTest {
                             connection, sql, List.of(SqlType.BIGINT), 2048, _ -> LockSupport.parkNanos(100_000)))
                     .hasMessageContaining("late failure");
         }
+    }
+
+    @Test
+    void splitsAVectorOfWideRowsIntoBoundedBatches() throws SQLException {
+        List<String> rows = new ArrayList<>();
+        ChunkIo.exportBatches(
+                connection,
+                "SELECT nullif(i, 700), CASE WHEN i % 3 > 0 THEN i || repeat('é', 10000 * (i // 2048 % 2)) END FROM range(5000) t(i)",
+                List.of(SqlType.BIGINT, SqlType.TEXT),
+                batch -> {
+                    assertThat(batch.getTextLength()).isLessThan(BatchCollector.BATCH_TEXT_LENGTH);
+                    IntStream.range(0, batch.rowCount()).forEach(row -> {
+                        String text = ColumnBatches.getText(batch.columns().getLast(), row);
+                        rows.add(ColumnBatches.getText(batch.columns().getFirst(), row) + " "
+                                + (text == null ? null : text.replace("é", "")));
+                    });
+                });
+
+        assertThat(rows)
+                .isEqualTo(IntStream.range(0, 5000)
+                        .mapToObj(row -> (row == 700 ? null : row) + " " + (row % 3 > 0 ? row : null))
+                        .toList());
     }
 
     @Test

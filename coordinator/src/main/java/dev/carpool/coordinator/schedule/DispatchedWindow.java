@@ -99,6 +99,9 @@ final class DispatchedWindow implements Attempt.Execution {
 
         void onFailure(Attempt attempt, Failure failure);
 
+        /** The hub may have crashed. Its runs have not been moved yet. */
+        void onHubLost(String hub);
+
         void onClosed(DispatchedWindow window);
     }
 
@@ -148,8 +151,23 @@ final class DispatchedWindow implements Attempt.Execution {
         return !hasReplaced(hub) || pendingReassignmentCount > 0 || !informedHubs.containsAll(openedHubs);
     }
 
+    /** Returns the started attempts in which a hub takes part, each with whether it is their merge hub. */
+    Map<Attempt, Boolean> getAttemptsAt(String hub) {
+        Map<Attempt, Boolean> isMergedByAttempt = new LinkedHashMap<>();
+        runs.forEach((attempt, run) -> {
+            if (run.call != null && !attempt.isFinished && run.hubs.contains(hub)) {
+                isMergedByAttempt.put(attempt, run.mergeHub.equals(hub));
+            }
+        });
+        return isMergedByAttempt;
+    }
+
     /** Moves a hub's sites and residuals to other hubs. If none is left, the attempts fail. */
     void handleHubFailure(String hub, Failure failure) {
+        if (failure.code() == ErrorCode.CONNECTION_FAILURE
+                && !getAttemptsAt(hub).isEmpty()) {
+            context.listener.onHubLost(hub);
+        }
         openingHubs.remove(hub);
         openedHubs.remove(hub);
         informedHubs.clear();

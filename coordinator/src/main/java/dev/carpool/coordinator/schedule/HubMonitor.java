@@ -98,7 +98,7 @@ final class HubMonitor {
                 hub.isRemoved = true;
                 slowHubs.removeHub(hub.name);
                 retained.applyReport(hub.name, new GetInventory.Retained(true, List.of()));
-                markFailed(hub, "removed from the cluster");
+                markFailed(hub, ErrorCode.CANNOT_CONNECT_NOW, "removed from the cluster");
             }
         }
         for (NodeAddress address : topology.hubs()) {
@@ -152,6 +152,22 @@ final class HubMonitor {
     boolean isLive(String hub) {
         HubState state = hubs.get(hub);
         return state != null && state.isLive;
+    }
+
+    /** Returns a number that changes when a hub restarts, or 0 if it is unknown. */
+    long getProcessId(String hub) {
+        HubState state = hubs.get(hub);
+        return state == null ? 0 : state.processId;
+    }
+
+    /** Returns whether a process of a hub is known to have run after an instant. */
+    boolean hasSurvived(String hub, long processId, long nanos) {
+        HubState state = hubs.get(hub);
+        return state != null && state.processId == processId && state.processSeenAtNanos - nanos > 0;
+    }
+
+    boolean hasRepliedAfter(String hub, long nanos) {
+        return calls.hasRepliedWithin(hub, Duration.ofNanos(loop.getNanos() - nanos));
     }
 
     /** Returns a live hub, preferably one to which the site is connected. */
@@ -252,7 +268,7 @@ final class HubMonitor {
                         slowHubs.addRoundTrip(hub.name, loop.getNanos() - sentAtNanos, 0, loop.getNanos());
                     } else if (hub.isLive) {
                         slowHubs.removeHub(hub.name);
-                        markFailed(hub, failure.message());
+                        markFailed(hub, ErrorCode.CONNECTION_FAILURE, failure.message());
                     }
                 });
     }
@@ -269,7 +285,7 @@ final class HubMonitor {
             if (connected.stream().noneMatch(hub::isCutOffFrom)) {
                 connected.add(hub);
             } else if (hub.isLive) {
-                markFailed(hub, "disconnected from other hubs");
+                markFailed(hub, ErrorCode.CANNOT_CONNECT_NOW, "disconnected from other hubs");
             }
         }
         List<HubState> excluded = selector.removeAvoidedHubs(connected, topology);
@@ -283,7 +299,9 @@ final class HubMonitor {
                 hub.connectedSites = hub.reportedSites.subtract(hub.probedSites);
             }
         }
-        excluded.stream().filter(hub -> hub.isLive).forEach(hub -> markFailed(hub, "slower than the other hubs"));
+        excluded.stream()
+                .filter(hub -> hub.isLive)
+                .forEach(hub -> markFailed(hub, ErrorCode.CANNOT_CONNECT_NOW, "slower than the other hubs"));
     }
 
     /**
@@ -305,15 +323,15 @@ final class HubMonitor {
         });
     }
 
-    private void markFailed(HubState hub, String reason) {
+    /** {@code code} is CONNECTION_FAILURE if the hub may have crashed. */
+    private void markFailed(HubState hub, ErrorCode code, String reason) {
         LOG.warn("Hub is not live: hub={}, reason={}", hub.name, reason);
         hub.isLive = false;
         hub.hasFailed = true;
         hub.connectedSites = IntRanges.EMPTY;
         retained.handleLivenessChange();
         status = createStatus();
-        Failure failure = Failure.of(
-                ErrorCode.CONNECTION_FAILURE, "Hub is unreachable: hub=%s, reason=%s".formatted(hub.name, reason));
+        Failure failure = Failure.of(code, "Hub is unreachable: hub=%s, reason=%s".formatted(hub.name, reason));
         listener.onHubFailure(hub.name, failure);
         calls.failCalls(hub.name, failure);
     }
@@ -322,6 +340,7 @@ final class HubMonitor {
         if (hub.isRemoved) {
             return;
         }
+        long sentAtNanos = loop.getNanos();
         Runnable scheduleNext = () -> loop.schedule(INVENTORY_INTERVAL, () -> requestInventory(hub));
         calls.send(
                 hub.name,
@@ -330,6 +349,8 @@ final class HubMonitor {
                 INVENTORY_TIMEOUT,
                 reply -> {
                     scheduleNext.run();
+                    hub.processId = reply.traffic().counterId();
+                    hub.processSeenAtNanos = sentAtNanos;
                     applyInventory(hub, reply);
                 },
                 _ -> scheduleNext.run());

@@ -17,6 +17,8 @@ final class HubState {
     boolean hasFailed;
     boolean isRemoved;
     long reachedVersion;
+    long processId;
+    long processSeenAtNanos;
     List<String> unreachableHubs = List.of();
     IntRanges connectedSites = IntRanges.EMPTY;
     IntRanges probedSites = IntRanges.EMPTY;

@@ -2,6 +2,8 @@ package dev.carpool.coordinator.schedule;
 
 import dev.carpool.coordinator.schedule.QueryScheduler.ScheduledQuery;
 import dev.carpool.core.IntRanges;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** A query from its submission until its outcome, across attempts. Only the event loop changes it. */
@@ -10,6 +12,9 @@ final class PendingQuery {
     final CompletableFuture<QueryScheduler.Completion> outcome = new CompletableFuture<>();
     final QueryStages stages;
     final RetryPolicy retries;
+
+    /** In their order. {@link CrashSuspects} maintains them. */
+    final List<CrashSuspects.Loss> hubLosses = new ArrayList<>();
 
     /** The sites that the latest attempt was known to need. */
     volatile IntRanges requiredSites = IntRanges.EMPTY;

@@ -22,6 +22,9 @@ sealed interface QueryState {
     /** It needs sites that are unreachable. */
     record WaitingForSites(IntRanges sites) implements QueryState {}
 
+    /** Several hubs have ended while they ran it, so it waits for its turn among the {@link CrashSuspects}. */
+    record Suspected() implements QueryState {}
+
     /** It waits for the delay after a failed attempt. */
     record BackingOff() implements QueryState {}
 
@@ -31,7 +34,7 @@ sealed interface QueryState {
     default boolean canTransitionTo(QueryState next) {
         return switch (next) {
             case Submitted _ -> false;
-            case Gathering _ -> !(this instanceof Gathering || this instanceof Finished);
+            case Gathering _, Suspected _ -> !(this instanceof Gathering || this instanceof Finished);
             case Running _ -> this instanceof Gathering;
             case ReadingKeys _, WaitingForSites _, BackingOff _ -> this instanceof Running;
             case WaitingForSlot _ -> this instanceof Running || this instanceof WaitingForSites;
@@ -46,6 +49,6 @@ sealed interface QueryState {
 
     /** Returns whether the query waits for something that more capacity would not provide. */
     default boolean isBlocked() {
-        return this instanceof WaitingForSlot || this instanceof WaitingForSites;
+        return this instanceof WaitingForSlot || this instanceof WaitingForSites || this instanceof Suspected;
     }
 }

@@ -17,6 +17,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
@@ -38,6 +39,7 @@ final class QueryTracker {
     private final RetryPolicy.Context retryContext;
     private final AttemptTable attempts;
     private final RawRowQuota rawRowQuota;
+    private final CrashSuspects suspects;
     private final LargeResultSlots largeResultSlots = new LargeResultSlots();
     private final AtomicLong answerCount = new AtomicLong();
     private final AtomicLong unsharedBytes = new AtomicLong();
@@ -62,6 +64,7 @@ final class QueryTracker {
         versions = context.versions();
         attempts = new AttemptTable(loop, context.sharing(), versions);
         rawRowQuota = new RawRowQuota(loop);
+        suspects = new CrashSuspects(loop, monitor);
     }
 
     void submit(PendingQuery query) {
@@ -107,6 +110,20 @@ final class QueryTracker {
     void handleHubFailure(String hub) {
         attempts.forgetResults(hub);
         takeover.getAttempts().forEach(this::restartAttempt);
+    }
+
+    /** Starts the attempts again that a lost hub makes suspects. The map tells which of them the hub was to merge. */
+    void recordHubLoss(String hub, Map<Attempt, Boolean> isMergedByAttempt) {
+        suspects.recordLoss(hub, isMergedByAttempt).forEach(this::restartAttempt);
+    }
+
+    /** The owner calls it periodically. */
+    void releaseSuspects() {
+        suspects.releaseQueries(this::gatherQuery, (query, error) -> {
+            LOG.warn("A query has ended several hubs: query_id={}", query.request.queryId());
+            finishQuery(query);
+            query.outcome.completeExceptionally(error);
+        });
     }
 
     /** Gives each query an attempt, and returns those to plan: one window for each version, and EXPLAIN apart. */
@@ -280,6 +297,14 @@ final class QueryTracker {
             }
             query.stages.finishCurrent();
         }
+        if (suspects.holdIfSuspect(query)) {
+            query.transitionTo(new QueryState.Suspected());
+        } else {
+            gatherQuery(query);
+        }
+    }
+
+    private void gatherQuery(PendingQuery query) {
         query.transitionTo(new QueryState.Gathering());
         gatherer.add(query);
     }
@@ -368,6 +393,7 @@ final class QueryTracker {
         query.transitionTo(new QueryState.Finished());
         gatherer.remove(query);
         rawRowQuota.removeQuery(query);
+        suspects.removeQuery(query);
         largeResultSlots.release(query).ifPresent(this::startStage);
         if (state instanceof QueryState.Running(Attempt attempt)
                 && attempt.members.remove(query)

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -49,6 +50,9 @@ final class SliceResolver {
     private final VersionSequence versions;
     private final Supplier<Membership> membership;
 
+    /** Receives a hub that was lost, and the attempts whose filters it was evaluating. */
+    private final BiConsumer<String, List<Attempt>> onHubLost;
+
     /** In the order of their last use by a query. */
     private final SequencedMap<CacheKey, CacheEntry> cache = new LinkedHashMap<>(16, 0.75f, true);
 
@@ -62,6 +66,9 @@ final class SliceResolver {
         final SequencedMap<Long, Resolution> resolutions = new LinkedHashMap<>(4, 0.75f, true);
         long usedAtNanos;
 
+        /** Whether its last evaluation succeeded. */
+        boolean isResolvedAhead;
+
         CacheEntry(CacheKey key) {
             isVersioned = key.filter().readsReferenceTables();
         }
@@ -72,9 +79,13 @@ final class SliceResolver {
         }
 
         void addResolution(long version, Resolution resolution) {
-            if (resolution.selection.failure() == null) {
+            Failure failure = resolution.selection.failure();
+            if (failure == null) {
                 resolutions.put(isVersioned ? version : 0, resolution);
             }
+            // An unreachable site 0 says nothing about the filter.
+            isResolvedAhead = failure == null
+                    || (isResolvedAhead && !failure.unavailableSites().isEmpty());
             if (resolutions.size() > MAX_VERSIONS_PER_FILTER) {
                 resolutions.pollFirstEntry();
             }
@@ -86,7 +97,9 @@ final class SliceResolver {
             HubCalls calls,
             HubMonitor monitor,
             VersionSequence versions,
-            Supplier<Membership> membership) {
+            Supplier<Membership> membership,
+            BiConsumer<String, List<Attempt>> onHubLost) {
+        this.onHubLost = onHubLost;
         this.loop = loop;
         this.calls = calls;
         this.monitor = monitor;
@@ -107,20 +120,24 @@ final class SliceResolver {
         }
     }
 
-    /** Resolves the recently used filters at a version that queries will use next. The hub evaluates only those whose columns have changed. */
+    /**
+     * Resolves the recently used filters at a version that queries will use next. The hub evaluates only those whose columns
+     * have changed. A filter that has failed or is slow is left to the queries that still need it.
+     */
     void resolveAhead(long version, Runnable onDone) {
         IntRanges sites = membership.get().getSites().subtract(IntRanges.of(SiteLink.REFERENCE_SITE_ID));
         Map<FragmentFilter, CacheEntry> entries = new LinkedHashMap<>();
         cache.reversed().entrySet().stream()
                 .limit(MAX_RECENT_FILTER_COUNT)
                 .takeWhile(entry -> loop.getNanos() - entry.getValue().usedAtNanos < MAX_RECENT_FILTER_AGE.toNanos())
-                .filter(entry ->
-                        entry.getValue().isVersioned && entry.getKey().sites().equals(sites))
+                .filter(entry -> entry.getValue().isVersioned
+                        && entry.getValue().isResolvedAhead
+                        && entry.getKey().sites().equals(sites))
                 .forEach(entry -> entries.put(entry.getKey().filter(), entry.getValue()));
         if (entries.isEmpty()) {
             onDone.run();
         } else {
-            requestFilters(version, sites, entries, _ -> onDone.run());
+            requestFilters(version, sites, entries, _ -> {}, _ -> onDone.run());
         }
     }
 
@@ -128,6 +145,7 @@ final class SliceResolver {
             long version,
             IntRanges sites,
             Map<FragmentFilter, CacheEntry> entries,
+            Consumer<String> onConnectionFailure,
             Consumer<Map<FragmentFilter, Resolution>> onResolved) {
         long sentAtNanos = loop.getNanos();
         Consumer<ResolveFilters.Reply> onReply = reply -> {
@@ -143,14 +161,20 @@ final class SliceResolver {
             });
             onResolved.accept(resolutions);
         };
+        String hub = monitor.findHub(SiteLink.REFERENCE_SITE_ID).orElseThrow();
         calls.send(
-                monitor.findHub(SiteLink.REFERENCE_SITE_ID).orElseThrow(),
+                hub,
                 HubMethods.RESOLVE_FILTERS,
                 new ResolveFilters(version, sites, List.copyOf(entries.keySet())),
                 HubCalls.LONG_TIMEOUT,
                 onReply,
-                failure -> onReply.accept(new ResolveFilters.Reply(
-                        Collections.nCopies(entries.size(), new Selection(IntRanges.EMPTY, failure)), null)));
+                failure -> {
+                    if (failure.code() == ErrorCode.CONNECTION_FAILURE) {
+                        onConnectionFailure.accept(hub);
+                    }
+                    onReply.accept(new ResolveFilters.Reply(
+                            Collections.nCopies(entries.size(), new Selection(IntRanges.EMPTY, failure)), null));
+                });
     }
 
     private static Stream<FragmentFilter> streamFilters(Attempt attempt) {
@@ -203,14 +227,27 @@ final class SliceResolver {
             }
             outstandingCallCount = missing.size();
             missing.values()
-                    .forEach(entries -> requestFilters(remaining.version(), snapshotSites, entries, resolved -> {
-                        resolutions.putAll(resolved);
-                        if (--outstandingCallCount == 0) {
-                            finish();
-                        }
-                    }));
+                    .forEach(entries -> requestFilters(
+                            remaining.version(),
+                            snapshotSites,
+                            entries,
+                            hub -> reportHubLoss(hub, entries.keySet()),
+                            resolved -> {
+                                resolutions.putAll(resolved);
+                                if (--outstandingCallCount == 0) {
+                                    finish();
+                                }
+                            }));
             boolean isReferenceSiteConnected = monitor.getConnectedSites().contains(SiteLink.REFERENCE_SITE_ID);
             loop.schedule(isReferenceSiteConnected ? SPLIT_DELAY : SPLIT_DELAY.dividedBy(20), this::splitResolved);
+        }
+
+        private void reportHubLoss(String hub, Set<FragmentFilter> filters) {
+            onHubLost.accept(
+                    hub,
+                    remaining.attempts().stream()
+                            .filter(attempt -> streamFilters(attempt).anyMatch(filters::contains))
+                            .toList());
         }
 
         private void splitResolved() {

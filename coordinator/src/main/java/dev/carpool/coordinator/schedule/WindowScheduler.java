@@ -110,7 +110,7 @@ final class WindowScheduler implements QueryScheduler {
                 new KeyReader(calls, this.planner),
                 takeover,
                 environment.metrics);
-        resolver = new SliceResolver(loop, calls, monitor, versions, tracker::getMembership);
+        resolver = new SliceResolver(loop, calls, monitor, versions, tracker::getMembership, this::recordHubLoss);
         announcer = new VersionAnnouncer(loop, options, versions, monitor, resolver);
 
         dispatchContext = new DispatchedWindow.Context(
@@ -218,6 +218,7 @@ final class WindowScheduler implements QueryScheduler {
         reporter.recordSavingsIfDue();
         announcer.runStep();
         tracker.getRawRowQuota().checkTimeouts();
+        tracker.releaseSuspects();
         closeWindowIfDue();
     }
 
@@ -359,6 +360,13 @@ final class WindowScheduler implements QueryScheduler {
         dispatched.start(window.attempts());
     }
 
+    private void recordHubLoss(String hub, List<Attempt> resolvingAttempts) {
+        Map<Attempt, Boolean> isMergedByAttempt = new LinkedHashMap<>();
+        resolvingAttempts.forEach(attempt -> isMergedByAttempt.put(attempt, true));
+        openWindows.values().forEach(window -> isMergedByAttempt.putAll(window.getAttemptsAt(hub)));
+        tracker.recordHubLoss(hub, isMergedByAttempt);
+    }
+
     private void failRun(PlacedWindow placed, Attempt attempt, Failure failure) {
         if (failure.code() == ErrorCode.CHECK_VIOLATION && failure.fragmentIndex() != Failure.NO_FRAGMENT) {
             planner.rejectDeterminedKeys(placed.plan
@@ -425,6 +433,11 @@ final class WindowScheduler implements QueryScheduler {
         @Override
         public void onFailure(Attempt attempt, Failure failure) {
             tracker.failAttempt(attempt, failure);
+        }
+
+        @Override
+        public void onHubLost(String hub) {
+            recordHubLoss(hub, List.of());
         }
 
         @Override

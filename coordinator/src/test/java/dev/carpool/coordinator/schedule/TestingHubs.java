@@ -53,6 +53,10 @@ final class TestingHubs implements HubCaller {
     static final int SITE_COUNT = 6;
     /** The residual that fails with a user's error. */
     static final String FAILING_SQL = "SELECT 1 / 0";
+
+    /** The residual that ends the process of its merge hub, which restarts 2 s later. */
+    static final String FATAL_SQL = "SELECT fatal()";
+
     /** The residual that fails likewise if a key query has restricted its fragment. */
     static final String FAILING_IF_RESTRICTED_SQL = "SELECT 1 / (count(*) - 1)";
 
@@ -92,6 +96,10 @@ final class TestingHubs implements HubCaller {
 
     int announcementCount;
     int resolutionCount;
+    int fatalCrashCount;
+
+    /** What the evaluation of a site filter reports in place of its sites. */
+    Failure filterFailure;
 
     /** The time that this site takes to confirm an announced version. */
     final Map<Integer, Duration> confirmationDelays = new HashMap<>();
@@ -151,6 +159,7 @@ final class TestingHubs implements HubCaller {
         IntRanges idleSites = IntRanges.EMPTY;
 
         List<String> unreachableHubs = List.of();
+        long processId = 1;
         long term;
         long termStartNanos;
         Heartbeat lastHeartbeat;
@@ -198,6 +207,7 @@ final class TestingHubs implements HubCaller {
         Hub old = hubs.put(name, new Hub());
         old.isDown = true;
         hubs.get(name).isDown = true;
+        hubs.get(name).processId = old.processId + 1;
         List.copyOf(old.calls.values()).forEach(call -> call.completeExceptionally(createConnectionFailure()));
     }
 
@@ -288,7 +298,14 @@ final class TestingHubs implements HubCaller {
                 });
             case GetInventory _ ->
                 reply.accept(new GetInventory.Reply(
-                        1, STATISTICS, 1, null, List.of(), Map.of(), sourceHealth, new LinkTraffic(1, Map.of())));
+                        1,
+                        STATISTICS,
+                        1,
+                        null,
+                        List.of(),
+                        Map.of(),
+                        sourceHealth,
+                        new LinkTraffic(hub.processId, Map.of())));
             case ResultPage.Key key -> {
                 // The only key that a key query finds is the version that it read.
                 String version = Long.toString(answers.get(key.resultId()).version());
@@ -391,7 +408,7 @@ final class TestingHubs implements HubCaller {
         resolutionCount++;
         ResolveFilters.Selection selection = new ResolveFilters.Selection(
                 selectSites(request.version()),
-                closeVersion(List.of(0), request.version()).orElse(null));
+                closeVersion(List.of(0), request.version()).orElse(filterFailure));
         return new ResolveFilters.Reply(
                 Collections.nCopies(request.filters().size(), selection),
                 confirmVersion(List.of(0), request.version(), loop.getNanos()));
@@ -402,6 +419,12 @@ final class TestingHubs implements HubCaller {
         RunQuery request = run.request;
         try {
             HubWindow window = getWindow(hubs.get(name), request.term(), request.windowId());
+            if (request.residualSql().equals(FATAL_SQL)) {
+                fatalCrashCount++;
+                crashHub(name);
+                loop.schedule(Duration.ofSeconds(2), () -> recoverHub(name));
+                return;
+            }
             List<String> holders = Stream.concat(
                             Stream.of(name),
                             request.replicaHubs().stream()

@@ -12,8 +12,10 @@ import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.Settings;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.hub.link.ReferenceStore.ReferenceSnapshot;
+import dev.carpool.hub.memory.DatabaseMemory;
 import dev.carpool.hub.memory.MemoryPool;
 import dev.carpool.storage.Database;
+import dev.carpool.storage.NativeMemoryGuard;
 import dev.carpool.storage.columnar.Aggregation;
 import dev.carpool.storage.columnar.AggregationPlan;
 import dev.carpool.storage.columnar.ColumnAggregator;
@@ -51,6 +53,7 @@ public final class FragmentEvaluator implements AutoCloseable {
     private final ColumnAggregator aggregator;
     private final long maxAggregationBytes;
     private final long maxResultMib;
+    private final NativeMemoryGuard memoryGuard;
 
     /** {@code tables} has every site table that the fragment reads. A looked-up table needs its primary key columns. */
     public record RowInput(int siteId, Map<String, SiteRows> tables) {
@@ -95,6 +98,7 @@ public final class FragmentEvaluator implements AutoCloseable {
         caches = new ComputeCaches(memory, settings.get(ClusterSettings.SHARING) == SharingMode.FULL);
         maxAggregationBytes = memory.getCapacityBytes() / 4 / workers.getWorkerCount();
         maxResultMib = settings.get(ClusterSettings.HUB_MAX_FRAGMENT_MIB);
+        memoryGuard = DatabaseMemory.from(settings).createGuard();
         aggregator = new ColumnAggregator(database, catalog, caches, maxAggregationBytes);
     }
 
@@ -256,11 +260,14 @@ public final class FragmentEvaluator implements AutoCloseable {
                 .mapToLong(SiteRows::countRows)
                 .sum();
         return tasks
-                .runStage(statements, rowCount, statement -> {
-                    List<byte[]> chunks = new ArrayList<>();
-                    statement.accept(batch -> chunks.add(tasks.encodeChunk(batch)));
-                    return chunks;
-                })
+                .runStage(
+                        statements,
+                        rowCount,
+                        statement -> memoryGuard.call(() -> {
+                            List<byte[]> chunks = new ArrayList<>();
+                            statement.accept(batch -> chunks.add(tasks.encodeChunk(batch)));
+                            return chunks;
+                        }))
                 .stream()
                 .flatMap(List::stream)
                 .toList();

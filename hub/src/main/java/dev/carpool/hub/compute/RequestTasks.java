@@ -2,6 +2,7 @@ package dev.carpool.hub.compute;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.storage.CancellationScope;
 import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.Compression;
@@ -91,7 +92,8 @@ final class RequestTasks {
         long startNanos = System.nanoTime();
         try {
             throwIfStopped();
-            return work.apply(input);
+            return CancellationScope.call(
+                    () -> failure.get() != null || isCancelled.getAsBoolean(), () -> work.apply(input));
         } catch (RuntimeException e) {
             // DuckDB passes on only the message of the exception that stopped its statement.
             throwIfStopped();

@@ -13,6 +13,7 @@ import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expressions;
 import dev.carpool.hub.compute.FragmentEvaluator.CellInput;
 import dev.carpool.hub.compute.FragmentEvaluator.RowInput;
+import dev.carpool.storage.CancellationScope;
 import dev.carpool.storage.ChunkIo;
 import dev.carpool.storage.ChunkScan;
 import dev.carpool.storage.ChunkScan.LazyBatch;
@@ -174,7 +175,9 @@ record SqlEvaluator(Database database, ComputeContext context, Runnable cancella
                         .formatted(Cells.getMeasureColumn(target, index).name()));
             }
         }
-        database.run(connection -> ChunkIo.exportBatches(connection, sql.toString(), Cells.getTypes(target), output));
+        CancellationScope.callDatabase(
+                database,
+                connection -> ChunkIo.exportBatches(connection, sql.toString(), Cells.getTypes(target), output));
     }
 
     /** The relations of one statement. */

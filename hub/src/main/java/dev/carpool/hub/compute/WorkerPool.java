@@ -1,6 +1,7 @@
 package dev.carpool.hub.compute;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.carpool.storage.DuckDbThreads;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -41,10 +42,8 @@ public final class WorkerPool implements AutoCloseable {
 
     private final int workerCount;
     private final long startNanos = System.nanoTime();
-    private final ExecutorService threads = Executors.newCachedThreadPool(Thread.ofPlatform()
-            .name("hub-worker-", 0)
+    private final ExecutorService threads = Executors.newCachedThreadPool(DuckDbThreads.createBuilder("hub-worker-")
             .inheritInheritableThreadLocals(false)
-            .daemon()
             .factory());
 
     @GuardedBy("this")
@@ -115,7 +114,12 @@ public final class WorkerPool implements AutoCloseable {
 
     /** Like {@link #call}, for work whose input does not bound its duration, such as a user's SQL. The pool gains a thread while it runs long. */
     public <T> T callUnbounded(long inputRowCount, Supplier<T> work) {
-        return call(inputRowCount, () -> {
+        return await(submitUnbounded(inputRowCount, work));
+    }
+
+    /** Like {@link #callUnbounded}, without blocking. */
+    public <T> CompletableFuture<T> submitUnbounded(long inputRowCount, Supplier<T> work) {
+        return submit(inputRowCount, () -> {
             CompletableFuture<Integer> addedCount = new CompletableFuture<Integer>()
                     .completeOnTimeout(1, LONG_TASK_DURATION.toMillis(), TimeUnit.MILLISECONDS);
             CompletableFuture<Void> resized = addedCount.thenAccept(this::addLongTasks);

@@ -9,6 +9,7 @@ import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.Settings;
 import dev.carpool.hub.compute.WorkerPool;
 import dev.carpool.hub.link.ReferenceStore;
+import dev.carpool.hub.memory.DatabaseMemory;
 import dev.carpool.hub.memory.MemoryPool;
 import dev.carpool.hub.result.ResultLog;
 import dev.carpool.hub.result.ResultRepairer;
@@ -127,7 +128,8 @@ public final class HubExecutor implements AutoCloseable {
                 resources.serial,
                 resources.parallel,
                 () -> 2 * resources.workers.getIdleCount() > resources.workers.getWorkerCount(),
-                settings.get(ClusterSettings.RESULT_MAX_MIB) << 20);
+                settings.get(ClusterSettings.RESULT_MAX_MIB) << 20,
+                DatabaseMemory.from(settings).createGuard());
         InputLoader loader = new InputLoader(resources.memory, resources.workers);
         services = new QueryExecution.Services(
                 sources.references,

@@ -11,10 +11,12 @@ import dev.carpool.hub.link.ReferenceStore.ReferenceSnapshot;
 import dev.carpool.hub.result.EncodedResult;
 import dev.carpool.protocol.RunPartition;
 import dev.carpool.protocol.RunQuery;
+import dev.carpool.storage.CancellationScope;
 import dev.carpool.storage.ChunkIo;
 import dev.carpool.storage.ChunkScan;
 import dev.carpool.storage.ConnectionInterrupter;
 import dev.carpool.storage.Database;
+import dev.carpool.storage.NativeMemoryGuard;
 import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.ColumnVector;
@@ -45,8 +47,16 @@ final class ResidualRunner {
     private final Database serial;
     private final Database parallel;
     private final long maxResultSize;
+    private final NativeMemoryGuard memoryGuard;
 
-    ResidualRunner(Catalog catalog, Database serial, Database parallel, BooleanSupplier isIdle, long maxResultSize) {
+    ResidualRunner(
+            Catalog catalog,
+            Database serial,
+            Database parallel,
+            BooleanSupplier isIdle,
+            long maxResultSize,
+            NativeMemoryGuard memoryGuard) {
+        this.memoryGuard = memoryGuard;
         this.isIdle = isIdle;
         this.catalog = catalog;
         this.serial = serial;
@@ -67,21 +77,23 @@ final class ResidualRunner {
             List<List<byte[]>> chunks,
             @Nullable ReferenceSnapshot references,
             CompletableFuture<?> query) {
-        EncodedResult.Builder builder = new EncodedResult.Builder(maxResultSize);
-        List<SqlType> types = Collections.nCopies(request.columnCount(), SqlType.TEXT);
-        Statement statement =
-                new Statement(request.inputs(), request.getReferenceTables(), request.residualSql(), types);
-        // The rows stream, so that a result past the size limit is never materialized.
-        executeStatement(statement, version, chunks, references, query, batch -> {
-            for (int row = 0; row < batch.rowCount(); row++) {
-                List<@Nullable String> values = new ArrayList<>(types.size());
-                for (ColumnVector column : batch.columns()) {
-                    values.add(((ColumnVector.Texts) column).get(row));
+        return memoryGuard.call(() -> {
+            EncodedResult.Builder builder = new EncodedResult.Builder(maxResultSize);
+            List<SqlType> types = Collections.nCopies(request.columnCount(), SqlType.TEXT);
+            Statement statement =
+                    new Statement(request.inputs(), request.getReferenceTables(), request.residualSql(), types);
+            // The rows stream, so that a result past the size limit is never materialized.
+            executeStatement(statement, version, chunks, references, query, batch -> {
+                for (int row = 0; row < batch.rowCount(); row++) {
+                    List<@Nullable String> values = new ArrayList<>(types.size());
+                    for (ColumnVector column : batch.columns()) {
+                        values.add(((ColumnVector.Texts) column).get(row));
+                    }
+                    builder.addRow(values);
                 }
-                builder.addRow(values);
-            }
+            });
+            return builder.build();
         });
-        return builder.build();
     }
 
     /** The same for one partition of a step. Its encoded rows have the size limit of a result. */
@@ -108,7 +120,11 @@ final class ResidualRunner {
         if (request.step().isDistinctCount()) {
             DistinctCounter.countValues(chunks.getFirst(), types.subList(0, types.size() - 1), consumer);
         } else {
-            executeStatement(statement, version, chunks, references, query, consumer);
+            memoryGuard.call(() -> {
+                result.clear();
+                executeStatement(statement, version, chunks, references, query, consumer);
+                return result;
+            });
         }
         return result;
     }
@@ -146,10 +162,10 @@ final class ResidualRunner {
             String sql = toWithClause(relations)
                     + request.sql().replace(CompiledQuery.SNAPSHOT_VERSION_TOKEN, Long.toString(version));
             Database database = isSmall ? serial : parallel;
-            database.run(connection -> {
+            CancellationScope.callDatabase(database, connection -> {
                 try (ConnectionInterrupter interrupter = new ConnectionInterrupter(connection)) {
                     var _ = query.whenComplete((_, _) -> interrupter.interruptUntilClosed());
-                    ChunkIo.exportBatches(connection, sql, request.types(), consumer);
+                    return ChunkIo.exportBatches(connection, sql, request.types(), consumer);
                 }
             });
         } finally {

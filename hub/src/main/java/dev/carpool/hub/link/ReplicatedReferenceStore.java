@@ -13,6 +13,7 @@ import dev.carpool.hub.link.ReferenceProtocol.PeerRequest;
 import dev.carpool.hub.link.ReferenceProtocol.PeerResponse;
 import dev.carpool.hub.link.ReferenceStore.ReferenceSnapshot;
 import dev.carpool.hub.link.SiteConnections.ConfirmedReport;
+import dev.carpool.storage.EvaluationErrors;
 import dev.carpool.transport.protocol.ChangeReport;
 import dev.carpool.transport.protocol.ReferenceLayout;
 import dev.carpool.transport.protocol.ReferenceProjection;
@@ -275,7 +276,10 @@ final class ReplicatedReferenceStore implements ReferenceStore {
                     .filter(confirmation -> confirmation.incarnation() == current.getIncarnation()
                             && current.getLayout().equals(confirmation.report().layout()));
         } catch (CompletionException e) {
-            rethrowUnless(ErrorCode.SNAPSHOT_TOO_OLD, e);
+            // A new copy replaces changes that are too many for site 0's memory.
+            if (!EvaluationErrors.dependsOnInput(CarpoolException.from(e))) {
+                rethrowUnless(ErrorCode.SNAPSHOT_TOO_OLD, e);
+            }
             return Optional.empty();
         }
     }

@@ -13,6 +13,7 @@ import dev.carpool.hub.link.SiteGateway.Transfer;
 import dev.carpool.hub.link.TransferDeclinedException;
 import dev.carpool.hub.store.AggregateRevision.Description;
 import dev.carpool.hub.store.AggregateRevision.ReferenceVersion;
+import dev.carpool.storage.EvaluationErrors;
 import dev.carpool.storage.segment.ColumnBatches;
 import dev.carpool.storage.segment.Segment;
 import dev.carpool.storage.segment.SegmentWriter;
@@ -79,6 +80,10 @@ final class AggregateUpdater {
                     if (error == null) {
                         update.result.complete(revision);
                     } else {
+                        if (EvaluationErrors.dependsOnInput(CarpoolException.from(error))) {
+                            // Otherwise the planner would choose these cells again, and each update would fail.
+                            aggregates.removeRevisions(update.route::startsFrom);
+                        }
                         update.result.completeExceptionally(error);
                     }
                 });

@@ -18,6 +18,7 @@ import dev.carpool.hub.link.SitesUnavailableException;
 import dev.carpool.hub.store.AggregateStore.CoverDemand;
 import dev.carpool.hub.store.AggregateStore.FragmentCells;
 import dev.carpool.hub.store.SiteReader.SiteInput;
+import dev.carpool.storage.EvaluationErrors;
 import dev.carpool.transport.codec.ChunkCodec;
 import io.micrometer.core.instrument.Metrics;
 import java.util.ArrayList;
@@ -29,15 +30,20 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Reads the fragments of one cover at one version. Each read waits only for its own sites and dates. */
 final class CoverReader implements AggregateStore.CoverLease {
+    private static final Logger LOG = LoggerFactory.getLogger(CoverReader.class);
+
     /** Each attempt drops the damaged segments that it meets, which may not be all of them. */
     private static final int MAX_CORRUPTION_RETRIES = 3;
 
     private final StoreServices services;
     private final SiteRegistry sites;
     private final AggregateDefinition cover;
+    private final Slice coverSlice;
     private final ReadContext context;
     private final SiteReader siteReader;
 
@@ -48,9 +54,10 @@ final class CoverReader implements AggregateStore.CoverLease {
         this.deferredSites = deferredSites;
         this.services = services;
         this.sites = sites;
-        this.cover = demand.cover().slice().definition();
+        this.coverSlice = demand.cover().slice();
+        this.cover = coverSlice.definition();
         this.context = new ReadContext(version, demand.cover().queryIds());
-        this.siteReader = new SiteReader(services, demand, context);
+        this.siteReader = new SiteReader(services, demand, context, true);
     }
 
     @Override
@@ -87,22 +94,20 @@ final class CoverReader implements AggregateStore.CoverLease {
         context.close();
     }
 
-    /**
-     * A site may lack a column, or still be reading it, that only other fragments of the cover need. The fragment is
-     * then its own cover.
-     */
+    /** A cover may fail because of what only its other fragments need. The fragment is then its own cover. */
     private FragmentCells readWithFallback(FragmentPlan fragment) {
         try {
             return readCells(fragment, cover, siteReader);
         } catch (CarpoolException e) {
             Slice slice = fragment.slice();
-            boolean mayLackColumn = e.getCode() == ErrorCode.UNDEFINED_COLUMN
-                    || (e instanceof SitesUnavailableException unavailable
-                            && services.gateway().getConnectedSites().containsAll(unavailable.getSites())
-                            && readsOtherColumn(slice, column -> column.addedVersion() > 0));
-            if (!mayLackColumn || !readsOtherColumn(slice, _ -> true)) {
+            boolean isIsolated = EvaluationErrors.dependsOnInput(e);
+            // A diff can overflow where the cells do not, but a size limit would only be reached again.
+            if (isIsolated
+                    ? e.getCode() == ErrorCode.PROGRAM_LIMIT_EXCEEDED && slice.equals(coverSlice)
+                    : !mayLackOtherColumn(slice, e)) {
                 throw e;
             }
+            LOG.debug("A fragment is read without its cover: {}", e.getMessage());
             Cover ownCover = new Cover(
                     slice,
                     context.queryIds(),
@@ -110,8 +115,17 @@ final class CoverReader implements AggregateStore.CoverLease {
             return readCells(
                     fragment,
                     slice.definition(),
-                    new SiteReader(services, new CoverDemand(ownCover, List.of(slice)), context));
+                    new SiteReader(services, new CoverDemand(ownCover, List.of(slice)), context, !isIsolated));
         }
+    }
+
+    /** A site may lack a column, or still be reading it. */
+    private boolean mayLackOtherColumn(Slice slice, CarpoolException error) {
+        return error.getCode() == ErrorCode.UNDEFINED_COLUMN
+                ? readsOtherColumn(slice, _ -> true)
+                : error instanceof SitesUnavailableException unavailable
+                        && services.gateway().getConnectedSites().containsAll(unavailable.getSites())
+                        && readsOtherColumn(slice, column -> column.addedVersion() > 0);
     }
 
     /** Returns whether the cover reads a matching column that the slice does not. */

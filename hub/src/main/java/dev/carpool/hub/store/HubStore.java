@@ -112,7 +112,8 @@ public final class HubStore implements AggregateStore, AutoCloseable {
                 dependencies.workers(),
                 dependencies.evaluator(),
                 System::nanoTime,
-                InstantSource.system());
+                InstantSource.system(),
+                Runtime.getRuntime().maxMemory() / 32);
         HubStore store = new HubStore(
                 services, config.dataDirectory(), config.dataDirectory().toFile()::getUsableSpace);
         Metrics.gauge("carpool.store.held.bytes", store.diskBudget, DiskBudget::getHeldBytes);

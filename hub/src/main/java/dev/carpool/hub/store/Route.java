@@ -30,6 +30,12 @@ sealed interface Route {
         return this instanceof Diff || this instanceof Fetch;
     }
 
+    /** Returns whether the route computes its cells from those of a revision. */
+    default boolean startsFrom(AggregateRevision revision) {
+        return (this instanceof Replay replay && replay.source.equals(revision))
+                || (this instanceof Diff diff && diff.source.equals(revision));
+    }
+
     /** Chooses the routes to readDates at a version. */
     record Finder(
             Catalog catalog,

@@ -8,6 +8,7 @@ import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.hub.compute.WorkerPool;
 import dev.carpool.hub.store.AggregateRevision.Description;
 import dev.carpool.hub.store.SiteAggregates.LastRead;
+import dev.carpool.hub.store.table.ChangeLog;
 import dev.carpool.hub.store.table.ColumnSegment;
 import dev.carpool.hub.store.table.Compaction;
 import dev.carpool.hub.store.table.TableReplica;
@@ -118,7 +119,7 @@ final class SiteMaintenance {
         }
         for (TableSchema table : site.isFollowingSite() ? services.catalog().tables() : List.<TableSchema>of()) {
             compactTable(table);
-            if (isTrimDue || site.getState().getTable(table.name()).getLog().getRowCount() > MAX_LOG_ROWS) {
+            if (isTrimDue || isLong(site.getState().getTable(table.name()).getLog())) {
                 trimLog(table);
             }
         }
@@ -155,9 +156,13 @@ final class SiteMaintenance {
         }
     }
 
+    private boolean isLong(ChangeLog log) {
+        return log.getRowCount() > MAX_LOG_ROWS || log.getDecodedBytes() > services.maxChangeBytes();
+    }
+
     private void trimLog(TableSchema table) {
         site.update(state -> state.updateTable(table.name(), replica -> {
-            long historyMicros = replica.getLog().getRowCount() > MAX_LOG_ROWS
+            long historyMicros = isLong(replica.getLog())
                     ? 0
                     : TimeUnit.MICROSECONDS.convert(services.settings().history());
             return replica.trimLog(table, Math.min(state.headVersion() - historyMicros, site.getOldestReadVersion()));

@@ -40,8 +40,9 @@ final class SiteReader {
     private final CoverDemand cover;
     private final AggregateDefinition definition;
     private final ReadContext context;
+    private final boolean retainsCells;
 
-    /** Where the hub retains nothing, the cells live only as long as this reader. */
+    /** The cells that are not retained live only as long as this reader. */
     private final Map<List<Long>, SiteAggregates> privateAggregates = new ConcurrentHashMap<>();
 
     /** Created at the first miss, since a read from columns needs nothing of the cover. */
@@ -55,7 +56,9 @@ final class SiteReader {
 
     private record FragmentDemand(ColumnDemand demand, IntRanges sites, IntRanges dates) {}
 
-    SiteReader(StoreServices services, CoverDemand cover, ReadContext context) {
+    /** Unless {@code sharesCells}, it neither reads nor retains the aggregates of other readers, whose dates may be wider. */
+    SiteReader(StoreServices services, CoverDemand cover, ReadContext context, boolean sharesCells) {
+        this.retainsCells = sharesCells && services.settings().isRetaining();
         this.services = services;
         this.cover = cover;
         this.definition = cover.cover().slice().definition();
@@ -131,15 +134,13 @@ final class SiteReader {
         }
         CoverAccess access = context.await(openCover());
         DefinitionInputs inputs = access.updater().inputs;
-        if (inputs.table() != null
-                && inputs.logColumns() != null
-                && services.settings().isRetaining()) {
+        if (inputs.table() != null && inputs.logColumns() != null && retainsCells) {
             site.store().getSubscriptions().subscribe(inputs.table(), inputs.logColumns());
         }
         List<FragmentDemand> fragments = access.fragments().stream()
                 .filter(fragment -> fragment.sites().contains(siteId))
                 .toList();
-        SiteAggregates aggregates = services.settings().isRetaining()
+        SiteAggregates aggregates = retainsCells
                 ? state.aggregates()
                 : privateAggregates.computeIfAbsent(
                         List.of((long) siteId, state.incarnation()), _ -> new SiteAggregates());

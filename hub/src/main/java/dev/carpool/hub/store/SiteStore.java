@@ -12,14 +12,19 @@ import dev.carpool.hub.store.table.ChangeLog;
 import dev.carpool.hub.store.table.ChangedDates;
 import dev.carpool.hub.store.table.ColumnSegment;
 import dev.carpool.hub.store.table.TableReplica;
+import dev.carpool.storage.EvaluationErrors;
 import dev.carpool.storage.segment.Segment;
 import dev.carpool.transport.codec.ChunkCodec;
+import dev.carpool.transport.codec.ColumnBatch;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Predicate;
@@ -39,8 +44,11 @@ import org.slf4j.LoggerFactory;
 final class SiteStore {
     private static final Logger LOG = LoggerFactory.getLogger(SiteStore.class);
 
-    /** More changes than this are not applied. The segments of their dates are dropped, which bounds the memory. */
-    private static final long MAX_APPENDED_ROWS = 2_000_000;
+    /** Bounds the heap that all sites' appends use together. */
+    private static final Semaphore APPEND_PERMITS = new Semaphore(2);
+
+    /** Maintenance trims a log above the limit of one append. This multiple of it is too much to read. */
+    private static final int MAX_LOG_FACTOR = 3;
 
     private static final Duration READ_VERSION_TIMEOUT = Duration.ofSeconds(30);
 
@@ -230,7 +238,9 @@ final class SiteStore {
 
     private SiteState advanceHead(SiteState current, long version, List<Long> queryIds) {
         Map<String, List<String>> columns = subscriptions.getLoggedColumns(current);
-        SiteAdvance advance = requestChanges(current.headVersion(), version, columns, queryIds);
+        Optional<SiteAdvance> withRows = tryRequestRows(current.headVersion(), version, columns, queryIds);
+        SiteAdvance advance =
+                withRows.orElseGet(() -> requestChanges(current.headVersion(), version, Map.of(), queryIds));
         ChangedDates changedDates = current.changedDates();
         for (Map.Entry<String, TableChanges> entry : advance.changes().entrySet()) {
             changedDates = changedDates.addChange(
@@ -240,9 +250,26 @@ final class SiteStore {
                         (table, replica) -> columns.containsKey(table) ? replica : TableReplica.EMPTY)
                 .moveHead(version, changedDates);
         for (Map.Entry<String, List<String>> entry : columns.entrySet()) {
-            advanced = appendChanges(advanced, entry.getKey(), entry.getValue(), current.headVersion(), advance);
+            TableChanges changes = advance.changes().get(entry.getKey());
+            advanced = withRows.isEmpty() && changes != null
+                    ? advanced.updateTable(entry.getKey(), replica -> replica.skipChanges(changes.dates(), version))
+                    : appendChanges(advanced, entry.getKey(), entry.getValue(), current.headVersion(), advance);
         }
         return addConfirmation(advanced, version, advance);
+    }
+
+    /** Returns nothing if the rows are too many for the site. They only keep columns current, so no query fails for them. */
+    private Optional<SiteAdvance> tryRequestRows(
+            long fromVersion, long toVersion, Map<String, List<String>> columns, List<Long> queryIds) {
+        try {
+            return Optional.of(requestChanges(fromVersion, toVersion, columns, queryIds));
+        } catch (CarpoolException e) {
+            if (columns.isEmpty() || !(EvaluationErrors.dependsOnInput(e) || e.getCode() == ErrorCode.DISK_FULL)) {
+                throw e;
+            }
+            LOG.warn("A site cannot send its changed rows: site_id={}, cause={}", siteId, e.getMessage());
+            return Optional.empty();
+        }
     }
 
     private SiteState requestLog(String table, Set<String> columnNames, long fromVersion, List<Long> queryIds) {
@@ -257,7 +284,9 @@ final class SiteStore {
                 .toList();
         SiteAdvance advance = fromVersion == current.headVersion()
                 ? new SiteAdvance(current.incarnation(), 0, 0, Map.of())
-                : requestChanges(fromVersion, current.headVersion(), Map.of(table, names), queryIds);
+                : tryRequestRows(fromVersion, current.headVersion(), Map.of(table, names), queryIds)
+                        .orElseThrow(() -> new CarpoolException(
+                                ErrorCode.SNAPSHOT_TOO_OLD, "Too many changes follow version=" + fromVersion));
         if (advance.incarnation() != current.incarnation()) {
             return SiteState.createEmpty(advance.incarnation());
         }
@@ -279,18 +308,33 @@ final class SiteStore {
         }
         TableChanges changes = advance.changes().getOrDefault(table, new TableChanges(IntRanges.EMPTY, List.of()));
         subscriptions.recordLogBytes(table, ChunkCodec.getByteCount(changes.chunks()));
-        return current.updateTable(
-                table,
-                replica -> ChunkCodec.getRowCount(changes.chunks()) > MAX_APPENDED_ROWS
-                        ? replica.skipChanges(changes.dates(), current.headVersion())
-                        : replica.withLog(
-                                replica.getLog()
-                                        .appendRows(
-                                                services.catalog().getTable(table),
-                                                fromVersion,
-                                                columnNames,
-                                                ChunkCodec.decodeAll(changes.chunks())),
-                                current.headVersion()));
+        APPEND_PERMITS.acquireUninterruptibly();
+        try {
+            return current.updateTable(
+                    table,
+                    replica -> decodeWithinLimit(changes.chunks())
+                            .map(rows -> replica.getLog()
+                                    .appendRows(services.catalog().getTable(table), fromVersion, columnNames, rows))
+                            .map(log -> log.getDecodedBytes() > MAX_LOG_FACTOR * services.maxChangeBytes()
+                                    ? TableReplica.EMPTY
+                                    : replica.withLog(log, current.headVersion()))
+                            .orElseGet(() -> replica.skipChanges(changes.dates(), current.headVersion())));
+        } finally {
+            APPEND_PERMITS.release();
+        }
+    }
+
+    private Optional<List<ColumnBatch>> decodeWithinLimit(List<byte[]> chunks) {
+        List<ColumnBatch> batches = new ArrayList<>();
+        long byteCount = 0;
+        for (byte[] chunk : chunks) {
+            batches.add(ChunkCodec.decode(chunk));
+            byteCount += batches.getLast().getDecodedBytes();
+            if (byteCount > services.maxChangeBytes()) {
+                return Optional.empty();
+            }
+        }
+        return Optional.of(batches);
     }
 
     private SiteAdvance requestChanges(

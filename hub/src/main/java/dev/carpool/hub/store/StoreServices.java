@@ -12,7 +12,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
-/** The parts of a hub that its store uses. A simulation replaces the sites and the clocks. */
+/**
+ * The parts of a hub that its store uses. A simulation replaces the sites and the clocks.
+ *
+ * @param maxChangeBytes the decoded size above which a table's changes are not appended to its log. The segments of their
+ *     dates are dropped instead.
+ */
 record StoreServices(
         Catalog catalog,
         StoreSettings settings,
@@ -22,7 +27,8 @@ record StoreServices(
         WorkerPool workers,
         FragmentEvaluator evaluator,
         LongSupplier monotonicClock,
-        InstantSource wallClock) {
+        InstantSource wallClock,
+        long maxChangeBytes) {
     long getNanos() {
         return monotonicClock.getAsLong();
     }

@@ -2,6 +2,7 @@ package dev.carpool.hub.compute;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.carpool.storage.Database;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -15,6 +16,20 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class WorkerPoolTest {
+    /** With the default stack size, this ends the process. */
+    @Test
+    void workerHasTheStackForADeepStatement() {
+        String sql = "SELECT 1 AS n";
+        for (int depth = 0; depth < 200; depth++) {
+            sql = "SELECT * FROM (%s) UNION ALL SELECT 1".formatted(sql);
+        }
+        String countSql = "SELECT count(*) FROM (%s)".formatted(sql);
+        try (WorkerPool workers = new WorkerPool(1);
+                Database database = Database.openInMemory()) {
+            assertThat(workers.call(0, () -> database.queryLong(countSql))).isEqualTo(201);
+        }
+    }
+
     private final WorkerPool workers = new WorkerPool(1);
     private final CompletableFuture<Boolean> gate = new CompletableFuture<>();
     private final long nowNanos = System.nanoTime();

@@ -15,6 +15,7 @@ import dev.carpool.protocol.ResultPage;
 import dev.carpool.protocol.RunQuery;
 import dev.carpool.storage.ChunkIo;
 import dev.carpool.storage.Database;
+import dev.carpool.storage.NativeMemoryGuard;
 import dev.carpool.storage.schema.SchemaParser;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +33,8 @@ class ResidualCacheTest {
 
     private final Database serial = Database.openInMemory();
     private final Database parallel = Database.openInMemory();
-    private final ResidualRunner runner = new ResidualRunner(CATALOG, serial, parallel, () -> false, 1 << 20);
+    private final ResidualRunner runner =
+            new ResidualRunner(CATALOG, serial, parallel, () -> false, 1 << 20, NativeMemoryGuard.create(1024));
     private final ResidualCache cache = new ResidualCache(CATALOG, new MemoryPool(1 << 20));
     private int runCount;
 

@@ -38,6 +38,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
@@ -70,6 +71,12 @@ final class TestingGateway implements SiteGateway, ReferenceStore {
 
     /** The name under which the sites store their sales. */
     volatile String salesName = "sales";
+
+    /** The error with which a site answers the transfer of a definition on some dates, or null. */
+    volatile BiFunction<AggregateDefinition, IntRanges, ErrorCode> transferErrors = (_, _) -> null;
+
+    /** The error with which a site answers a request for changed rows, or null. */
+    volatile ErrorCode changeLogError;
 
     volatile CompletableFuture<Boolean> columnGate = CompletableFuture.completedFuture(true);
     private final TestingSources sources;
@@ -105,6 +112,7 @@ final class TestingGateway implements SiteGateway, ReferenceStore {
         advances.add(changeColumns);
         return CompletableFuture.supplyAsync(() -> {
             verifyAvailable(siteId, fromVersion == toVersion ? 0 : fromVersion);
+            throwIfPresent(changeColumns.isEmpty() ? null : changeLogError);
             List<Change> changes = sources.changes.stream()
                     .filter(change -> change.row().siteId() == siteId
                             && change.version() > fromVersion
@@ -177,6 +185,7 @@ final class TestingGateway implements SiteGateway, ReferenceStore {
                 .thenApplyAsync(
                         _ -> {
                             verifyAvailable(siteId, fromVersion);
+                            throwIfPresent(transferErrors.apply(definition, dates));
                             Slice slice = new Slice(definition, IntRanges.of(siteId), dates);
                             List<byte[]> chunks = encode(diff(
                                     definition,
@@ -228,6 +237,12 @@ final class TestingGateway implements SiteGateway, ReferenceStore {
                 encode(sources.getRows(IntRanges.of(siteId), version).stream()
                         .map(TestingSources.Row::values)
                         .toList()));
+    }
+
+    private static void throwIfPresent(ErrorCode code) {
+        if (code != null) {
+            throw new CarpoolException(code, "Injected failure");
+        }
     }
 
     private void verifyAvailable(int siteId, long fromVersion) {

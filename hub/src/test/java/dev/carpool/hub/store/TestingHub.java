@@ -50,6 +50,8 @@ final class TestingHub implements AutoCloseable {
     /** Less than a segment, so that a copy takes several pages. */
     static final int PAGE_BYTES = 300;
 
+    static final int MAX_CHANGE_BYTES = 256 << 10;
+
     final AtomicLong nanos = new AtomicLong();
     final AtomicLong usableDiskBytes = new AtomicLong(1L << 40);
     final LiveCatalog catalog = LiveCatalog.from(TestingDefinitions.CATALOG);
@@ -79,7 +81,8 @@ final class TestingHub implements AutoCloseable {
                 workers,
                 evaluator,
                 nanos::get,
-                InstantSource.fixed(Instant.EPOCH));
+                InstantSource.fixed(Instant.EPOCH),
+                MAX_CHANGE_BYTES);
         store = new HubStore(services, directory, usableDiskBytes::get);
     }
 

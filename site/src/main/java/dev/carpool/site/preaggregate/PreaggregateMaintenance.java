@@ -11,6 +11,7 @@ import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.expression.Expressions;
 import dev.carpool.core.statistics.TableStatistics;
 import dev.carpool.storage.Database;
+import dev.carpool.storage.DuckDbThreads;
 import dev.carpool.storage.version.StoreReader;
 import dev.carpool.storage.version.VersionedStore;
 import java.time.Duration;
@@ -50,7 +51,7 @@ public final class PreaggregateMaintenance implements AutoCloseable {
     private final Set<Long> retiredIds = ConcurrentHashMap.newKeySet();
     private final Set<TableIncarnation> finishedSelections = ConcurrentHashMap.newKeySet();
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("site-preaggregates").daemon().factory());
+            DuckDbThreads.createBuilder("site-preaggregates-").factory());
     private volatile boolean isAwaitingImport;
     private long lastId;
     private long advancedVersion;

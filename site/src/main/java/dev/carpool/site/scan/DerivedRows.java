@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -45,6 +46,7 @@ final class DerivedRows implements AutoCloseable {
     private final Connection connection;
     private final long incarnation;
     private final TransferKey key;
+    private final BooleanSupplier isAbandoned;
     private final List<ChunkScan> scans = new ArrayList<>();
 
     /** What the scans of one site share. */
@@ -56,11 +58,12 @@ final class DerivedRows implements AutoCloseable {
             RowScans rowScans,
             LookupVersions lookupVersions) {}
 
-    DerivedRows(Context context, Connection connection, long incarnation, TransferKey key) {
-        this.key = key;
+    DerivedRows(Context context, Connection connection, ScanTask task) {
+        this.key = task.getKey();
+        this.isAbandoned = task::isAbandoned;
         this.context = context;
         this.connection = connection;
-        this.incarnation = incarnation;
+        this.incarnation = task.getIncarnation();
     }
 
     /** Returns the aggregate whose cells can replace the rows of a source's dated table. */
@@ -132,10 +135,10 @@ final class DerivedRows implements AutoCloseable {
                 .flatMap(match -> context.preaggregates().openCells(match.id(), version))
                 .orElse(null)) {
             if (cells != null) {
-                Target target = new Target(cells.createRollup(definition), dates, tables, () -> false, result::set);
+                Target target = new Target(cells.createRollup(definition), dates, tables, isAbandoned, result::set);
                 context.passes().run(connection, scope, cells, List.of(target));
             } else if (context.rowScans().isShortCachedScan(definition, dates)) {
-                Target target = new Target(Rollup.fromRows(definition, null), dates, tables, () -> false, result::set);
+                Target target = new Target(Rollup.fromRows(definition, null), dates, tables, isAbandoned, result::set);
                 context.rowScans().scanRows(scope, inputs.withDefinition(definition), version, List.of(target));
             }
         } catch (CarpoolException e) {

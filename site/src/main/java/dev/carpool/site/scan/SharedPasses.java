@@ -2,6 +2,8 @@ package dev.carpool.site.scan;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.aggregate.Source;
@@ -10,6 +12,7 @@ import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.site.preaggregate.Preaggregates.OpenCells;
 import dev.carpool.site.scan.ScanRoute.Scope;
+import dev.carpool.storage.CancellationScope;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.columnar.Aggregation;
 import dev.carpool.storage.columnar.Block;
@@ -32,6 +35,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -66,7 +70,17 @@ final class SharedPasses {
             IntRanges dates,
             @Nullable LookupTables tables,
             BooleanSupplier isAbandoned,
-            Consumer<List<ColumnBatch>> output) {}
+            Runnable yieldCore,
+            Consumer<List<ColumnBatch>> output) {
+        Target(
+                Rollup rollup,
+                IntRanges dates,
+                @Nullable LookupTables tables,
+                BooleanSupplier isAbandoned,
+                Consumer<List<ColumnBatch>> output) {
+            this(rollup, dates, tables, isAbandoned, () -> {}, output);
+        }
+    }
 
     /**
      * Rows that DuckDB selects.
@@ -217,13 +231,25 @@ final class SharedPasses {
     }
 
     private static Optional<RunningTarget> startTarget(ColumnAggregator aggregator, BlockSource source, Target target) {
-        try {
+        return callForTarget(target, () -> {
             Rollup rollup = source.projection().rewrite(target.rollup());
-            return Optional.of(new RunningTarget(
+            return new RunningTarget(
                     target,
-                    aggregator.plan(rollup, source.layout(), target.tables()).start()));
+                    aggregator.plan(rollup, source.layout(), target.tables()).start());
+        });
+    }
+
+    /** Returns nothing if the target drops out. A slow expression of an abandoned target does not hold up the pass. */
+    private static <T> Optional<T> callForTarget(Target target, Supplier<T> work) {
+        try {
+            return Optional.of(CancellationScope.call(target.isAbandoned(), work));
         } catch (UnsupportedAggregationException e) {
             LOG.debug("Leaving a scan to SQL: {}", e.getMessage());
+            return Optional.empty();
+        } catch (CarpoolException e) {
+            if (e.getCode() != ErrorCode.QUERY_CANCELED) {
+                throw e;
+            }
             return Optional.empty();
         }
     }
@@ -258,20 +284,19 @@ final class SharedPasses {
 
     /** Returns false if the target drops out. */
     private static boolean tryAddBlocks(RunningTarget member, List<SelectedBlock> blocks) {
+        member.target().yieldCore().run();
         if (member.target().isAbandoned().getAsBoolean()) {
             return false;
         }
-        try {
-            IntRanges dates = member.target().dates();
-            for (SelectedBlock selected : blocks) {
-                if (dates.intersects(selected.block().getDateRuns().getSpan())) {
-                    member.aggregation().add(selected.block(), dates.intersect(selected.dates()));
-                }
-            }
-            return true;
-        } catch (UnsupportedAggregationException e) {
-            LOG.debug("Leaving a scan to SQL: {}", e.getMessage());
-            return false;
-        }
+        return callForTarget(member.target(), () -> {
+                    IntRanges dates = member.target().dates();
+                    for (SelectedBlock selected : blocks) {
+                        if (dates.intersects(selected.block().getDateRuns().getSpan())) {
+                            member.aggregation().add(selected.block(), dates.intersect(selected.dates()));
+                        }
+                    }
+                    return true;
+                })
+                .isPresent();
     }
 }

@@ -6,6 +6,7 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Cells;
 import dev.carpool.core.aggregate.Rollup;
+import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.site.preaggregate.PreaggregateMaintenance;
 import dev.carpool.site.preaggregate.Preaggregates;
@@ -16,6 +17,7 @@ import dev.carpool.site.scan.SharedPasses.Target;
 import dev.carpool.storage.ChunkIo;
 import dev.carpool.storage.ChunkScan;
 import dev.carpool.storage.Database;
+import dev.carpool.storage.EvaluationErrors;
 import dev.carpool.storage.segment.ColumnBatches;
 import dev.carpool.storage.version.StoreReader;
 import dev.carpool.storage.version.VersionedStore;
@@ -177,21 +179,37 @@ public final class SiteScanner implements TaskScanner, AutoCloseable {
         }
     }
 
+    /** A pre-aggregate has other measures and narrower types than a task, so the table's rows serve after its error. */
     @Override
     public void scanAlone(DuckDBConnection connection, ScanTask task) {
+        TransferKey key = task.getKey();
+        Optional<Preaggregates.Match> match =
+                key.isDiff() ? Optional.empty() : preaggregates.findMatch(task.getIncarnation(), key.definition());
+        try {
+            scanInSql(connection, task, match, true);
+        } catch (CarpoolException e) {
+            if (!EvaluationErrors.dependsOnInput(e)
+                    || e.getCode() == ErrorCode.PROGRAM_LIMIT_EXCEEDED
+                    || (match.isEmpty() && key.definition().source() instanceof Source.Table)) {
+                throw e;
+            }
+            LOG.info("Repeating a scan without pre-aggregates: {}", e.getMessage());
+            scanInSql(connection, task, Optional.empty(), false);
+        }
+    }
+
+    private void scanInSql(
+            DuckDBConnection connection, ScanTask task, Optional<Preaggregates.Match> match, boolean usesDerivedRows) {
         TransferKey key = task.getKey();
         try (StoreReader reader = openReader(store, key.getEarlierVersion(), task.getIncarnation());
                 DerivedRows derivedRows = new DerivedRows(
                         new DerivedRows.Context(
                                 options.siteId(), catalog, preaggregates, passes, rowScans, lookupVersions),
                         connection,
-                        task.getIncarnation(),
-                        key)) {
-            ScanInputs inputs = createInputs(connection, task, reader, derivedRows);
+                        task)) {
+            ScanInputs inputs = createInputs(connection, task, reader, usesDerivedRows ? derivedRows : null);
             verifier.verify(inputs, key);
             countScan("sql");
-            Optional<Preaggregates.Match> match =
-                    key.isDiff() ? Optional.empty() : preaggregates.findMatch(task.getIncarnation(), key.definition());
             try (OpenCells cells = match.flatMap(found -> preaggregates.openCells(found.id(), key.toVersion()))
                     .orElse(null)) {
                 task.complete(output -> {
@@ -258,10 +276,8 @@ public final class SiteScanner implements TaskScanner, AutoCloseable {
                             key.dates(),
                             lookupVersions.createTables(
                                     batch.scope(), key.getLaterVersion(), entry.getValue(), key.toVersion()),
-                            () -> {
-                                task.yieldCore();
-                                return task.isAbandoned();
-                            },
+                            task::isAbandoned,
+                            task::yieldCore,
                             cells -> {
                                 if (CellCache.isUseful(key.definition(), catalog)) {
                                     cache.putNewCells(task.getIncarnation(), key, ChunkCodec.encodeFast(cells));

@@ -1,5 +1,7 @@
 package dev.carpool.site.transfer;
 
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.ColumnStates;
@@ -16,6 +18,7 @@ import dev.carpool.site.scan.SiteScanner;
 import dev.carpool.site.transfer.ScanQueue.SpoolKey;
 import dev.carpool.site.transfer.Spool.Payload;
 import dev.carpool.storage.Database;
+import dev.carpool.storage.NativeMemoryGuard;
 import dev.carpool.storage.replica.HistoryTable;
 import dev.carpool.storage.version.ClosedVersion;
 import dev.carpool.storage.version.StoreReader;
@@ -48,6 +51,9 @@ import java.util.stream.Stream;
 
 /** Computes the payloads of requests. Its methods block, and are called on virtual threads. */
 final class PayloadProducer {
+    /** The changes of one advance are on the heap in several encodings. */
+    private static final long MAX_CHANGE_BYTES = Runtime.getRuntime().maxMemory() / 16;
+
     private final Catalog catalog;
     private final boolean isReferenceSite;
     private final Database database;
@@ -107,6 +113,8 @@ final class PayloadProducer {
                 new ReentrantReadWriteLock(),
                 scanner,
                 spool,
+                new ScanJournal(config.dataDirectory().resolve("running-scans"), System::nanoTime),
+                NativeMemoryGuard.create(config.settings().get(ClusterSettings.SITE_MEMORY_LIMIT_MIB)),
                 System::nanoTime,
                 Runtime.getRuntime().availableProcessors(),
                 pools::isApplyingChanges);
@@ -254,6 +262,7 @@ final class PayloadProducer {
     private List<TableReport> readChanges(Advance advance, Requester requester) {
         try (StoreReader reader = openReader(advance.fromVersion(), requester)) {
             List<TableReport> reports = new ArrayList<>();
+            AtomicLong byteCount = new AtomicLong();
             Map<String, IntRanges> changedDates =
                     new TreeMap<>(scanner.getChangedDates(reader, advance.fromVersion(), advance.toVersion()));
             // While a served column is compared with the source, a hub must not take its cells for unchanged.
@@ -262,18 +271,31 @@ final class PayloadProducer {
                     .forEach(state -> changedDates.put(state.table(), IntRanges.ALL));
             changedDates.forEach((table, dates) -> {
                 List<String> columns = advance.changeColumns().get(table);
-                List<byte[]> chunks = columns == null
-                        ? List.of()
-                        : HistoryTable.exportNetChanges(
-                                database,
-                                reader.getChangesSql(table, advance.fromVersion(), advance.toVersion()),
-                                columns.stream()
-                                        .map(catalog.getTable(table)::getColumn)
-                                        .toList(),
-                                Compression.FAST);
+                List<byte[]> chunks = new ArrayList<>();
+                if (columns != null) {
+                    HistoryTable.exportNetChanges(
+                            database,
+                            reader.getChangesSql(table, advance.fromVersion(), advance.toVersion()),
+                            columns.stream()
+                                    .map(catalog.getTable(table)::getColumn)
+                                    .toList(),
+                            Compression.FAST,
+                            chunk -> {
+                                checkChangeBytes(byteCount.addAndGet(chunk.length));
+                                chunks.add(chunk);
+                            });
+                }
                 reports.add(new TableReport(table, dates, chunks));
             });
             return reports;
+        }
+    }
+
+    /** The hub then does without the rows, and copies the changed dates or the reference tables again. */
+    private static void checkChangeBytes(long byteCount) {
+        if (byteCount > MAX_CHANGE_BYTES) {
+            throw new CarpoolException(
+                    ErrorCode.PROGRAM_LIMIT_EXCEEDED, "The changes exceed max_bytes=" + MAX_CHANGE_BYTES);
         }
     }
 

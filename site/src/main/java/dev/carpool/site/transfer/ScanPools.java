@@ -1,5 +1,6 @@
 package dev.carpool.site.transfer;
 
+import dev.carpool.storage.DuckDbThreads;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -89,7 +90,7 @@ final class ScanPools implements AutoCloseable {
                 1,
                 TimeUnit.MINUTES,
                 new LinkedBlockingQueue<>(),
-                Thread.ofPlatform().name("site-" + name + "-", 0).daemon().factory());
+                DuckDbThreads.createBuilder("site-" + name + "-").factory());
         pool.allowCoreThreadTimeOut(true);
         return pool;
     }

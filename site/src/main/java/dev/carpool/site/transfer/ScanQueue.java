@@ -7,8 +7,10 @@ import dev.carpool.site.scan.ScanRoute;
 import dev.carpool.site.scan.ScanTask;
 import dev.carpool.site.scan.TaskScanner;
 import dev.carpool.site.transfer.Spool.Payload;
+import dev.carpool.storage.CancellationScope;
 import dev.carpool.storage.ConnectionInterrupter;
 import dev.carpool.storage.Database;
+import dev.carpool.storage.NativeMemoryGuard;
 import dev.carpool.transport.protocol.TransferKey;
 import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
@@ -63,6 +65,8 @@ final class ScanQueue {
     private final ReadWriteLock statementLock;
     private final TaskScanner scanner;
     private final Spool spool;
+    private final ScanJournal journal;
+    private final NativeMemoryGuard memoryGuard;
     private final Executor executor;
     private final int maxWorkerCount;
     private final LongSupplier nanoClock;
@@ -85,6 +89,8 @@ final class ScanQueue {
             ReadWriteLock statementLock,
             TaskScanner scanner,
             Spool spool,
+            ScanJournal journal,
+            NativeMemoryGuard memoryGuard,
             LongSupplier nanoClock,
             int coreCount,
             BooleanSupplier isApplyingChanges) {}
@@ -112,6 +118,8 @@ final class ScanQueue {
         this.statementLock = context.statementLock();
         this.scanner = context.scanner();
         this.spool = context.spool();
+        this.journal = context.journal();
+        this.memoryGuard = context.memoryGuard();
         this.nanoClock = context.nanoClock();
         this.areCoresShared = context.coreCount() < maxWorkerCount;
         this.isApplyingChanges = context.isApplyingChanges();
@@ -123,13 +131,15 @@ final class ScanQueue {
     /** Joins the computation of a transfer, or queues it. */
     CompletableFuture<Payload> submit(
             SpoolKey key, ReferenceView references, int queryCount, BooleanSupplier isAbandoned) {
-        ScanRoute route = scanner.findRoute(key.incarnation(), key.transfer());
+        long definitionId = ScanJournal.computeId(key.transfer().definition());
+        ScanRoute cheapest = scanner.findRoute(key.incarnation(), key.transfer());
+        ScanRoute route = journal.isSuspect(definitionId) ? new ScanRoute(null, cheapest.estimatedNanos()) : cheapest;
         double weight = Math.sqrt(route.estimatedNanos() / HALF_DELAY_CPU_NANOS / Math.max(1, queryCount));
         long delayNanos = (long) (MAX_DELAY_NANOS * weight / (1 + weight));
         synchronized (this) {
             Task task = tasksByKey.get(key);
             if (task == null) {
-                task = new Task(key, references, route, delayNanos, taskCount++);
+                task = new Task(key, definitionId, references, route, delayNanos, taskCount++);
                 tasksByKey.put(key, task);
                 queuedTasks.add(task);
             }
@@ -189,7 +199,10 @@ final class ScanQueue {
         for (Lock lock : List.of(statementLock.readLock(), statementLock.writeLock())) {
             lock.lock();
             try {
-                runInterruptibly(run, connection -> scanner.scanAlone(connection, task));
+                memoryGuard.call(() -> {
+                    runInterruptibly(run, connection -> scanner.scanAlone(connection, task));
+                    return true;
+                });
                 return;
             } catch (RuntimeException | Error e) {
                 if (lock.equals(statementLock.writeLock())
@@ -205,12 +218,15 @@ final class ScanQueue {
     }
 
     private void runInterruptibly(Run run, Database.ConnectionTask body) {
-        database.run(connection -> {
-            try (ConnectionInterrupter interrupter = new ConnectionInterrupter(connection)) {
-                var _ = run.interruption.thenRun(interrupter::interruptUntilClosed);
-                body.run(connection);
-            }
-        });
+        journal.runScan(
+                run.tasks.stream().map(task -> task.definitionId).toList(),
+                () -> CancellationScope.callDatabase(database, connection -> {
+                    try (ConnectionInterrupter interrupter = new ConnectionInterrupter(connection)) {
+                        var _ = run.interruption.thenRun(interrupter::interruptUntilClosed);
+                        body.run(connection);
+                        return true;
+                    }
+                }));
     }
 
     /** Returns null, and counts the worker as ended, if no task may start. Heavy runs leave one worker to the others. */
@@ -275,6 +291,7 @@ final class ScanQueue {
 
     private final class Task implements ScanTask {
         final SpoolKey key;
+        final long definitionId;
         final ReferenceView references;
         final long delayNanos;
         final long deadlineNanos;
@@ -284,8 +301,15 @@ final class ScanQueue {
         ScanRoute route;
         long startNanos;
 
-        Task(SpoolKey key, ReferenceView references, ScanRoute route, long delayNanos, long sequenceNumber) {
+        Task(
+                SpoolKey key,
+                long definitionId,
+                ReferenceView references,
+                ScanRoute route,
+                long delayNanos,
+                long sequenceNumber) {
             this.key = key;
+            this.definitionId = definitionId;
             this.references = references;
             this.route = route;
             this.delayNanos = delayNanos;
@@ -337,6 +361,7 @@ final class ScanQueue {
                     TimeUnit.NANOSECONDS.toMillis(elapsedNanos),
                     TimeUnit.NANOSECONDS.toMillis(startNanos - createdAtNanos - deadlineNanos + delayNanos),
                     getKey());
+            journal.recordCompletion(definitionId);
             unregister();
             payload.complete(written);
         }

@@ -93,6 +93,24 @@ class SiteScannerTest {
     }
 
     @Test
+    void sumThatOverflowsAPreaggregateIsComputedFromTheRows() {
+        site.runMaintenance();
+        long version = site.addLargeSales();
+        AggregateDefinition total = new AggregateDefinition(
+                TestingScanSite.SALES,
+                List.of(),
+                List.of(),
+                List.of(Measure.of(Measure.Kind.SUM, TestingScanSite.AMOUNT)));
+        List<Task> tasks = List.of(
+                site.createTask(total, IntRanges.ALL, 0, version),
+                site.createTask(TestingScanSite.TOP_PRODUCTS, IntRanges.ALL, 0, version));
+
+        site.runTasks(tasks);
+
+        tasks.forEach(site::verifyCells);
+    }
+
+    @Test
     void derivedSourceReadsPartialSumsAtEachVersion() {
         site.runMaintenance();
         AggregateDefinition best = TestingScanSite.TOP_PRODUCTS;

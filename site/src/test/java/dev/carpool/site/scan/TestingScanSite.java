@@ -44,6 +44,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A site of random sales, with NULLs, negative amounts and products that do not exist, and random definitions over it. */
@@ -51,7 +52,7 @@ final class TestingScanSite implements AutoCloseable {
     static final Source SALES = new Source.Table("sales");
     static final Column PRODUCT = new Column("product_id", SqlType.INTEGER);
     static final Column CHANNEL = new Column("channel", SqlType.TEXT);
-    static final Column AMOUNT = new Column("amount", SqlType.numeric(10, 2));
+    static final Column AMOUNT = new Column("amount", SqlType.numeric(14, 2));
     static final Expression CATEGORY = new Lookup("products", "category", List.of(PRODUCT), SqlType.INTEGER);
     static final Column DATE = new Column("sale_date", SqlType.DATE);
     static final Column RECEIPT = new Column("receipt_id", SqlType.INTEGER);
@@ -77,7 +78,7 @@ final class TestingScanSite implements AutoCloseable {
                 PRIMARY KEY (site_id, product_id));
             CREATE TABLE sales (site_id integer NOT NULL, receipt_id integer NOT NULL, line_number integer NOT NULL,
                 sale_date date NOT NULL, sold_at timestamp, product_id integer, customer_id integer, channel text,
-                amount numeric(10, 2), PRIMARY KEY (site_id, receipt_id, line_number));
+                amount numeric(14, 2), PRIMARY KEY (site_id, receipt_id, line_number));
             """, Set.of("products"), Settings.EMPTY);
     private static final int DAY_COUNT = 6;
     private static final int RECEIPT_COUNT = 6000;
@@ -216,6 +217,26 @@ final class TestingScanSite implements AutoCloseable {
         return commit(List.of(new Change("sales", Change.Operation.DELETE, values)));
     }
 
+    /** Adds equal sales whose sum has more than 18 digits. */
+    long addLargeSales() {
+        return commit(IntStream.range(10, 10_100)
+                .mapToObj(Integer::toString)
+                .map(line -> new Change(
+                        "sales",
+                        Change.Operation.UPSERT,
+                        Arrays.asList(
+                                "1",
+                                "3",
+                                line,
+                                "1970-01-01",
+                                "1970-01-01 00:03:00",
+                                "1",
+                                null,
+                                "till",
+                                "999999999999.00")))
+                .toList());
+    }
+
     /** Adds a receipt of one line. */
     long addReceipt() {
         return commit(List.of(createSale(RECEIPT_COUNT + random.nextInt(1_000_000), LocalDate.ofEpochDay(1))));
@@ -285,7 +306,7 @@ final class TestingScanSite implements AutoCloseable {
             try {
                 database.run(connection -> scanner.scanBatch(connection, batch, members));
             } catch (RuntimeException e) {
-                assertThat(e).hasMessageFindingMatch("convert|Checksum mismatch");
+                assertThat(e).hasMessageFindingMatch("convert|Checksum mismatch|Could not cast|out of range");
             }
         });
         for (Task task : tasks) {

@@ -13,7 +13,9 @@ import dev.carpool.site.scan.ScanRoute;
 import dev.carpool.site.scan.ScanTask;
 import dev.carpool.site.scan.TaskScanner;
 import dev.carpool.storage.Database;
+import dev.carpool.storage.NativeMemoryGuard;
 import dev.carpool.transport.protocol.TransferKey;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -23,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -57,11 +60,21 @@ class ScanQueueTest implements TaskScanner {
     }
 
     private ScanQueue createQueue(Path directory, int coreCount, BooleanSupplier isApplyingChanges) {
-        Spool spool =
-                new Spool(directory, new Spool.Limits(1 << 20, 1 << 20, Duration.ofHours(1)), InstantSource.system());
+        Spool spool = new Spool(
+                directory.resolve("spool"),
+                new Spool.Limits(1 << 20, 1 << 20, Duration.ofHours(1)),
+                InstantSource.system());
         return new ScanQueue(
                 new ScanQueue.Context(
-                        database, statementLock, this, spool, () -> nowNanos, coreCount, isApplyingChanges),
+                        database,
+                        statementLock,
+                        this,
+                        spool,
+                        new ScanJournal(directory.resolve("journal"), () -> nowNanos),
+                        NativeMemoryGuard.create(1024),
+                        () -> nowNanos,
+                        coreCount,
+                        isApplyingChanges),
                 workers::add,
                 2);
     }
@@ -156,6 +169,56 @@ class ScanQueueTest implements TaskScanner {
 
         assertThat(payload).isCompleted();
         assertThat(runs).hasSize(2);
+    }
+
+    @Test
+    void scanThatEndsTheProcessRunsAloneAfterTwoCrashesAndIsRefusedAfterThree(@TempDir Path directory) {
+        for (int crashCount = 0; crashCount < 3; crashCount++) {
+            runs.clear();
+            crashDuringScan(directory);
+            assertThat(runs.getFirst()).hasSize(crashCount < 2 ? 2 : 1);
+        }
+
+        CompletableFuture<Spool.Payload> refused = submit(0, SHARED);
+        workers.remove().run();
+        assertThat(refused).isCompletedExceptionally();
+        assertThat(CarpoolException.from(refused.exceptionNow()).getCode()).isEqualTo(ErrorCode.PROGRAM_LIMIT_EXCEEDED);
+
+        nowNanos += TimeUnit.HOURS.toNanos(2);
+        CompletableFuture<Spool.Payload> later = submit(0, SHARED);
+        workers.remove().run();
+        assertThat(later).isCompleted();
+    }
+
+    @Test
+    void completedScanIsNoLongerASuspect(@TempDir Path directory) {
+        for (int crashCount = 0; crashCount < 5; crashCount++) {
+            crashDuringScan(directory);
+            CompletableFuture<Spool.Payload> payload = submit(0, SHARED);
+            workers.remove().run();
+            assertThat(payload).isCompleted();
+        }
+    }
+
+    /** Replaces the queue by one that starts from the files as they were during a scan. */
+    private void crashDuringScan(Path directory) {
+        queue = createQueue(directory, 2, () -> false);
+        List<byte[]> journals = new ArrayList<>();
+        onScan = _ -> journals.add(callUnchecked(() -> Files.readAllBytes(directory.resolve("journal"))));
+        var _ = List.of(submit(0, SHARED), submit(1, SHARED));
+        workers.remove().run();
+        workers.clear();
+        onScan = _ -> {};
+        callUnchecked(() -> Files.write(directory.resolve("journal"), journals.getFirst()));
+        queue = createQueue(directory, 2, () -> false);
+    }
+
+    private static <T> T callUnchecked(Callable<T> action) {
+        try {
+            return action.call();
+        } catch (Exception e) {
+            throw new IllegalStateException(e);
+        }
     }
 
     @Override

@@ -6,9 +6,11 @@ import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.storage.CancellationScope;
 import dev.carpool.storage.ChunkIo;
 import dev.carpool.storage.ChunkScan;
 import dev.carpool.storage.Database;
+import dev.carpool.storage.EvaluationErrors;
 import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.ColumnVector;
 import io.micrometer.core.instrument.Metrics;
@@ -21,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 /** Maps the code of each input value to the code of an expression's result. DuckDB evaluates the expression, unless it is a {@link RowFunction}. */
 final class ExpressionMap extends CodeMap {
     private static final Column CODE = new Column("$code", SqlType.INTEGER);
-    private static final String DATA_EXCEPTION_CLASS = "22";
 
     final ValueDictionary output;
     private final Database database;
@@ -94,18 +95,21 @@ final class ExpressionMap extends CodeMap {
                 List.of(new ChunkScan.LazyBatch(List.of(), end - start, () -> readInput(start, end))))) {
             String sql = "SELECT %s, %s%s"
                     .formatted(joins.toSql(CODE), joins.toSql(expression), joins.getFromSql(scan.getRelationSql()));
-            database.run(connection ->
-                    ChunkIo.exportBatches(connection, sql, List.of(CODE.type(), expression.type()), batch -> {
-                        ColumnVector.Longs inputCodes =
-                                (ColumnVector.Longs) batch.columns().getFirst();
-                        long[] outputCodes = output.encode(batch.columns().getLast());
-                        for (int row = 0; row < outputCodes.length; row++) {
-                            entries[(int) inputCodes.get(row) - start] = (int) outputCodes[row];
-                        }
-                    }));
+            CancellationScope.callDatabase(
+                    database,
+                    connection ->
+                            ChunkIo.exportBatches(connection, sql, List.of(CODE.type(), expression.type()), batch -> {
+                                ColumnVector.Longs inputCodes =
+                                        (ColumnVector.Longs) batch.columns().getFirst();
+                                long[] outputCodes =
+                                        output.encode(batch.columns().getLast());
+                                for (int row = 0; row < outputCodes.length; row++) {
+                                    entries[(int) inputCodes.get(row) - start] = (int) outputCodes[row];
+                                }
+                            }));
         } catch (CarpoolException e) {
             // The dictionary has the values of other queries' rows, whose errors must not reach this one.
-            if (e.getCode().getSqlState().startsWith(DATA_EXCEPTION_CLASS)) {
+            if (EvaluationErrors.dependsOnInput(e)) {
                 throw new UnsupportedAggregationException("A dictionary value raises an error: " + e.getMessage());
             }
             throw e;

@@ -16,6 +16,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.duckdb.DuckDBConnection;
@@ -43,12 +44,22 @@ public final class HistoryTable {
     /** Returns the chunks of {@link #getNetChangesSql}. */
     public static List<byte[]> exportNetChanges(
             Database database, String signedSql, List<ColumnSchema> columns, Compression compression) {
+        List<byte[]> chunks = new ArrayList<>();
+        exportNetChanges(database, signedSql, columns, compression, chunks::add);
+        return chunks;
+    }
+
+    /** Passes each of those chunks to {@code consumer}. */
+    public static void exportNetChanges(
+            Database database,
+            String signedSql,
+            List<ColumnSchema> columns,
+            Compression compression,
+            Consumer<byte[]> consumer) {
         String sql = getNetChangesSql(signedSql, columns);
         List<SqlType> types =
                 getSignedColumns(columns).stream().map(Column::type).toList();
-        List<byte[]> chunks = new ArrayList<>();
-        database.run(connection -> ChunkIo.export(connection, sql, types, compression, chunks::add));
-        return chunks;
+        database.run(connection -> ChunkIo.export(connection, sql, types, compression, consumer));
     }
 
     /**

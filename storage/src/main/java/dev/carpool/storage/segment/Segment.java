@@ -7,10 +7,12 @@ import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.storage.columnar.DateRuns;
 import dev.carpool.storage.columnar.PackedColumn;
+import dev.carpool.storage.columnar.ValueDictionary;
 import dev.carpool.transport.codec.ColumnBatch;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,7 @@ public final class Segment {
     private final SegmentHeader header;
     private volatile MemorySegment bytes;
     private volatile boolean isCorrupt;
+    private volatile long decodedBytes;
 
     Segment(SegmentHeader header, MemorySegment bytes) {
         this.header = header;
@@ -109,6 +112,21 @@ public final class Segment {
                 columnNames.stream()
                         .map(name -> readColumn(blockIndex, name).toVector(rowCount))
                         .toList());
+    }
+
+    /** Returns the sum of {@link ColumnBatch#getDecodedBytes} over the blocks. The first call decodes the text columns. */
+    public long getDecodedBytes() {
+        if (decodedBytes == 0) {
+            List<String> textNames = getColumns().stream()
+                    .filter(column -> ValueDictionary.isTextType(column.type()))
+                    .map(Column::name)
+                    .toList();
+            decodedBytes = Long.BYTES * getRowCount() * getColumns().size()
+                    + IntStream.range(0, getBlockCount())
+                            .mapToLong(block -> readBlock(block, textNames).getTextLength())
+                            .sum();
+        }
+        return decodedBytes;
     }
 
     /** Decodes one column of a block. */

@@ -16,7 +16,6 @@ import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +28,10 @@ public final class SegmentWriter {
     private static final SecureRandom ID_GENERATOR = new SecureRandom();
     private static final int MAX_BLOCK_ROWS = 400_000;
     private static final int MAX_BLOCK_BYTES = 48 << 20;
+
+    /** A character takes up to two bytes in a string, and more while its page is coded. */
+    private static final int TEXT_WEIGHT = 3;
+
     private static final int MIN_PREDICTED_ROWS = 8192;
 
     private final List<Column> columns;
@@ -81,9 +84,7 @@ public final class SegmentWriter {
             }
             pendingRows.add(rows);
             pendingRowCount += rows.rowCount();
-            pendingBytes += rows.columns().stream()
-                    .mapToLong(SegmentWriter::estimateBytes)
-                    .sum();
+            pendingBytes += rows.getDecodedBytes() + (TEXT_WEIGHT - 1) * rows.getTextLength();
         }
     }
 
@@ -167,13 +168,5 @@ public final class SegmentWriter {
 
     private int[] sortByDate(int[] rows, long[] dates) {
         return dateIndex < 0 ? rows : RowOrder.sortRows(rows, dates);
-    }
-
-    private static long estimateBytes(ColumnVector vector) {
-        long byteCount = (long) Long.BYTES * vector.size();
-        for (int row = 0; vector instanceof ColumnVector.Texts texts && row < vector.size(); row++) {
-            byteCount += Objects.requireNonNullElse(texts.get(row), "").length();
-        }
-        return byteCount;
     }
 }

@@ -135,7 +135,7 @@ public final class ColumnCostSampler {
         List<ColumnBatch> batches = new ArrayList<>();
         AtomicLong textLength = new AtomicLong();
         database.run(connection -> ChunkIo.exportBatches(connection, sql, columns.getTypes(), BATCH_ROWS, batch -> {
-            if (textLength.getAndAdd(TransferColumns.getTextLength(batch)) < ColumnTransferEncoder.CHUNK_TEXT_LENGTH) {
+            if (textLength.getAndAdd(batch.getTextLength()) < ColumnTransferEncoder.CHUNK_TEXT_LENGTH) {
                 batches.add(batch);
             }
         }));

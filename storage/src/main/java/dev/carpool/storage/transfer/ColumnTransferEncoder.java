@@ -109,7 +109,7 @@ public final class ColumnTransferEncoder {
     private void bufferBatch(ColumnBatch batch) {
         batches.add(batch);
         bufferedRowCount += batch.rowCount();
-        bufferedTextLength += TransferColumns.getTextLength(batch);
+        bufferedTextLength += batch.getTextLength();
     }
 
     private void writeChunk(boolean endsRange) {

@@ -67,25 +67,6 @@ record TransferColumns(List<Column> columns, int givenCount, int dateIndex) {
                                 .orElse("true"));
     }
 
-    static long getTextLength(ColumnBatch batch) {
-        long length = 0;
-        for (ColumnVector column : batch.columns()) {
-            if (column instanceof ColumnVector.Texts texts) {
-                length += sumLengths(texts);
-            }
-        }
-        return length;
-    }
-
-    private static long sumLengths(ColumnVector.Texts texts) {
-        long length = 0;
-        for (int row = 0; row < texts.size(); row++) {
-            String text = texts.get(row);
-            length += text == null ? 0 : text.length();
-        }
-        return length;
-    }
-
     /** Concatenates batches of the leading columns. A wide decimal is text only if one of these rows exceeds 64 bits. */
     ColumnBatch concatenate(List<ColumnBatch> batches) {
         ColumnBatch rows = ColumnBatch.concatenate(batches);

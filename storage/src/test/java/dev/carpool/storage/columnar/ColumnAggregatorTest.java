@@ -233,9 +233,14 @@ class ColumnAggregatorTest {
     }
 
     /** The dictionary also has the values of the rows that the filter rejects. */
-    @Test
-    void errorOnAFilteredDictionaryValueIsUnsupported() {
-        Expression key = createCall("f", "CAST(CAST({0} AS TINYINT) AS INTEGER)", SqlType.INTEGER, PRODUCT);
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CAST(CAST({0} AS TINYINT) AS INTEGER)",
+                "(CASE WHEN {0} > 127 THEN error('54001: too complex') ELSE {0} END)"
+            })
+    void errorOnAFilteredDictionaryValueIsUnsupported(String template) {
+        Expression key = createCall("f", template, SqlType.INTEGER, PRODUCT);
         AggregateDefinition definition = new AggregateDefinition(
                 new Source.Table("sales"), List.of(compare(PRODUCT, "<", "100")), List.of(key), List.of());
         ColumnBlock block = addRows(1, 100, 1, SMALL_AMOUNT_SQL);

@@ -35,6 +35,23 @@ public record ColumnBatch(int rowCount, List<ColumnVector> columns) {
                         .toList());
     }
 
+    /** Returns the total number of characters in the text columns. */
+    public long getTextLength() {
+        long length = 0;
+        for (ColumnVector column : columns) {
+            for (int row = 0; column instanceof ColumnVector.Texts texts && row < rowCount; row++) {
+                String text = texts.get(row);
+                length += text == null ? 0 : text.length();
+            }
+        }
+        return length;
+    }
+
+    /** Returns 8 bytes for each value, and one for each character. */
+    public long getDecodedBytes() {
+        return (long) Long.BYTES * rowCount * columns.size() + getTextLength();
+    }
+
     /** Returns some rows, in their order. */
     public ColumnBatch selectRows(int[] rows) {
         return new ColumnBatch(

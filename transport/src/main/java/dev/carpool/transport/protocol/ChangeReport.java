@@ -1,5 +1,7 @@
 package dev.carpool.transport.protocol;
 
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.Catalog;
 import java.util.ArrayList;
@@ -58,9 +60,15 @@ public record ChangeReport(
             int index = input.readIndex(Integer.MAX_VALUE);
             IntRanges dates = input.readRanges();
             List<byte[]> chunks = input.readList(WireReader::readBytes);
-            // The sender may have a newer catalog. This node holds nothing of a table that it does not know.
+            // The sender may have a newer catalog. A layout reveals that, but a site table's changed dates would be
+            // lost.
             if (index < names.size()) {
                 tables.add(new TableReport(names.get(index), dates, chunks));
+            } else if (layout == null) {
+                throw new CarpoolException(
+                        ErrorCode.CANNOT_CONNECT_NOW,
+                        "A site reports changes of a table that catalog_version=%d lacks"
+                                .formatted(catalog.getSnapshot().version()));
             }
         }
         return new ChangeReport(latestCommitVersion, omittedAgeMs, baseVersion, layout, tables);

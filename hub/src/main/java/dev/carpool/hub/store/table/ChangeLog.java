@@ -34,6 +34,8 @@ public record ChangeLog(Map<String, Long> startVersions, List<Segment> chunks) {
     /** Merging stops at this size, which bounds the time of one append. */
     private static final int MAX_MERGED_ROWS = 65_536;
 
+    private static final int MAX_MERGED_BYTES = 8 << 20;
+
     /** Chooses the rows of a log. */
     interface RowSelector {
         /** Returns 1 to take a row, -1 to take it with its weight negated, and 0 to leave it out. */
@@ -53,6 +55,11 @@ public record ChangeLog(Map<String, Long> startVersions, List<Segment> chunks) {
         return chunks.stream().mapToLong(Segment::getRowCount).sum();
     }
 
+    /** Returns the size of all rows, which a read may decode at once. */
+    public long getDecodedBytes() {
+        return chunks.stream().mapToLong(Segment::getDecodedBytes).sum();
+    }
+
     /** Adds all changes after fromVersion, where this log ends. Other columns than those given leave the log. */
     public ChangeLog appendRows(TableSchema table, long fromVersion, List<String> columnNames, List<ColumnBatch> rows) {
         Map<String, Long> newStartVersions = columnNames.stream()
@@ -65,7 +72,12 @@ public record ChangeLog(Map<String, Long> startVersions, List<Segment> chunks) {
         List<Segment> kept = new ArrayList<>(chunks);
         List<ColumnBatch> merged = new ArrayList<>(rows);
         while (!kept.isEmpty()
-                && kept.getLast().getRowCount() <= Math.min(MAX_MERGED_ROWS, 2 * ColumnBatches.countRows(merged))) {
+                && kept.getLast().getRowCount() <= Math.min(MAX_MERGED_ROWS, 2 * ColumnBatches.countRows(merged))
+                && kept.getLast().getDecodedBytes()
+                                + merged.stream()
+                                        .mapToLong(ColumnBatch::getDecodedBytes)
+                                        .sum()
+                        <= MAX_MERGED_BYTES) {
             merged.addAll(0, selectRows(kept.removeLast(), table, columnNames, (_, _) -> 1));
         }
         kept.add(createChunk(table, columnNames, merged));

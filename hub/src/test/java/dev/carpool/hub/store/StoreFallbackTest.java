@@ -1,0 +1,131 @@
+package dev.carpool.hub.store;
+
+import static dev.carpool.hub.store.TestingDefinitions.DAILY_MAX;
+import static dev.carpool.hub.store.TestingDefinitions.FINE;
+import static dev.carpool.hub.store.TestingDefinitions.TOTAL;
+import static dev.carpool.hub.store.TestingHub.SITES;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.Slice;
+import dev.carpool.hub.store.table.TableReplica;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Shared and retained data only saves bytes, so a read does without it when it fails or grows too large. */
+class StoreFallbackTest {
+    private static final Slice COVER = new Slice(DAILY_MAX, SITES, IntRanges.ALL);
+    private static final Slice FINE_SLICE = new Slice(FINE, SITES, IntRanges.ALL);
+    private static final int CHANGED_DAY = 3;
+
+    /** The version, the weight and four columns. */
+    private static final int CHANGE_BYTES = 6 * Long.BYTES;
+
+    private final TestingSources sources = new TestingSources(1, SITES, 400);
+
+    @TempDir
+    private Path directory;
+
+    private TestingHub hub;
+
+    @AfterEach
+    void closeHub() {
+        hub.close();
+    }
+
+    @ParameterizedTest
+    @EnumSource(
+            names = {"NUMERIC_VALUE_OUT_OF_RANGE", "STATEMENT_TOO_COMPLEX", "PROGRAM_LIMIT_EXCEEDED", "OUT_OF_MEMORY"})
+    void errorOfACoverFailsOnlyTheFragmentThatCausesIt(ErrorCode code) {
+        hub = new TestingHub(sources, TestingHub.AGGREGATES, directory);
+        hub.verifyRead(COVER, 1);
+        long version = sources.insert(2, CHANGED_DAY);
+        hub.gateway.transferErrors =
+                (definition, dates) -> definition.equals(DAILY_MAX) && dates.contains(CHANGED_DAY) ? code : null;
+
+        hub.verifyRead(COVER, new Slice(TOTAL, SITES, IntRanges.ALL), version);
+
+        assertThat(hub.store.getRetained()).containsExactly(new Slice(DAILY_MAX, IntRanges.of(1, 3), IntRanges.ALL));
+        assertThatThrownBy(() -> hub.verifyRead(COVER, version))
+                .isInstanceOfSatisfying(
+                        CarpoolException.class,
+                        error -> assertThat(error.getCode()).isEqualTo(code));
+    }
+
+    @Test
+    void errorOnOneDateFailsNoReadOfOtherDates() {
+        hub = new TestingHub(sources, TestingHub.AGGREGATES, directory);
+        hub.verifyRead(COVER, 1);
+        sources.insert(2, CHANGED_DAY);
+        long version = sources.insert(2, CHANGED_DAY + 1);
+        hub.gateway.transferErrors =
+                (_, dates) -> dates.contains(CHANGED_DAY) ? ErrorCode.NUMERIC_VALUE_OUT_OF_RANGE : null;
+
+        hub.verifyRead(new Slice(DAILY_MAX, SITES, IntRanges.of(CHANGED_DAY + 1)), version);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"PROGRAM_LIMIT_EXCEEDED", "OUT_OF_MEMORY", "DISK_FULL"})
+    void changesThatTheSiteCannotSendCostOnlyTheirDates(ErrorCode code) {
+        hub = new TestingHub(sources, TestingHub.COLUMNS, directory);
+        hub.verifyRead(FINE_SLICE, 1);
+        hub.gateway.changeLogError = code;
+
+        verifyOnlyTheChangedDayIsTransferred(sources.insert(2, CHANGED_DAY));
+        hub.verifyRead(FINE_SLICE, 1);
+    }
+
+    @Test
+    void changesAboveTheByteLimitDoNotEnterTheLog() {
+        hub = new TestingHub(sources, TestingHub.COLUMNS, directory);
+        hub.verifyRead(FINE_SLICE, 1);
+
+        verifyOnlyTheChangedDayIsTransferred(insertRows(TestingHub.MAX_CHANGE_BYTES / CHANGE_BYTES + 1));
+
+        assertThat(getSales().getLog().getRowCount()).isZero();
+    }
+
+    @Test
+    void logStaysBoundedWithoutMaintenance() {
+        hub = new TestingHub(sources, TestingHub.COLUMNS, directory);
+        hub.verifyRead(FINE_SLICE, 1);
+
+        for (int round = 0; round < 5; round++) {
+            hub.verifyRead(FINE_SLICE, insertRows(TestingHub.MAX_CHANGE_BYTES / CHANGE_BYTES - 1));
+            assertThat(getSales().getLog().getRowCount() * CHANGE_BYTES).isLessThan(3L * TestingHub.MAX_CHANGE_BYTES);
+        }
+    }
+
+    private void verifyOnlyTheChangedDayIsTransferred(long version) {
+        hub.gateway.columnRequests.clear();
+        hub.verifyRead(FINE_SLICE, version);
+        assertThat(hub.gateway.columnRequests)
+                .singleElement()
+                .satisfies(request -> assertThat(request.ranges())
+                        .singleElement()
+                        .matches(
+                                dates -> dates.contains(CHANGED_DAY) && !dates.contains(TestingSources.DAY_COUNT - 1)));
+    }
+
+    private long insertRows(int rowCount) {
+        long version = sources.getVersion() + 1;
+        sources.changes.addAll(LongStream.range(1, rowCount)
+                .mapToObj(index -> new TestingSources.Change(
+                        version, 1, new TestingSources.Row(2, List.of((long) CHANGED_DAY, 1L, 1L, 1L, index))))
+                .toList());
+        return sources.insert(2, CHANGED_DAY);
+    }
+
+    private TableReplica getSales() {
+        return hub.store.getSites().getSite(2).store().getState().getTable("sales");
+    }
+}

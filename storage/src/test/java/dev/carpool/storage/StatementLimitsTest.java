@@ -1,0 +1,81 @@
+package dev.carpool.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** What stops a running statement. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class StatementLimitsTest {
+    private static final long GIB = 1 << 30;
+    private static final String ENDLESS_SQL = "SELECT max(hash(range)) FROM range(1000000000000000)";
+
+    private final Database database = Database.openInMemory();
+    private final AtomicLong nativeBytes = new AtomicLong();
+    private final AtomicInteger runCount = new AtomicInteger();
+
+    @AfterEach
+    void closeDatabase() {
+        database.close();
+    }
+
+    @Test
+    void cancellingAnEnclosingScopeInterruptsAStatement() {
+        assertFails(
+                () -> CancellationScope.call(
+                        () -> true, () -> CancellationScope.call(() -> false, () -> runQuery(ENDLESS_SQL))),
+                ErrorCode.QUERY_CANCELED);
+    }
+
+    @Test
+    void statementDuringWhichMemoryGrowsTwiceIsRefused() {
+        NativeMemoryGuard guard = new NativeMemoryGuard(2 * GIB, () -> nativeBytes.addAndGet(GIB));
+
+        assertFails(() -> guard.call(() -> runQuery(ENDLESS_SQL)), ErrorCode.PROGRAM_LIMIT_EXCEEDED);
+
+        assertThat(runCount).hasValue(2);
+    }
+
+    @Test
+    void statementBesideTheCauseIsRepeated() {
+        NativeMemoryGuard guard =
+                new NativeMemoryGuard(2 * GIB, () -> runCount.get() == 1 ? nativeBytes.addAndGet(GIB) : 0);
+
+        assertThat(guard.call(() -> runQuery(runCount.get() == 0 ? ENDLESS_SQL : "SELECT 7")))
+                .isEqualTo("7");
+    }
+
+    @Test
+    void memoryThatStaysAboveTheLimitStopsNothing() {
+        AtomicInteger pollCount = new AtomicInteger();
+        NativeMemoryGuard guard = new NativeMemoryGuard(2 * GIB, () -> 3 * GIB + pollCount.incrementAndGet());
+
+        assertFails(
+                () -> CancellationScope.call(() -> pollCount.get() > 3, () -> guard.call(() -> runQuery(ENDLESS_SQL))),
+                ErrorCode.QUERY_CANCELED);
+
+        assertThat(runCount).hasValue(1);
+    }
+
+    private String runQuery(String sql) {
+        runCount.incrementAndGet();
+        return CancellationScope.callDatabase(
+                        database, connection -> Database.query(connection, sql, row -> row.getString(1)))
+                .getFirst();
+    }
+
+    private static void assertFails(ThrowingCallable call, ErrorCode code) {
+        assertThatThrownBy(call)
+                .isInstanceOfSatisfying(
+                        CarpoolException.class,
+                        error -> assertThat(error.getCode()).isEqualTo(code));
+    }
+}
