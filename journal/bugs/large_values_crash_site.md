@@ -7,7 +7,7 @@
 **Cause:** The site samples every column for the hub's cost estimates, and converted 2,048 rows before it applied its
 limit on text.
 
-**Fix:** `BatchCollector` reads the lengths in a vector before it copies any text, and splits the vector into batches of
+**Fix:** `BatchCollector` reads the lengths in a vector before it copies any text, and splits a large one into batches of
 at most 4 MiB. A single row above a sixteenth of the heap fails with 54000. A segment's blocks also count text at three
 times its length.
 

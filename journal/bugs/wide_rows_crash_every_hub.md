@@ -8,7 +8,7 @@ query to the next hub, which ended too.
 **Cause:** Rows were converted a whole DuckDB vector at a time, before any limit applied. The leader moved a query after
 any number of lost hubs.
 
-**Fix:** `BatchCollector` reads the lengths in a vector before it copies any text, and splits the vector into batches of
+**Fix:** `BatchCollector` reads the lengths in a vector before it copies any text, and splits a large one into batches of
 at most 4 MiB. A single row above a sixteenth of the heap fails with 54000. `CrashSuspects` counts the hubs that end
 under each query, runs the suspects in small groups and then alone, and fails the one that still ends its hub.
 `ScanJournal` does the same for scans at a site. The threads that run DuckDB have a stack of 64 MiB, since a deep

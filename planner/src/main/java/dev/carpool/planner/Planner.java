@@ -1,5 +1,8 @@
 package dev.carpool.planner;
 
+import java.util.IdentityHashMap;
+import java.util.Collections;
+import dev.carpool.core.aggregate.HeapSize;
 import dev.carpool.core.SharingMode;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Slice;
@@ -37,9 +40,16 @@ public final class Planner {
 
     private final SharingMode mode;
     private final Catalog catalog;
-    private final CostModel costModel;
-    private final SharingSearch search;
-    private final HeldColumnIndex heldColumns;
+    private final Set<Mechanism> mechanisms;
+    private CostModel costModel;
+    private SharingSearch search;
+    private HeldColumnIndex heldColumns;
+    private List<Slice> retained = List.of();
+
+    /** The definitions from which the models have derived something. */
+    private final Set<AggregateDefinition> seenDefinitions = Collections.newSetFromMap(new IdentityHashMap<>());
+
+    private long seenBytes;
 
     /** The calibration factor with which each transfer in flight was estimated. */
     private final SequencedMap<Slice, Double> plannedFactors = new LinkedHashMap<>();
@@ -51,6 +61,30 @@ public final class Planner {
     public Planner(Catalog catalog, SharingMode mode, Set<Mechanism> mechanisms) {
         this.mode = mode;
         this.catalog = catalog;
+        this.mechanisms = mechanisms;
+        createModels();
+    }
+
+    /**
+     * Counts the definitions that the next calls will pass. Many of the planner's memos keep each one, so it forgets all
+     * earlier windows at once when their definitions exceed {@code maxBytes}. Returns whether it did.
+     */
+    public boolean admitDefinitions(List<AggregateDefinition> definitions, long maxBytes) {
+        boolean isFull = seenBytes > maxBytes;
+        if (isFull) {
+            seenDefinitions.clear();
+            seenBytes = 0;
+            plannedFactors.clear();
+            createModels();
+            search.replaceRetained(retained);
+        }
+        for (AggregateDefinition definition : definitions) {
+            seenBytes += seenDefinitions.add(definition) ? HeapSize.estimateBytes(definition) : 0;
+        }
+        return isFull;
+    }
+
+    private void createModels() {
         costModel = new CostModel(catalog);
         heldColumns = new HeldColumnIndex(catalog, costModel);
         search = new SharingSearch(catalog, mode, mechanisms, costModel, heldColumns);
@@ -172,6 +206,7 @@ public final class Planner {
 
     /** Replaces the planner's view of what the hubs retain with their reports. */
     public void replaceRetained(List<Slice> retained) {
+this.retained = retained;
         search.replaceRetained(retained);
     }
 

@@ -13,6 +13,11 @@ import org.duckdb.DuckDBDataChunkReader;
 final class BatchCollector {
     static final int BATCH_TEXT_LENGTH = 4 << 20;
 
+    /** Rows compress better together, so a vector is split only above this size. */
+    private static final long MAX_UNSPLIT_BYTES =
+            Math.clamp(Runtime.getRuntime().maxMemory() / 32, BATCH_TEXT_LENGTH, 4 * BATCH_TEXT_LENGTH);
+
+
     /** A row is on the heap several times while it is converted and encoded. */
     private static final long MAX_ROW_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
@@ -36,7 +41,7 @@ final class BatchCollector {
                 TextReader.addLengths(vectors.vector(index), rowBytes);
             }
         }
-        if (LongStream.of(rowBytes).sum() > BATCH_TEXT_LENGTH) {
+        if (LongStream.of(rowBytes).sum() > MAX_UNSPLIT_BYTES) {
             flushBatch();
             splitVectors(vectors, rowBytes);
             return;

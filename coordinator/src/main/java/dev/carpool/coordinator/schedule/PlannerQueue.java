@@ -20,10 +20,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the planner on its own serial executor, so that planning a burst delays no heartbeat and no outcome. */
 final class PlannerQueue {
+private static final long MAX_DEFINITION_BYTES = Runtime.getRuntime().maxMemory() / 12;
+
     private final EventLoop loop;
     private final Executor executor;
     private final Planner planner;
-    private final ReductionAdvisor advisor;
+    private ReductionAdvisor advisor;
     private final SchedulerOptions options;
     private @Nullable List<Slice> knownRetained;
     private int outstandingPlanCount;
@@ -85,6 +87,11 @@ final class PlannerQueue {
     /** The attempts of a window are all EXPLAIN, or none is. */
     private Result runPlanner(Map<Attempt, QueryDemand> demands, ClusterView view) {
         boolean isPlanOnly = demands.keySet().iterator().next().key.explainMode() == ExplainMode.PLAN;
+        if (planner.admitDefinitions(
+                demands.keySet().stream().flatMap(attempt -> attempt.slices.stream()).map(Slice::definition).toList(),
+                MAX_DEFINITION_BYTES)) {
+            advisor = new ReductionAdvisor(planner, options.minReductionBytes());
+        }
         Map<Attempt, PlanDecision> decisions = new LinkedHashMap<>();
         List<QueryDemand> queries = new ArrayList<>();
         demands.forEach((attempt, demand) -> advisor.findChoice(attempt.key.compiled(), attempt.slices, view)

@@ -39,7 +39,7 @@ final class SchedulerReporter implements AutoCloseable {
         this.monitor = monitor;
         this.tracker = tracker;
         this.metrics = metrics;
-        history = new WindowHistory(metrics);
+        history = new WindowHistory(metrics, Runtime.getRuntime().maxMemory() / 8);
         gauges = registerGauges();
     }
 

@@ -1,5 +1,6 @@
 package dev.carpool.coordinator.schedule;
 
+import dev.carpool.core.aggregate.HeapSize;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.Slice;
@@ -34,7 +35,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns fragments into slices, by evaluating their site and date filters at a hub at the window's version. */
 final class SliceResolver {
-    private static final int MAX_CACHED_SELECTIONS = 20_000;
+    private static final int MAX_CACHE_BYTES = 32 << 20;
+private static final int ENTRY_OVERHEAD_BYTES = 1024;
     private static final int MAX_VERSIONS_PER_FILTER = 4;
 
     /** The filters that are resolved at each announced version: the most recently used, from at most this long ago. */
@@ -56,6 +58,8 @@ final class SliceResolver {
     /** In the order of their last use by a query. */
     private final SequencedMap<CacheKey, CacheEntry> cache = new LinkedHashMap<>(16, 0.75f, true);
 
+private long cacheBytes;
+
     private record CacheKey(FragmentFilter filter, IntRanges sites) {}
 
     private record Resolution(Selection selection, @Nullable Confirmation confirmation, long sentAtNanos) {}
@@ -63,6 +67,7 @@ final class SliceResolver {
     /** A filter's resolutions at a few versions. One that reads no reference table has a single one. */
     private static final class CacheEntry {
         final boolean isVersioned;
+final int byteCount;
         final SequencedMap<Long, Resolution> resolutions = new LinkedHashMap<>(4, 0.75f, true);
         long usedAtNanos;
 
@@ -71,6 +76,7 @@ final class SliceResolver {
 
         CacheEntry(CacheKey key) {
             isVersioned = key.filter().readsReferenceTables();
+byteCount = HeapSize.weighEntry(key, ENTRY_OVERHEAD_BYTES);
         }
 
         @Nullable
@@ -141,6 +147,19 @@ final class SliceResolver {
         }
     }
 
+    private CacheEntry getCacheEntry(CacheKey key) {
+        CacheEntry entry = cache.get(key);
+        if (entry == null) {
+            entry = new CacheEntry(key);
+            cache.put(key, entry);
+            cacheBytes += entry.byteCount;
+            while (cacheBytes > MAX_CACHE_BYTES) {
+                cacheBytes -= cache.pollFirstEntry().getValue().byteCount;
+            }
+        }
+        return entry;
+    }
+
     private void requestFilters(
             long version,
             IntRanges sites,
@@ -208,7 +227,7 @@ final class SliceResolver {
                     .flatMap(SliceResolver::streamFilters)
                     .distinct()
                     .forEach(filter -> {
-                        CacheEntry entry = cache.computeIfAbsent(new CacheKey(filter, snapshotSites), CacheEntry::new);
+                        CacheEntry entry = getCacheEntry(new CacheKey(filter, snapshotSites));
                         entry.usedAtNanos = loop.getNanos();
                         Resolution cached = entry.findResolution(remaining.version());
                         if (cached == null) {
@@ -217,9 +236,7 @@ final class SliceResolver {
                         } else {
                             resolutions.put(filter, cached);
                         }
-                        if (cache.size() > MAX_CACHED_SELECTIONS) {
-                            cache.pollFirstEntry();
-                        }
+                        
                     });
             if (missing.isEmpty()) {
                 finish();

@@ -14,6 +14,10 @@ final class MissCosts implements Sized {
     private static final int MAX_ENTRY_COUNT = 256;
     private static final int ENTRY_BYTES = 96;
 
+    /** A larger view has conditions of its own, which a shared view would not serve, and must not stay on the heap. */
+    private static final int MAX_PROPOSAL_BYTES = 16 << 10;
+
+
     /** Building a shared view costs about as much as this many scans, which are mostly filtered and have fewer sums. */
     private static final double BUILD_COST_PER_ROW = 4;
 
@@ -34,6 +38,9 @@ final class MissCosts implements Sized {
 
     /** Records a read when it is queued, so that the first scan of a burst already knows of the others. */
     synchronized void addRead(Split split, View proposal, int sourceRowCount, int readRowCount) {
+        if (proposal.getByteCount() > MAX_PROPOSAL_BYTES) {
+            return;
+        }
         readsByProposal.merge(
                 proposal.getSharedKey(split),
                 new Reads(proposal, sourceRowCount, readRowCount),

@@ -18,7 +18,7 @@ import java.util.Set;
  */
 final class SharedViews implements Sized {
     private static final int MAX_VIEW_COUNT = 512;
-    private static final int MAX_VIEW_BYTES = 5120;
+    private static final int MAX_VIEW_BYTES = 6144;
     private static final int MAX_COMMON_SUM_COUNT = 6;
 
     /** A view that has never been built is a candidate for fragments with other keys once this many fragments have proposed it. */

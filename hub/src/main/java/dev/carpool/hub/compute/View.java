@@ -1,5 +1,6 @@
 package dev.carpool.hub.compute;
 
+import dev.carpool.core.aggregate.HeapSize;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class View implements Sized {
     private static final AtomicLong NEXT_ID = new AtomicLong();
     private static final int BLOCK_HASH_BITS = 13;
-    private static final int BYTES_PER_EXPRESSION_NODE = 96;
+    
 
     /** With fewer rows for each cell, reading a summary saves too little to pay for its memory. */
     private static final int MIN_ROWS_PER_CELL = 5;
@@ -49,7 +50,7 @@ final class View implements Sized {
     View(AggregateDefinition definition, @Nullable Column date) {
         this.definition = definition;
         isDated = date != null && definition.keys().contains(date);
-        byteCount = estimateBytes(definition) + (long) Long.BYTES * blockBits.length();
+        byteCount = HeapSize.estimateBytes(definition) + (long) Long.BYTES * blockBits.length();
         keyBits = computeBloomFilter(definition.keys());
         measureBits = computeBloomFilter(definition.measures());
     }
@@ -132,14 +133,5 @@ final class View implements Sized {
             bits |= (1L << (hash >>> 26)) | (1L << (hash >>> 20));
         }
         return bits;
-    }
-
-    private static long estimateBytes(AggregateDefinition definition) {
-        return definition
-                .streamExpressions()
-                .flatMap(Expression::streamNodes)
-                .mapToLong(node -> BYTES_PER_EXPRESSION_NODE
-                        + ((node instanceof Literal(String text, SqlType _) && text != null) ? text.length() : 0L))
-                .sum();
     }
 }

@@ -1,5 +1,6 @@
 package dev.carpool.hub.execute;
 
+import dev.carpool.core.aggregate.HeapSize;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.carpool.core.CarpoolException;
@@ -34,7 +35,8 @@ import org.jspecify.annotations.Nullable;
  * ask again, and its evaluation is interrupted once none has asked for a while.
  */
 final class FilterEvaluator {
-    private static final int MAX_CACHED_SELECTIONS = 50_000;
+    private static final int MAX_CACHE_BYTES = 16 << 20;
+private static final int ENTRY_OVERHEAD_BYTES = 256;
     private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(3);
 
     /** It exceeds the reply timeout plus the leader's delay before a retry. */
@@ -50,7 +52,7 @@ final class FilterEvaluator {
     private final HubExecutor.Resources resources;
 
     private final Cache<CacheKey, Selection> cache =
-            Caffeine.newBuilder().maximumSize(MAX_CACHED_SELECTIONS).build();
+            Caffeine.newBuilder().maximumWeight(MAX_CACHE_BYTES).weigher((CacheKey key, Selection _) -> HeapSize.weighEntry(key, ENTRY_OVERHEAD_BYTES)).build();
 
     private final Map<CacheKey, Evaluation> evaluations = new ConcurrentHashMap<>();
 

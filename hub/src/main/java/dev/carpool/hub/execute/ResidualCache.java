@@ -35,8 +35,7 @@ final class ResidualCache {
         results = memory.createCache(
                 1,
                 Caffeine.newBuilder().expireAfterAccess(Duration.ofHours(2)).executor(Runnable::run),
-                (key, result) ->
-                        ENTRY_OVERHEAD_BYTES + key.sql().length() + ChunkCodec.getByteCount(result.payloads()));
+                (_, result) -> ENTRY_OVERHEAD_BYTES + ChunkCodec.getByteCount(result.payloads()));
     }
 
     /**

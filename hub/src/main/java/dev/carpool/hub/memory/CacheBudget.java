@@ -1,5 +1,6 @@
 package dev.carpool.hub.memory;
 
+import dev.carpool.core.aggregate.HeapSize;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Policy;
@@ -41,7 +42,7 @@ final class CacheBudget {
             double share, Caffeine<? super K, ? super V> builder, ToLongBiFunction<K, V> weigher) {
         Cache<K, V> cache = builder.maximumWeight(capacityBytes)
                 .<K, V>weigher((key, value) -> {
-                    int byteCount = Math.clamp(weigher.applyAsLong(key, value), 1, Integer.MAX_VALUE);
+                    int byteCount = HeapSize.weighEntry(key, weigher.applyAsLong(key, value));
                     long totalBytes = insertedBytes.addAndGet(byteCount);
                     if (totalBytes / stepBytes != (totalBytes - byteCount) / stepBytes) {
                         // The weigher runs under the cache's locks, where its limit cannot be changed.

@@ -156,7 +156,7 @@ public final class MemoryPool {
      *
      * @param share the cache's weight when several caches are full
      * @param builder further options, without a size limit or a weigher
-     * @param weigher the heap bytes of an entry
+     * @param weigher the heap bytes of an entry, to which those of its key are added
      */
     public <K, V> Cache<K, V> createCache(
             double share, Caffeine<? super K, ? super V> builder, ToLongBiFunction<K, V> weigher) {

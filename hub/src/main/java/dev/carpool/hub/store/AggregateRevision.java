@@ -1,5 +1,6 @@
 package dev.carpool.hub.store;
 
+import com.github.benmanes.caffeine.cache.Interner;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
@@ -10,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The cells of one definition at one site, on some dates and at one version. It is immutable. */
 final class AggregateRevision {
+/** Each site's revision is decoded by itself from the disk or from another hub, and they share one definition. */
+    private static final Interner<AggregateDefinition> DEFINITIONS = Interner.newWeakInterner();
+
     final Description description;
     final Segment base;
 
@@ -29,7 +33,11 @@ final class AggregateRevision {
             IntRanges dates,
             IntRanges servedDates,
             long version,
-            ReferenceVersion references) {}
+            ReferenceVersion references) {
+        Description {
+            definition = internDefinition(definition);
+        }
+    }
 
     /** Site 0's incarnation, and the last version that changed a reference column of a definition. */
     record ReferenceVersion(long incarnation, long lastChangeVersion) {
@@ -45,6 +53,10 @@ final class AggregateRevision {
     AggregateRevision(Segment storedDescription, Segment base, @Nullable Segment changes) {
         this(JsonSegments.decodeValue(storedDescription, Description.class), base, changes);
         this.storedDescription = storedDescription;
+    }
+
+    static AggregateDefinition internDefinition(AggregateDefinition definition) {
+        return DEFINITIONS.intern(definition);
     }
 
     long getVersion() {

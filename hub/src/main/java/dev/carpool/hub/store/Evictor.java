@@ -1,5 +1,14 @@
 package dev.carpool.hub.store;
 
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.Collections;
+import java.util.Set;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.Map;
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.HeapSize;
 import dev.carpool.core.IntRanges;
 import dev.carpool.hub.store.disk.SegmentDirectory;
 import io.micrometer.core.instrument.Metrics;
@@ -17,10 +26,18 @@ final class Evictor {
     /** Data that was not read for this long also makes way for new columns. */
     private static final Duration IDLE_TIMEOUT = Duration.ofHours(1);
 
+    /** The definitions of retained aggregates are on this hub's heap, and on the leader's. */
+    static final long MAX_DEFINITION_BYTES = 32 << 20;
+
+
     private final StoreServices services;
     private final SiteRegistry sites;
     private final DiskBudget diskBudget;
     private final long startNanos;
+
+    /** Its weak keys compare by identity, which suffices since retained definitions are interned. */
+    private final LoadingCache<AggregateDefinition, Long> definitionBytes =
+            Caffeine.newBuilder().weakKeys().executor(Runnable::run).build(HeapSize::estimateBytes);
 
     private record Candidate(long readNanos, long byteCount, Runnable removal) {}
 
@@ -59,6 +76,30 @@ final class Evictor {
         if (remainingBytes < heldBytes) {
             Metrics.counter("carpool.store.evicted.bytes").increment((double) (heldBytes - remainingBytes));
             LOG.info("Evicted retained data: bytes={}, limit_bytes={}", heldBytes - remainingBytes, limitBytes);
+        }
+    }
+
+    /** Removes the aggregates of the least recently read definitions, at all sites, until the others fit the heap. */
+    void evictDefinitions() {
+        Map<AggregateDefinition, Long> readNanosByDefinition = new IdentityHashMap<>();
+        sites.getSites().stream()
+                .flatMap(site -> site.store().getState().aggregates().getUsages().stream())
+                .forEach(usage -> readNanosByDefinition.merge(
+                        usage.revision().description.definition(), usage.readNanos() - startNanos, Math::max));
+        List<AggregateDefinition> definitions = new ArrayList<>(readNanosByDefinition.keySet());
+        definitions.sort(Comparator.comparingLong(definition -> -readNanosByDefinition.getOrDefault(definition, 0L)));
+        Set<AggregateDefinition> evicted = Collections.newSetFromMap(new IdentityHashMap<>());
+        long byteCount = 0;
+        for (AggregateDefinition definition : definitions) {
+            if (byteCount + definitionBytes.get(definition) > MAX_DEFINITION_BYTES) {
+                evicted.add(definition);
+            } else {
+                byteCount += definitionBytes.get(definition);
+            }
+        }
+        if (!evicted.isEmpty()) {
+            sites.getSites().forEach(site -> site.store().getState().aggregates()
+                    .removeRevisions(revision -> evicted.contains(revision.description.definition())));
         }
     }
 

@@ -214,7 +214,8 @@ public final class HubStore implements AggregateStore, AutoCloseable {
     }
 
     void evictSegments() {
-        evictor.evictSegments(roles.ownSites().subtract(services.gateway().getConnectedSites()));
+        evictor.evictDefinitions();
+evictor.evictSegments(roles.ownSites().subtract(services.gateway().getConnectedSites()));
     }
 
     /**

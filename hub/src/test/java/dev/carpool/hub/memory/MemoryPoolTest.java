@@ -1,5 +1,6 @@
 package dev.carpool.hub.memory;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -11,6 +12,18 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 class MemoryPoolTest {
+    @Test
+    void cacheCountsItsKeys() {
+        Cache<List<String>, Boolean> cache =
+                new MemoryPool(1 << 20).createCache(1, Caffeine.newBuilder().executor(Runnable::run), (_, _) -> 1);
+
+        for (int index = 0; index < 100; index++) {
+            cache.put(List.of(index + "x".repeat(100_000)), true);
+        }
+        cache.cleanUp();
+
+        assertThat(cache.estimatedSize()).isLessThanOrEqualTo(10);
+    }
     private final MemoryPool pool = new MemoryPool(6400);
 
     @Test

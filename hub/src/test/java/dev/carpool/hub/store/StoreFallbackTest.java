@@ -1,5 +1,10 @@
 package dev.carpool.hub.store;
 
+import dev.carpool.core.query.WindowPlan;
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.expression.Expression;
+import java.util.stream.IntStream;
 import static dev.carpool.hub.store.TestingDefinitions.DAILY_MAX;
 import static dev.carpool.hub.store.TestingDefinitions.FINE;
 import static dev.carpool.hub.store.TestingDefinitions.TOTAL;
@@ -103,6 +108,31 @@ class StoreFallbackTest {
             hub.verifyRead(FINE_SLICE, insertRows(TestingHub.MAX_CHANGE_BYTES / CHANGE_BYTES - 1));
             assertThat(getSales().getLog().getRowCount() * CHANGE_BYTES).isLessThan(3L * TestingHub.MAX_CHANGE_BYTES);
         }
+    }
+
+    @Test
+    void leastRecentlyReadDefinitionsLeaveTheHeap() {
+        hub = new TestingHub(sources, TestingHub.AGGREGATES, directory);
+        List<Slice> slices = IntStream.range(0, 4)
+                .mapToObj(index -> new Expression.Call(
+                        "=",
+                        "({0} = {1}" + " ".repeat((int) Evictor.MAX_DEFINITION_BYTES / 3) + ")",
+                        List.of(TestingDefinitions.RECEIPT, new Expression.Literal("" + index, SqlType.INTEGER)),
+                        SqlType.BOOLEAN,
+                        false))
+                .map(conjunct -> new AggregateDefinition(TOTAL.source(), List.of(conjunct), List.of(), List.of()))
+                .map(definition -> new Slice(definition, IntRanges.of(1), IntRanges.ALL))
+                .toList();
+        for (Slice slice : slices) {
+            hub.nanos.incrementAndGet();
+            try (AggregateStore.CoverLease lease = hub.acquire(slice, List.of(slice), 1)) {
+                lease.read(new WindowPlan.FragmentPlan(slice, 0)).join();
+            }
+        }
+
+        hub.store.evictSegments();
+
+        assertThat(hub.store.getRetained().stream().map(slices::indexOf)).containsExactlyInAnyOrder(2, 3);
     }
 
     private void verifyOnlyTheChangedDayIsTransferred(long version) {

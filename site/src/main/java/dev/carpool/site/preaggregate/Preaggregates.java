@@ -1,5 +1,6 @@
 package dev.carpool.site.preaggregate;
 
+import dev.carpool.core.aggregate.HeapSize;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.carpool.core.CarpoolException;
@@ -32,7 +33,7 @@ import java.util.stream.Collectors;
  * {@link PreaggregateMaintenance} changes the set. It is thread-safe.
  */
 public final class Preaggregates {
-    private static final int MAX_DEMAND_COUNT = 256;
+    private static final int MAX_DEMAND_BYTES = 1 << 20;
 
     private final Catalog catalog;
     private volatile Catalog lookupCatalog = Catalog.of(List.of());
@@ -41,7 +42,7 @@ public final class Preaggregates {
     private final Map<Long, Preaggregate> preaggregatesById = new ConcurrentHashMap<>();
     private final Map<Long, Long> usedAtNanosById = new ConcurrentHashMap<>();
     private final Cache<AggregateDefinition, Long> scannedRowsByDemand = Caffeine.newBuilder()
-            .maximumSize(MAX_DEMAND_COUNT)
+            .maximumWeight(MAX_DEMAND_BYTES).weigher((AggregateDefinition demand, Long _) -> HeapSize.weighEntry(demand, 0))
             .expireAfterAccess(Duration.ofDays(1))
             .executor(Runnable::run)
             .build();

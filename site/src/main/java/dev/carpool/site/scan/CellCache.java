@@ -1,5 +1,6 @@
 package dev.carpool.site.scan;
 
+import dev.carpool.core.aggregate.HeapSize;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.carpool.core.IntRanges;
@@ -21,8 +22,7 @@ final class CellCache {
 
     private final Cache<SliceKey, CachedCells> cache = Caffeine.newBuilder()
             .maximumWeight(MAX_BYTES)
-            .weigher((SliceKey _, CachedCells cells) -> ENTRY_OVERHEAD_BYTES
-                    + Math.toIntExact(Math.min(MAX_BYTES, ChunkCodec.getByteCount(cells.chunks()))))
+            .weigher((SliceKey key, CachedCells cells) -> HeapSize.weighEntry(key, ENTRY_OVERHEAD_BYTES + ChunkCodec.getByteCount(cells.chunks())))
             .expireAfterAccess(Duration.ofHours(1))
             .executor(Runnable::run)
             .build();

@@ -1,5 +1,6 @@
 package dev.carpool.site.scan;
 
+import dev.carpool.core.aggregate.HeapSize;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.carpool.core.CarpoolException;
@@ -30,12 +31,13 @@ import org.jspecify.annotations.Nullable;
  * rows. A dependency is checked once in full. At another version, only the groups with a changed row are checked.
  */
 final class DependencyVerifier {
-    private static final int MAX_RESULT_COUNT = 1024;
+    private static final int MAX_CACHE_BYTES = 4 << 20;
+private static final int ENTRY_OVERHEAD_BYTES = 1024;
 
     private final VersionedStore store;
     private final KeyDependencies proofs;
     private final Cache<Dependency, Result> results = Caffeine.newBuilder()
-            .maximumSize(MAX_RESULT_COUNT)
+            .maximumWeight(MAX_CACHE_BYTES).weigher((Dependency key, Result _) -> HeapSize.weighEntry(key, ENTRY_OVERHEAD_BYTES))
             .executor(Runnable::run)
             .build();
 

@@ -1,5 +1,6 @@
 package dev.carpool.site.scan;
 
+import dev.carpool.core.aggregate.HeapSize;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.carpool.core.CarpoolException;
@@ -120,8 +121,7 @@ final class SharedPasses {
         this.blockCache = blockCache;
         dictionaries = Caffeine.newBuilder()
                 .maximumWeight(maxBytes / 2)
-                .weigher((DictionaryKey _, ValueDictionary values) ->
-                        (int) Math.min(Integer.MAX_VALUE, values.getByteCount()))
+                .weigher((DictionaryKey key, ValueDictionary values) -> HeapSize.weighEntry(key, values.getByteCount()))
                 .executor(Runnable::run)
                 .build();
     }

@@ -177,16 +177,14 @@ final class PayloadProducer {
     /** Returns the spooled payload, or joins its computation, or starts it. */
     Result produceCells(Fetch fetch, Requester requester) {
         SpoolKey key = new SpoolKey(requester.getIncarnation(), fetch.key());
-        Optional<Payload> spooled = spool.findPayload(key);
+        Optional<Payload> spooled = spool.findPayload(key.toPayloadKey());
         if (spooled.isPresent()) {
-            return new Result(key, spooled.get());
+            return new Result(key.toPayloadKey(), spooled.get());
         }
         closeVersion(fetch.key().getLaterVersion());
         ReferenceView references = replica.openView(fetch.key(), requester::readProjection);
         ScanQueue queue = fetch.key().isDiff() ? diffQueue : scanQueue;
-        return new Result(
-                key,
-                queue.submit(key, references, fetch.queryIds().size(), requester::isAbandoned)
+        return new Result(key.toPayloadKey(), queue.submit(key, references, fetch.queryIds().size(), requester::isAbandoned)
                         .join());
     }
 

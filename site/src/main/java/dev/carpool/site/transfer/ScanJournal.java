@@ -57,10 +57,7 @@ final class ScanJournal {
         }
     }
 
-    /** Returns the id of a definition, which is the same in every process. */
-    static long computeId(AggregateDefinition definition) {
-        return Json.computeDigest(definition).getLeastSignificantBits();
-    }
+    
 
     /** Returns whether a scan must run outside shared passes. */
     boolean isSuspect(long id) {

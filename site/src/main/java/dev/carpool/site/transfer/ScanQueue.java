@@ -1,5 +1,9 @@
 package dev.carpool.site.transfer;
 
+import dev.carpool.core.Json;
+import dev.carpool.core.Checksums;
+import java.nio.charset.StandardCharsets;
+import java.math.BigInteger;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.site.reference.ReferenceView;
@@ -95,8 +99,18 @@ final class ScanQueue {
             int coreCount,
             BooleanSupplier isApplyingChanges) {}
 
-    /** Identifies the payload of a transfer. */
-    record SpoolKey(long incarnation, TransferKey transfer) {}
+    /** Identifies the payload of a transfer. {@code definitionDigest} is the same in every process. */
+    record SpoolKey(long incarnation, TransferKey transfer, BigInteger definitionDigest) {
+        SpoolKey(long incarnation, TransferKey transfer) {
+            this(incarnation, transfer, new BigInteger(Checksums.createSha256()
+                    .digest(Json.toText(transfer.definition()).getBytes(StandardCharsets.UTF_8))));
+        }
+
+        /** Returns the key for the spool, which must not keep a large definition on the heap. */
+        Object toPayloadKey() {
+            return List.of(incarnation, definitionDigest, transfer.dates(), transfer.fromVersion(), transfer.toVersion(), transfer.stamp());
+        }
+    }
 
     /** The tasks that one worker computes together. */
     private static final class Run {
@@ -131,7 +145,7 @@ final class ScanQueue {
     /** Joins the computation of a transfer, or queues it. */
     CompletableFuture<Payload> submit(
             SpoolKey key, ReferenceView references, int queryCount, BooleanSupplier isAbandoned) {
-        long definitionId = ScanJournal.computeId(key.transfer().definition());
+        long definitionId = key.definitionDigest().longValue();
         ScanRoute cheapest = scanner.findRoute(key.incarnation(), key.transfer());
         ScanRoute route = journal.isSuspect(definitionId) ? new ScanRoute(null, cheapest.estimatedNanos()) : cheapest;
         double weight = Math.sqrt(route.estimatedNanos() / HALF_DELAY_CPU_NANOS / Math.max(1, queryCount));
@@ -350,7 +364,7 @@ final class ScanQueue {
 
         @Override
         public void complete(Consumer<Consumer<byte[]>> producer) {
-            Payload written = spool.writeChunks(key, output -> producer.accept(output.andThen(_ -> yieldCore())));
+            Payload written = spool.writeChunks(key.toPayloadKey(), output -> producer.accept(output.andThen(_ -> yieldCore())));
             long elapsedNanos = nanoClock.getAsLong() - startNanos;
             Metrics.timer("carpool.site.scan", "kind", getKey().isDiff() ? "diff" : "full")
                     .record(elapsedNanos, TimeUnit.NANOSECONDS);

@@ -1,5 +1,6 @@
 package dev.carpool.storage.columnar;
 
+import dev.carpool.core.aggregate.HeapSize;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.carpool.core.aggregate.Rollup;
@@ -56,7 +57,7 @@ public final class ColumnAggregator {
                     public <K, V> Cache<K, V> createCache(
                             Caffeine<Object, Object> builder, ToLongBiFunction<K, V> weigher) {
                         return builder.maximumWeight(cacheBytes / 2)
-                                .<K, V>weigher((key, value) -> (int) weigher.applyAsLong(key, value))
+                                .<K, V>weigher((key, value) -> HeapSize.weighEntry(key, weigher.applyAsLong(key, value)))
                                 .build();
                     }
                 },

@@ -1,5 +1,9 @@
 package dev.carpool.transport.protocol;
 
+import java.util.function.ToLongFunction;
+import java.util.function.Function;
+import java.util.function.BiConsumer;
+import dev.carpool.core.aggregate.HeapSize;
 import dev.carpool.core.Json;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Measure;
@@ -21,6 +25,7 @@ import java.util.stream.Stream;
  */
 final class DefinitionCodec {
     private static final int CAPACITY = 16_383;
+private static final int MAX_CARRIED_BYTES = 8 << 20;
     private static final int COLUMN = 0;
     private static final int NULL_LITERAL = 1;
     private static final int LITERAL = 2;
@@ -37,16 +42,24 @@ final class DefinitionCodec {
     private final InternTable<Operator> operators =
             new InternTable<>(CAPACITY, this::writeOperator, this::readOperator);
     private final InternTable<Expression> expressions =
-            new InternTable<>(CAPACITY, this::writeExpression, this::readExpression);
+            createCountedTable(this::writeExpression, this::readExpression, HeapSize::estimateOwnBytes);
     private final InternTable<List<Expression>> expressionLists = InternTable.createForLists(CAPACITY, expressions);
     private final InternTable<List<Measure>> measureLists =
             InternTable.createForLists(CAPACITY, new InternTable<>(CAPACITY, this::writeMeasure, this::readMeasure));
-    private final InternTable<Source> sources = new InternTable<>(CAPACITY, this::writeSource, this::readSource);
+    private final InternTable<Source> sources = createCountedTable(this::writeSource, this::readSource, source -> source instanceof Source.Derived derived ? derived.sql().length() : 0);
     private final InternTable<AggregateDefinition> definitions =
             new InternTable<>(CAPACITY, this::writeDefinitionValue, this::readDefinitionValue);
 
+    /** Counts each value that the connection has carried in full. Both ends have the same count between two requests. */
+    private long carriedBytes;
+
     /** A call without its arguments. */
     private record Operator(String name, String template, SqlType type, boolean canFail) {}
+
+    /** Returns whether both ends must replace their codec, since its tables bound only the number of their values. */
+    boolean isFull() {
+        return carriedBytes > MAX_CARRIED_BYTES;
+    }
 
     void writeDefinition(WireWriter output, AggregateDefinition definition) {
         definitions.write(output, definition);
@@ -71,6 +84,21 @@ final class DefinitionCodec {
 
     Map<String, List<String>> readColumnMap(WireReader input) {
         return columnMaps.read(input);
+    }
+
+    private <T> InternTable<T> createCountedTable(
+            BiConsumer<WireWriter, T> writer, Function<WireReader, T> reader, ToLongFunction<T> weigher) {
+        return new InternTable<>(
+                CAPACITY,
+                (output, value) -> {
+                    writer.accept(output, value);
+                    carriedBytes += weigher.applyAsLong(value);
+                },
+                input -> {
+                    T value = reader.apply(input);
+                    carriedBytes += weigher.applyAsLong(value);
+                    return value;
+                });
     }
 
     private void writeDefinitionValue(WireWriter output, AggregateDefinition definition) {

@@ -25,7 +25,7 @@ public final class RequestCodec {
     private static final int CANCEL = 7;
     private static final int CAPACITY = 1024;
 
-    private final DefinitionCodec definitions = new DefinitionCodec();
+    private DefinitionCodec definitions = new DefinitionCodec();
     private final InternTable<IntRanges> dateRanges =
             new InternTable<>(CAPACITY, WireWriter::writeRanges, WireReader::readRanges);
     private final InternTable<Long> versions = new InternTable<>(CAPACITY, this::writeVersion, this::readVersion);
@@ -50,7 +50,14 @@ public final class RequestCodec {
         return new WireReader(compressor.expand(packet)).readRemaining(this::readRequest);
     }
 
+    private void replaceFullDefinitions() {
+        if (definitions.isFull()) {
+            definitions = new DefinitionCodec();
+        }
+    }
+
     private void writeRequest(WireWriter output, SiteRequest request) {
+replaceFullDefinitions();
         switch (request) {
             case Advance advance -> {
                 output.writeUnsigned(advance.continuesStream() ? CONTINUED_ADVANCE : ADVANCE);
@@ -93,6 +100,7 @@ public final class RequestCodec {
     }
 
     private SiteRequest readRequest(WireReader input) {
+replaceFullDefinitions();
         int kind = input.readIndex(CANCEL + 1);
         return switch (kind) {
             case ADVANCE, CONTINUED_ADVANCE ->

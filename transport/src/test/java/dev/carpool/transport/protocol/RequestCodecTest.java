@@ -48,6 +48,27 @@ class RequestCodecTest {
     }
 
     @Test
+    void bothEndsForgetLargeDefinitionsTogether() {
+        int firstBytes = encoder.encode(List.of(createFetch(1, VERSION))).length;
+        RequestCodec sender = new RequestCodec();
+        Object first = decoder.decode(sender.encode(List.of(createFetch(1, VERSION)))).getFirst();
+        for (int round = 0; round < 12; round++) {
+            Literal text = new Literal(round + "x".repeat(1 << 20), SqlType.TEXT);
+            List<SiteRequest> requests = List.of(new SiteRequest.Fetch(
+                    new TransferKey(
+                            new AggregateDefinition(new Source.Table("sales"), List.of(), List.of(text), List.of()),
+                            IntRanges.ALL, 0, VERSION, TransferKey.ReferenceStamp.NONE),
+                    List.of()));
+            assertThat(decoder.decode(sender.encode(requests))).isEqualTo(requests);
+        }
+
+        byte[] repeated = sender.encode(List.of(createFetch(1, VERSION)));
+
+        assertThat(repeated.length).isGreaterThan(firstBytes / 2);
+        assertThat(decoder.decode(repeated)).containsExactly((SiteRequest) first);
+    }
+
+    @Test
     void sendsEachSubexpressionOnce() {
         int firstBytes = encoder.encode(List.of(createFetch(1, VERSION))).length;
         int repeatedBytes = encoder.encode(List.of(createFetch(1, VERSION))).length;
