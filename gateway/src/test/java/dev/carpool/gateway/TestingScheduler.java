@@ -14,6 +14,7 @@ import dev.carpool.core.config.Membership;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.sql.function.PostgresFunctions;
 import dev.carpool.storage.Database;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +50,7 @@ final class TestingScheduler implements ResultReader, AutoCloseable {
     final List<CompletableFuture<?>> heldExecutions = new CopyOnWriteArrayList<>();
 
     volatile boolean isHolding;
+    volatile Duration lastHeldTimeout = Duration.ZERO;
     volatile long stalenessMs;
 
     private final Database database = Database.openInMemory();
@@ -79,6 +81,7 @@ final class TestingScheduler implements ResultReader, AutoCloseable {
                             executor);
                 }
                 CompletableFuture<Completion> execution = new CompletableFuture<>();
+                lastHeldTimeout = query.timeout();
                 heldExecutions.add(execution);
                 return execution;
             }

@@ -116,8 +116,10 @@ public final class HubNode implements Node {
         components.push(HttpServer.start(
                 config,
                 users,
-                routes.addHealth(
-                        () -> LiveCatalog.from(config.catalog()).findMismatch().or(links::findUnreadyReason))));
+                routes.addHealth(() -> LiveCatalog.from(config.catalog())
+                        .findMismatch()
+                        .or(executor::findDiskStall)
+                        .or(links::findUnreadyReason))));
     }
 
     /** A database holds only what a hub can obtain again, so it is in memory and spills to the data directory. */

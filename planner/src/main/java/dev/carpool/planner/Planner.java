@@ -1,10 +1,8 @@
 package dev.carpool.planner;
 
-import java.util.IdentityHashMap;
-import java.util.Collections;
-import dev.carpool.core.aggregate.HeapSize;
 import dev.carpool.core.SharingMode;
 import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.HeapSize;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.query.WindowPlan;
@@ -20,8 +18,10 @@ import dev.carpool.planner.share.Request;
 import dev.carpool.planner.share.SharingSearch;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -206,7 +206,7 @@ public final class Planner {
 
     /** Replaces the planner's view of what the hubs retain with their reports. */
     public void replaceRetained(List<Slice> retained) {
-this.retained = retained;
+        this.retained = retained;
         search.replaceRetained(retained);
     }
 

@@ -36,7 +36,9 @@ public record Heartbeat(
     /**
      * A hub's state.
      *
-     * @param latestCommitVersion the highest commit version that any site has reported to the hub
+     * @param latestCommitVersion the highest commit version that any site has reported to the hub, except the future ones
+     * @param futureCommitVersions by site id, the latest commits that are implausibly far ahead of the hub's clock
+     * @param epochMicros the hub's clock
      * @param reachedVersion the last announced version for which no site is still awaited
      * @param unreachableHubs the other hubs to which it has no connection
      * @param handlingNanos the time from the arrival of the request until this reply
@@ -46,9 +48,12 @@ public record Heartbeat(
     public record Reply(
             IntRanges connectedSites,
             long latestCommitVersion,
+            Map<Integer, Long> futureCommitVersions,
+            long epochMicros,
             long reachedVersion,
             List<String> unreachableHubs,
             long handlingNanos,
             boolean isBusy,
+            boolean isDiskStalled,
             Map<Integer, Long> outageNanosBySite) {}
 }

@@ -17,7 +17,6 @@ final class BatchCollector {
     private static final long MAX_UNSPLIT_BYTES =
             Math.clamp(Runtime.getRuntime().maxMemory() / 32, BATCH_TEXT_LENGTH, 4 * BATCH_TEXT_LENGTH);
 
-
     /** A row is on the heap several times while it is converted and encoded. */
     private static final long MAX_ROW_BYTES = Runtime.getRuntime().maxMemory() / 16;
 

@@ -54,8 +54,8 @@ public final class QueryLog implements AutoCloseable {
     /**
      * The local state of an active query.
      *
-     * @param appliedAtNanos when this node learned of the query. Timeouts count from it, so clock skew cannot shorten
-     *     them.
+     * @param appliedAtNanos when this node learned of the query, or an earlier process did. Timeouts count from it, so
+     *     clock skew cannot shorten them while the node runs.
      * @param completion completes on the thread that applies entries, once the query is no longer active
      */
     public record Watch(QueryRecord.Active query, long appliedAtNanos, CompletableFuture<Boolean> completion) {
@@ -270,7 +270,14 @@ public final class QueryLog implements AutoCloseable {
 
     private Watch getOrCreateWatch(QueryRecord.Active query) {
         return watchesByQueryId.computeIfAbsent(
-                query.queryId(), _ -> new Watch(query, System.nanoTime(), new CompletableFuture<>()));
+                query.queryId(),
+                _ -> new Watch(query, System.nanoTime() - getRecoveredAge(query).toNanos(), new CompletableFuture<>()));
+    }
+
+    private Duration getRecoveredAge(QueryRecord.Active query) {
+        return hasCaughtUp
+                ? Duration.ZERO
+                : RecoveredQueries.getUsedTimeout(query.submission(), System.currentTimeMillis());
     }
 
     private void completeWatch(long queryId) {

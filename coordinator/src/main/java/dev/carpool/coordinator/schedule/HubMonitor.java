@@ -2,6 +2,7 @@ package dev.carpool.coordinator.schedule;
 
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.SourceHealth;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.Topology;
@@ -15,6 +16,7 @@ import dev.carpool.protocol.ProbeSite;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +47,7 @@ final class HubMonitor {
     private final SlowHubDetector slowHubs;
     private final HubSelector selector;
     private final SiteStatistics statistics;
+    private final ClusterClock clock;
     private final Listener listener;
     private final Map<String, HubState> hubs = new LinkedHashMap<>();
     private final TrafficMonitor traffic = new TrafficMonitor();
@@ -71,6 +74,7 @@ final class HubMonitor {
         this.calls = calls;
         this.topology = topology;
         hubTimeout = options.hubTimeout();
+        clock = new ClusterClock(loop, options.maxClockSkew());
 
         slowHubs = new SlowHubDetector();
         selector = new HubSelector(loop, slowHubs, listener);
@@ -96,6 +100,7 @@ final class HubMonitor {
             if (!names.contains(hub.name)) {
                 hubs.remove(hub.name);
                 hub.isRemoved = true;
+                clock.removeHub(hub.name);
                 slowHubs.removeHub(hub.name);
                 retained.applyReport(hub.name, new GetInventory.Retained(true, List.of()));
                 markFailed(hub, ErrorCode.CANNOT_CONNECT_NOW, "removed from the cluster");
@@ -133,6 +138,23 @@ final class HubMonitor {
 
     boolean haveAllReached(long announcedVersion) {
         return streamLiveHubs().allMatch(hub -> hub.reachedVersion == announcedVersion);
+    }
+
+    ClusterClock getClock() {
+        return clock;
+    }
+
+    /** Returns the sites whose latest commit is too far in the future for any snapshot. */
+    IntRanges getSitesAhead() {
+        return IntRanges.from(getImplausibleCommits().keySet().stream().mapToInt(Integer::intValue));
+    }
+
+    /** Such a hub is live only if no other could take its work. */
+    List<String> getLiveStalledHubs() {
+        return streamLiveHubs()
+                .filter(hub -> hub.isDiskStalled)
+                .map(hub -> hub.name)
+                .toList();
     }
 
     SiteOutages getOutages() {
@@ -233,6 +255,8 @@ final class HubMonitor {
                     hub.unreachableHubs = reply.unreachableHubs();
                     hub.reportedSites = reply.connectedSites();
                     hub.reachedVersion = reply.reachedVersion();
+                    hub.isDiskStalled = reply.isDiskStalled();
+                    clock.addReport(hub.name, reply, topology.sites().size());
                     // A busy hub's garbage collections and run queue delay a heartbeat before it is timed.
                     long roundTripNanos = loop.getNanos() - sentAtNanos;
                     slowHubs.addRoundTrip(
@@ -288,8 +312,9 @@ final class HubMonitor {
                 markFailed(hub, ErrorCode.CANNOT_CONNECT_NOW, "disconnected from other hubs");
             }
         }
+        List<HubState> stalled = HubSelector.removeStalledHubs(connected);
         List<HubState> excluded = selector.removeAvoidedHubs(connected, topology);
-        hubs.values().forEach(hub -> hub.isExcluded = excluded.contains(hub));
+        hubs.values().forEach(hub -> hub.isExcluded = excluded.contains(hub) || stalled.contains(hub));
         for (HubState hub : connected) {
             if (!hub.isLive) {
                 LOG.info("Hub is live: hub={}", hub.name);
@@ -299,6 +324,9 @@ final class HubMonitor {
                 hub.connectedSites = hub.reportedSites.subtract(hub.probedSites);
             }
         }
+        stalled.stream()
+                .filter(hub -> hub.isLive)
+                .forEach(hub -> markFailed(hub, ErrorCode.CANNOT_CONNECT_NOW, "its disk has stalled"));
         excluded.stream()
                 .filter(hub -> hub.isLive)
                 .forEach(hub -> markFailed(hub, ErrorCode.CANNOT_CONNECT_NOW, "slower than the other hubs"));
@@ -371,6 +399,24 @@ final class HubMonitor {
         }
     }
 
+    private Map<Integer, Long> getImplausibleCommits() {
+        Map<Integer, Long> versions = clock.getFutureCommitVersions();
+        versions.values().removeIf(clock::isPlausible);
+        return versions;
+    }
+
+    private Map<Integer, SourceHealth> addClockStalls(Map<Integer, SourceHealth> reports) {
+        Map<Integer, SourceHealth> health = new HashMap<>(reports);
+        getImplausibleCommits().forEach((siteId, version) -> {
+            SourceHealth reported = reports.getOrDefault(siteId, SourceHealth.NORMAL);
+            health.put(
+                    siteId,
+                    new SourceHealth(
+                            clock.describeFutureCommit(version), reported.absentTables(), reported.warnings()));
+        });
+        return health;
+    }
+
     private ClusterStatus createStatus() {
         return new ClusterStatus(
                 topology,
@@ -382,7 +428,7 @@ final class HubMonitor {
                                 hub.connectedSites,
                                 retained.getSliceCount(hub.name),
                                 hub.confirmationAgesMs,
-                                hub.sourceHealth))
+                                addClockStalls(hub.sourceHealth)))
                         .toList());
     }
 }

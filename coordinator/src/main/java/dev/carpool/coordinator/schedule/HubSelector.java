@@ -31,6 +31,17 @@ final class HubSelector {
         return responsive.stream().sorted(preference).toList();
     }
 
+    /** Removes and returns the hubs whose disks have stalled, unless all have. They can store no result. */
+    static List<HubState> removeStalledHubs(List<HubState> candidates) {
+        List<HubState> stalled =
+                candidates.stream().filter(hub -> hub.isDiskStalled).toList();
+        if (stalled.size() == candidates.size()) {
+            return List.of();
+        }
+        candidates.removeAll(stalled);
+        return stalled;
+    }
+
     /**
      * Removes and returns the slow and the returning hubs whose work can move without a second transfer of retained data,
      * while enough remain to store each result twice. Live hubs come last, so that no hub returns only to displace another.

@@ -16,6 +16,7 @@ final class HubState {
     boolean isExcluded;
     boolean hasFailed;
     boolean isRemoved;
+    boolean isDiskStalled;
     long reachedVersion;
     long processId;
     long processSeenAtNanos;

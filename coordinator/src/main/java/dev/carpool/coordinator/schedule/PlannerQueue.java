@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the planner on its own serial executor, so that planning a burst delays no heartbeat and no outcome. */
 final class PlannerQueue {
-private static final long MAX_DEFINITION_BYTES = Runtime.getRuntime().maxMemory() / 12;
+    private static final long MAX_DEFINITION_BYTES = Runtime.getRuntime().maxMemory() / 12;
 
     private final EventLoop loop;
     private final Executor executor;
@@ -88,7 +88,10 @@ private static final long MAX_DEFINITION_BYTES = Runtime.getRuntime().maxMemory(
     private Result runPlanner(Map<Attempt, QueryDemand> demands, ClusterView view) {
         boolean isPlanOnly = demands.keySet().iterator().next().key.explainMode() == ExplainMode.PLAN;
         if (planner.admitDefinitions(
-                demands.keySet().stream().flatMap(attempt -> attempt.slices.stream()).map(Slice::definition).toList(),
+                demands.keySet().stream()
+                        .flatMap(attempt -> attempt.slices.stream())
+                        .map(Slice::definition)
+                        .toList(),
                 MAX_DEFINITION_BYTES)) {
             advisor = new ReductionAdvisor(planner, options.minReductionBytes());
         }

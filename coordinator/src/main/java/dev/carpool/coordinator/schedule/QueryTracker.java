@@ -212,8 +212,13 @@ final class QueryTracker {
     /** Runs the queries of an outdated attempt again, at a newer version. */
     void rerunAttempt(Attempt attempt, long latestCommitVersion) {
         metrics.counter("carpool.scheduler.reruns").increment();
-        attempt.members.forEach(
-                query -> query.retries.recordRerun(Math.max(attempt.key.version() + 1, latestCommitVersion)));
+        if (versions.observeCommit(latestCommitVersion)) {
+            attempt.members.forEach(
+                    query -> query.retries.recordRerun(Math.max(attempt.key.version() + 1, latestCommitVersion)));
+        } else {
+            // No version will include that commit, so the answer is stale at any.
+            attempt.members.forEach(query -> query.retries.disableReruns());
+        }
         restartAttempt(attempt);
     }
 
@@ -338,7 +343,8 @@ final class QueryTracker {
                 new QueryOutcome(
                         attempt.key.version(),
                         stalenessMs,
-                        attempt.getLaggingSites(query),
+                        attempt.getLaggingSites(query)
+                                .union(monitor.getSitesAhead().intersect(attempt.getSites())),
                         result,
                         query.siteLinkBytes),
                 completedAtMs,
@@ -416,6 +422,9 @@ final class QueryTracker {
             causes.add(Failure.ofUnavailableSites(missingSites, 0).message());
         }
         status.describeStalls(sites).ifPresent(causes::add);
+        if (!monitor.getLiveStalledHubs().isEmpty()) {
+            causes.add("Disks have stalled: hubs=" + monitor.getLiveStalledHubs());
+        }
         if (!causes.isEmpty()) {
             return new CarpoolException(ErrorCode.CONNECTION_FAILURE, prefix + ". " + String.join(". ", causes));
         }

@@ -97,6 +97,10 @@ final class RetryPolicy {
         return getFixedVersion() == 0 && rerunCount < MAX_RERUN_COUNT;
     }
 
+    void disableReruns() {
+        rerunCount = MAX_RERUN_COUNT;
+    }
+
     void recordRerun(long newMinVersion) {
         rerunCount++;
         minVersion = newMinVersion;

@@ -21,6 +21,7 @@ record SchedulerOptions(
         Duration versionInterval,
 
         Duration hubTimeout,
+        Duration maxClockSkew,
 
         long minReductionBytes,
         long minPartitionedCells,
@@ -35,6 +36,7 @@ record SchedulerOptions(
                 settings.get(ClusterSettings.SCHEDULER_MAX_RUNNING_QUERIES),
                 settings.get(ClusterSettings.SNAPSHOT_INTERVAL),
                 settings.get(ClusterSettings.SCHEDULER_HUB_TIMEOUT),
+                settings.get(ClusterSettings.QUERY_MAX_CLOCK_SKEW),
                 settings.get(ClusterSettings.PLANNER_MIN_REDUCTION_BYTES),
                 settings.get(ClusterSettings.HUB_MIN_PARTITIONED_CELLS),
                 TransferLimit.from(settings));

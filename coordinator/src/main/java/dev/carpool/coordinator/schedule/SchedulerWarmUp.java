@@ -27,6 +27,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Runs generated queries through a private scheduler, whose only hub is this class and returns no rows. A follower otherwise
@@ -75,7 +76,16 @@ final class SchedulerWarmUp implements HubCaller {
         return switch (request) {
             case Heartbeat heartbeat ->
                 new Heartbeat.Reply(
-                        view.topology().getSiteIds(), 0, heartbeat.announcedVersion(), List.of(), 0, false, Map.of());
+                        view.topology().getSiteIds(),
+                        0,
+                        Map.of(),
+                        TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()),
+                        heartbeat.announcedVersion(),
+                        List.of(),
+                        0,
+                        false,
+                        false,
+                        Map.of());
             case GetInventory _ ->
                 new GetInventory.Reply(
                         1,

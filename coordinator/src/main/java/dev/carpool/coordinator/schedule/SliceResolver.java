@@ -1,8 +1,8 @@
 package dev.carpool.coordinator.schedule;
 
-import dev.carpool.core.aggregate.HeapSize;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.HeapSize;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.config.Membership;
 import dev.carpool.core.config.SiteLink;
@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 /** Turns fragments into slices, by evaluating their site and date filters at a hub at the window's version. */
 final class SliceResolver {
     private static final int MAX_CACHE_BYTES = 32 << 20;
-private static final int ENTRY_OVERHEAD_BYTES = 1024;
+    private static final int ENTRY_OVERHEAD_BYTES = 1024;
     private static final int MAX_VERSIONS_PER_FILTER = 4;
 
     /** The filters that are resolved at each announced version: the most recently used, from at most this long ago. */
@@ -58,7 +58,7 @@ private static final int ENTRY_OVERHEAD_BYTES = 1024;
     /** In the order of their last use by a query. */
     private final SequencedMap<CacheKey, CacheEntry> cache = new LinkedHashMap<>(16, 0.75f, true);
 
-private long cacheBytes;
+    private long cacheBytes;
 
     private record CacheKey(FragmentFilter filter, IntRanges sites) {}
 
@@ -67,7 +67,7 @@ private long cacheBytes;
     /** A filter's resolutions at a few versions. One that reads no reference table has a single one. */
     private static final class CacheEntry {
         final boolean isVersioned;
-final int byteCount;
+        final int byteCount;
         final SequencedMap<Long, Resolution> resolutions = new LinkedHashMap<>(4, 0.75f, true);
         long usedAtNanos;
 
@@ -76,7 +76,7 @@ final int byteCount;
 
         CacheEntry(CacheKey key) {
             isVersioned = key.filter().readsReferenceTables();
-byteCount = HeapSize.weighEntry(key, ENTRY_OVERHEAD_BYTES);
+            byteCount = HeapSize.weighEntry(key, ENTRY_OVERHEAD_BYTES);
         }
 
         @Nullable
@@ -236,7 +236,6 @@ byteCount = HeapSize.weighEntry(key, ENTRY_OVERHEAD_BYTES);
                         } else {
                             resolutions.put(filter, cached);
                         }
-                        
                     });
             if (missing.isEmpty()) {
                 finish();

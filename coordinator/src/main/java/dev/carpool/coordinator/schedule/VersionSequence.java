@@ -14,6 +14,7 @@ final class VersionSequence {
     private static final Duration MAX_ANNOUNCEMENT_WAIT = Duration.ofSeconds(4);
 
     private final EventLoop loop;
+    private final ClusterClock clock;
     private final long intervalNanos;
     private final long announcementWaitNanos;
     private final TreeMap<Long, Long> chosenAtNanos = new TreeMap<>();
@@ -21,15 +22,19 @@ final class VersionSequence {
     private long announcedVersion;
     private volatile long currentVersion;
 
-    VersionSequence(EventLoop loop, Duration interval) {
+    VersionSequence(EventLoop loop, ClusterClock clock, Duration interval) {
+        this.clock = clock;
         this.loop = loop;
         intervalNanos = interval.toNanos();
         announcementWaitNanos = Math.min(MAX_ANNOUNCEMENT_WAIT.toNanos(), intervalNanos / 2);
     }
 
-    /** Records a commit that a site reported. Later versions include it, whatever the clocks say. */
-    void observeCommit(long commitVersion) {
-        latestCommitVersion = Math.max(latestCommitVersion, commitVersion);
+    /** Records a commit that a site reported. Later versions include it, unless it is implausible. Returns whether they do. */
+    boolean observeCommit(long commitVersion) {
+        if (commitVersion > latestCommitVersion && clock.isPlausible(commitVersion)) {
+            latestCommitVersion = commitVersion;
+        }
+        return commitVersion <= latestCommitVersion;
     }
 
     /** Returns the version for a window. It moves on when it is below minVersion, or too old without an announced successor. */
@@ -83,7 +88,7 @@ final class VersionSequence {
         Long nanos = chosenAtNanos.get(version);
         return nanos != null
                 ? nanos
-                : loop.getNanos() - TimeUnit.MICROSECONDS.toNanos(Math.max(0, loop.getEpochMicros() - version));
+                : loop.getNanos() - TimeUnit.MICROSECONDS.toNanos(Math.max(0, clock.getEpochMicros() - version));
     }
 
     private boolean isAnnouncing() {
@@ -103,7 +108,7 @@ final class VersionSequence {
         long advanced = newest == null
                 ? 1
                 : newest.getKey() + 1 + TimeUnit.NANOSECONDS.toMicros(nowNanos - newest.getValue()) / 2;
-        long version = Math.max(Math.max(loop.getEpochMicros(), advanced), Math.max(latestCommitVersion, minVersion));
+        long version = Math.max(Math.max(clock.getEpochMicros(), advanced), Math.max(latestCommitVersion, minVersion));
         chosenAtNanos.put(version, nowNanos);
         if (chosenAtNanos.size() > MAX_REMEMBERED_VERSIONS) {
             chosenAtNanos.pollFirstEntry();

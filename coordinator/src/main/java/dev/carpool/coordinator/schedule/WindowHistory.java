@@ -21,8 +21,8 @@ final class WindowHistory {
 
     private record Entry(PlacedWindow window, long byteCount) {}
 
-WindowHistory(MeterRegistry metrics, long maxBytes) {
-this.maxBytes = maxBytes;
+    WindowHistory(MeterRegistry metrics, long maxBytes) {
+        this.maxBytes = maxBytes;
         this.metrics = metrics;
     }
 
@@ -36,7 +36,7 @@ this.maxBytes = maxBytes;
         metrics.summary("carpool.window.queries").record(summary.queryCount());
         metrics.timer("carpool.window.planning").record(Math.round(summary.planningMs() * 1000), TimeUnit.MICROSECONDS);
         entries.addLast(new Entry(window, HeapSize.estimateBytes(window.plan)));
-byteCount += entries.getLast().byteCount();
+        byteCount += entries.getLast().byteCount();
         queryCount += window.plan.queries().size();
     }
 

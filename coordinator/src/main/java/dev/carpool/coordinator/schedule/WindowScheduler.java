@@ -95,7 +95,7 @@ final class WindowScheduler implements QueryScheduler {
         Events events = new Events();
         calls = new HubCalls(loop, environment.hubs);
         monitor = new HubMonitor(loop, calls, topology, options, events);
-        versions = new VersionSequence(loop, options.versionInterval());
+        versions = new VersionSequence(loop, monitor.getClock(), options.versionInterval());
         versions.observeCommit(membership.getSitesVersion());
         loads = new UserLoads(options.maxRunningQueries());
         gatherer = new WindowGatherer(loop, options, loads, this::closeWindowIfDue);
@@ -407,6 +407,7 @@ final class WindowScheduler implements QueryScheduler {
         @Override
         public void onHeartbeatReply(Heartbeat.Reply reply) {
             versions.observeCommit(reply.latestCommitVersion());
+            reply.futureCommitVersions().values().forEach(versions::observeCommit);
         }
 
         @Override

@@ -71,7 +71,11 @@ class LargeDefinitionTest {
                 VIEW,
                 Duration.ofMinutes(1));
         history.add(new PlacedWindow(
-                windowId, new Window(1, 0, List.of(), 0, false), plan, TestingSimulation.CATALOG, new TestingEventLoop()));
+                windowId,
+                new Window(1, 0, List.of(), 0, false),
+                plan,
+                TestingSimulation.CATALOG,
+                new TestingEventLoop()));
         return new WeakReference<>(text);
     }
 }

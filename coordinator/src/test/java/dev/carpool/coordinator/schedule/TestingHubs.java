@@ -97,6 +97,7 @@ final class TestingHubs implements HubCaller {
     int announcementCount;
     int resolutionCount;
     int fatalCrashCount;
+    Map<Integer, Long> futureCommitVersions = Map.of();
 
     /** What the evaluation of a site filter reports in place of its sites. */
     Failure filterFailure;
@@ -175,6 +176,8 @@ final class TestingHubs implements HubCaller {
         boolean isBusy;
 
         boolean isCpuSaturated;
+        boolean isDiskStalled;
+        Duration clockOffset = Duration.ZERO;
     }
 
     TestingHubs(TestingEventLoop loop, Random random, Topology topology) {
@@ -281,10 +284,13 @@ final class TestingHubs implements HubCaller {
                         IntRanges.range(0, SITE_COUNT + 1)
                                 .subtract(getOfflineSites().subtract(hub.idleSites)),
                         0,
+                        futureCommitVersions,
+                        loop.getTrueEpochMicros() + hub.clockOffset.toNanos() / 1000,
                         hub.reachedVersion,
                         hub.unreachableHubs,
                         hub.isBusy ? 2 * hub.linkDelay.toNanos() : 0,
                         hub.isCpuSaturated,
+                        hub.isDiskStalled,
                         hub.lastHeartbeat == null
                                 ? Map.of()
                                 : hub.lastHeartbeat.extendOutages(loop.getNanos() - hub.lastHeartbeatNanos)));
@@ -428,7 +434,9 @@ final class TestingHubs implements HubCaller {
             List<String> holders = Stream.concat(
                             Stream.of(name),
                             request.replicaHubs().stream()
-                                    .filter(hub -> !hubs.get(hub).isPaused && !hubs.get(hub).isDown)
+                                    .filter(hub -> !hubs.get(hub).isPaused
+                                            && !hubs.get(hub).isDown
+                                            && !hubs.get(hub).isDiskStalled)
                                     .limit(1))
                     .toList();
             List<String> sources = request.inputs().stream()
@@ -436,8 +444,12 @@ final class TestingHubs implements HubCaller {
                     .map(Part::hub)
                     .toList();
             boolean isPaused = Stream.concat(
-                            sources.stream(), holders.size() == 1 ? request.replicaHubs().stream() : Stream.empty())
-                    .anyMatch(hub -> hubs.get(hub).isPaused);
+                                    sources.stream(),
+                                    holders.size() == 1 ? request.replicaHubs().stream() : Stream.empty())
+                            .anyMatch(hub -> hubs.get(hub).isPaused)
+                    || hubs.get(name).isDiskStalled
+                    || (holders.size() == 1
+                            && request.replicaHubs().stream().anyMatch(hub -> hubs.get(hub).isDiskStalled));
             boolean isSourceLost = sources.stream()
                     .anyMatch(hub -> hubs.get(name).unreachableHubs.contains(hub)
                             || !hubs.get(hub).windows.containsKey(request.windowId()));

@@ -17,7 +17,6 @@ final class MissCosts implements Sized {
     /** A larger view has conditions of its own, which a shared view would not serve, and must not stay on the heap. */
     private static final int MAX_PROPOSAL_BYTES = 16 << 10;
 
-
     /** Building a shared view costs about as much as this many scans, which are mostly filtered and have fewer sums. */
     private static final double BUILD_COST_PER_ROW = 4;
 

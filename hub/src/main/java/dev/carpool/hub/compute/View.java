@@ -1,13 +1,10 @@
 package dev.carpool.hub.compute;
 
-import dev.carpool.core.aggregate.HeapSize;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
-import dev.carpool.core.catalog.SqlType;
-import dev.carpool.core.expression.Expression;
+import dev.carpool.core.aggregate.HeapSize;
 import dev.carpool.core.expression.Expression.Column;
-import dev.carpool.core.expression.Expression.Literal;
 import dev.carpool.storage.columnar.Sized;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -18,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 final class View implements Sized {
     private static final AtomicLong NEXT_ID = new AtomicLong();
     private static final int BLOCK_HASH_BITS = 13;
-    
 
     /** With fewer rows for each cell, reading a summary saves too little to pay for its memory. */
     private static final int MIN_ROWS_PER_CELL = 5;

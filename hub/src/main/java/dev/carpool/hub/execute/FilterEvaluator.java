@@ -1,11 +1,11 @@
 package dev.carpool.hub.execute;
 
-import dev.carpool.core.aggregate.HeapSize;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.HeapSize;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.query.FragmentFilter;
 import dev.carpool.hub.compute.WorkerPool;
@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FilterEvaluator {
     private static final int MAX_CACHE_BYTES = 16 << 20;
-private static final int ENTRY_OVERHEAD_BYTES = 256;
+    private static final int ENTRY_OVERHEAD_BYTES = 256;
     private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(3);
 
     /** It exceeds the reply timeout plus the leader's delay before a retry. */
@@ -51,8 +51,10 @@ private static final int ENTRY_OVERHEAD_BYTES = 256;
     private final ReferenceStore references;
     private final HubExecutor.Resources resources;
 
-    private final Cache<CacheKey, Selection> cache =
-            Caffeine.newBuilder().maximumWeight(MAX_CACHE_BYTES).weigher((CacheKey key, Selection _) -> HeapSize.weighEntry(key, ENTRY_OVERHEAD_BYTES)).build();
+    private final Cache<CacheKey, Selection> cache = Caffeine.newBuilder()
+            .maximumWeight(MAX_CACHE_BYTES)
+            .weigher((CacheKey key, Selection _) -> HeapSize.weighEntry(key, ENTRY_OVERHEAD_BYTES))
+            .build();
 
     private final Map<CacheKey, Evaluation> evaluations = new ConcurrentHashMap<>();
 

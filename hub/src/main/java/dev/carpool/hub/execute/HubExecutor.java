@@ -35,7 +35,9 @@ import dev.carpool.transport.rpc.RpcHandlers;
 import io.micrometer.core.instrument.Metrics;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
+import java.time.temporal.ChronoUnit;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executors;
@@ -196,6 +198,10 @@ public final class HubExecutor implements AutoCloseable {
         forHubs.register(ResultRepairer.FIND_MISSING_PAGES, (keys, _) -> repairer.findMissingPages(keys));
     }
 
+    public Optional<String> findDiskStall() {
+        return resultLog.findStall();
+    }
+
     public Optional<String> findStorageFailure() {
         return resultLog.findWriteFailure();
     }
@@ -219,10 +225,13 @@ public final class HubExecutor implements AutoCloseable {
         return new Heartbeat.Reply(
                 gateway.getConnectedSites().subtract(store.getUnfilledSites()),
                 gateway.getLatestCommitVersion(),
+                gateway.getFutureCommitVersions(),
+                ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()),
                 versions.getReachedVersion(),
                 peers.getUnreachableHubs(),
                 call.getElapsedNanos(),
                 previous != null && previous.isBusyUntil(current),
+                findDiskStall().isPresent(),
                 previous == null
                         ? Map.of()
                         : previous.heartbeat().extendOutages(nowNanos - previous.receivedAtNanos()));

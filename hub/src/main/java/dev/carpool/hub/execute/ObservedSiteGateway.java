@@ -96,6 +96,11 @@ public final class ObservedSiteGateway implements SiteGateway {
         return delegate.getLatestCommitVersion();
     }
 
+    @Override
+    public Map<Integer, Long> getFutureCommitVersions() {
+        return delegate.getFutureCommitVersions();
+    }
+
     Map<Integer, Long> getConfirmationAgesMs() {
         long now = System.nanoTime();
         Map<Integer, Long> ages = new HashMap<>();

@@ -58,7 +58,7 @@ final class LocalReferences {
     /** Loads the copy of an earlier process, unless the catalog or site 0's incarnation has changed since. */
     synchronized void restoreCopy(long latestIncarnation) {
         CatalogSnapshot snapshot = catalog.getSnapshot();
-        List<ReferenceFiles.Part> parts = files.readParts();
+        List<ReferenceFiles.Part> parts = files.readParts(snapshot);
         if (!hasTables || parts.isEmpty()) {
             return;
         }

@@ -28,6 +28,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,12 @@ import org.jspecify.annotations.Nullable;
  * need no lock. The caller serializes updates.
  */
 final class ReferenceCopy {
+    /** A copy is on the heap up to three times while it is received, or sent to another hub. */
+    static final long MAX_TRANSFER_BYTES = Runtime.getRuntime().maxMemory() / 8;
+
+    /** The hubs' own format compresses less, and the tables may have grown since they were copied. */
+    private static final long MAX_EXPORT_BYTES = MAX_TRANSFER_BYTES * 3 / 2;
+
     private final Database database;
     private final CatalogSnapshot catalog;
     private final ReferenceLayout layout;
@@ -161,6 +168,7 @@ final class ReferenceCopy {
         long oldestVersion = baseVersion;
         long copyVersion = fromVersion < oldestVersion ? oldestVersion : 0;
         List<TableReport> reports = new ArrayList<>();
+        AtomicLong byteCount = new AtomicLong();
         if (copyVersion != 0 || getNextChangeVersion(fromVersion) <= laterVersion) {
             tables.forEach((name, table) -> {
                 String signedSql = copyVersion == 0
@@ -169,8 +177,17 @@ final class ReferenceCopy {
                                 table.getSnapshotSql(copyVersion),
                                 copyVersion,
                                 table.getChangesSql(copyVersion, laterVersion));
-                List<byte[]> chunks = HistoryTable.exportNetChanges(
-                        database, signedSql, catalog.getTable(name).columns(), Compression.FAST);
+                List<byte[]> chunks = new ArrayList<>();
+                HistoryTable.exportNetChanges(
+                        database, signedSql, catalog.getTable(name).columns(), Compression.FAST, chunk -> {
+                            if (byteCount.addAndGet(chunk.length) > MAX_EXPORT_BYTES) {
+                                throw new CarpoolException(
+                                        ErrorCode.PROGRAM_LIMIT_EXCEEDED,
+                                        "The compressed reference tables exceed %d MiB. Give the hubs a larger heap"
+                                                .formatted(MAX_EXPORT_BYTES >> 20));
+                            }
+                            chunks.add(chunk);
+                        });
                 if (!chunks.isEmpty()) {
                     reports.add(new TableReport(name, IntRanges.ALL, chunks));
                 }

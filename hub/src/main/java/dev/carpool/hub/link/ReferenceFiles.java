@@ -1,18 +1,29 @@
 package dev.carpool.hub.link;
 
-import dev.carpool.core.Checksums;
+import com.fasterxml.jackson.core.JsonGenerator;
+import dev.carpool.core.CarpoolException;
 import dev.carpool.core.DurableFiles;
+import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Json;
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.storage.replica.HistoryTable;
 import dev.carpool.transport.protocol.ChangeReport;
+import java.io.DataInputStream;
+import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,12 +34,18 @@ import org.slf4j.LoggerFactory;
  */
 final class ReferenceFiles {
     private static final Logger LOG = LoggerFactory.getLogger(ReferenceFiles.class);
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
+
+    /** It has the same fields, but may have kept the wrong one of 0 and -0 in a table without a key. */
+    private static final int FIRST_FORMAT_VERSION = 1;
+
+    private static final int HEADER_BYTES = 2 * Integer.BYTES;
     private static final int MAX_CHANGES_BYTES = 64 << 10;
 
     private final Path copyFile;
     private final Path changesFile;
     private @Nullable ReferenceCopy storedCopy;
+    private @Nullable ReferenceCopy oversizedCopy;
     private long copyVersion;
     private long storedVersion;
 
@@ -47,11 +64,15 @@ final class ReferenceFiles {
     }
 
     /** Returns nothing, or the complete copy and then its changes if they continue it. */
-    List<Part> readParts() {
-        return readPart(copyFile).stream()
+    List<Part> readParts(Catalog catalog) {
+        boolean hasKeylessFloats = catalog.tables().stream()
+                .anyMatch(table ->
+                        table.isReference() && table.primaryKey().isEmpty() && HistoryTable.hasFloats(table.columns()));
+        int minFormatVersion = hasKeylessFloats ? FORMAT_VERSION : FIRST_FORMAT_VERSION;
+        return readPart(copyFile, minFormatVersion).stream()
                 .flatMap(copy -> Stream.concat(
                         Stream.of(copy),
-                        readPart(changesFile)
+                        readPart(changesFile, minFormatVersion)
                                 .filter(changes -> changes.incarnation == copy.incarnation
                                         && changes.fromVersion == copy.toVersion
                                         && Objects.equals(changes.report.layout(), copy.report.layout()))
@@ -63,10 +84,16 @@ final class ReferenceFiles {
     synchronized void storeCopy(ReferenceCopy copy) throws IOException {
         long toVersion = copy.getToVersion();
         boolean isContinued = copy.equals(storedCopy);
-        if (isContinued && toVersion == storedVersion) {
+        if ((isContinued && toVersion == storedVersion) || copy.equals(oversizedCopy)) {
             return;
         }
-        ChangeReport report = copy.exportReport(isContinued ? copyVersion : 0, toVersion, 0, 0);
+        ChangeReport report;
+        try {
+            report = copy.exportReport(isContinued ? copyVersion : 0, toVersion, 0, 0);
+        } catch (CarpoolException e) {
+            oversizedCopy = e.getCode() == ErrorCode.PROGRAM_LIMIT_EXCEEDED ? copy : null;
+            throw e;
+        }
         storedCopy = null;
         if (report.baseVersion() != 0) {
             writePart(
@@ -86,31 +113,46 @@ final class ReferenceFiles {
         storedVersion = toVersion;
     }
 
-    /** A file is the format version, a CRC-32C and JSON. Returns its size. */
-    private static int writePart(Path file, Part part) throws IOException {
-        byte[] content = Json.MAPPER.writeValueAsBytes(part);
-        byte[] bytes = ByteBuffer.allocate(2 * Integer.BYTES + content.length)
-                .putInt(FORMAT_VERSION)
-                .putInt(Checksums.computeCrc32c(content))
-                .put(content)
-                .array();
-        DurableFiles.replaceFile(file, bytes);
-        return bytes.length;
+    /** A file is the format version, a CRC-32C and JSON. It is streamed, since a copy can be large. Returns its size. */
+    private static long writePart(Path file, Part part) throws IOException {
+        Path temporaryFile = DurableFiles.createDirectories(Objects.requireNonNull(file.getParent()))
+                .resolve(file.getFileName() + ".new");
+        CRC32C checksum = new CRC32C();
+        Json.MAPPER.writeValue(new CheckedOutputStream(OutputStream.nullOutputStream(), checksum), part);
+        try (FileOutputStream stream = new FileOutputStream(temporaryFile.toFile())) {
+            stream.write(ByteBuffer.allocate(HEADER_BYTES)
+                    .putInt(FORMAT_VERSION)
+                    .putInt((int) checksum.getValue())
+                    .array());
+            Json.MAPPER
+                    .writer()
+                    .without(JsonGenerator.Feature.AUTO_CLOSE_TARGET)
+                    .writeValue(stream, part);
+            stream.getFD().sync();
+        }
+        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        DurableFiles.syncParentDirectory(file);
+        return Files.size(file);
     }
 
-    private static Optional<Part> readPart(Path file) {
-        try {
-            ByteBuffer input = ByteBuffer.wrap(Files.readAllBytes(file));
-            if (input.remaining() < 2 * Integer.BYTES
-                    || input.getInt() != FORMAT_VERSION
-                    || input.getInt() != Checksums.computeCrc32c(input)) {
+    private static Optional<Part> readPart(Path file, int minFormatVersion) {
+        try (DataInputStream verified = new DataInputStream(Files.newInputStream(file));
+                InputStream content = Files.newInputStream(file)) {
+            int formatVersion = verified.readInt();
+            int expectedChecksum = verified.readInt();
+            CRC32C checksum = new CRC32C();
+            verified.transferTo(new CheckedOutputStream(OutputStream.nullOutputStream(), checksum));
+            if (formatVersion < minFormatVersion
+                    || formatVersion > FORMAT_VERSION
+                    || expectedChecksum != (int) checksum.getValue()) {
                 throw new IOException("It fails its checksum, or does not have format_version=" + FORMAT_VERSION);
             }
-            return Optional.of(Json.MAPPER.readValue(input.array(), input.position(), input.remaining(), Part.class));
+            content.skipNBytes(HEADER_BYTES);
+            return Optional.of(Json.MAPPER.readValue(content, Part.class));
         } catch (NoSuchFileException _) {
             return Optional.empty();
         } catch (IOException e) {
-            LOG.warn("Ignoring the stored reference tables in {}: {}", file, e.getMessage());
+            LOG.warn("Ignoring the stored reference tables in {}: {}", file, e.toString());
             return Optional.empty();
         }
     }

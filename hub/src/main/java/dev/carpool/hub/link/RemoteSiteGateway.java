@@ -4,6 +4,9 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.SourceHealth;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.config.ClusterSettings;
+import dev.carpool.core.config.LiveTopology;
+import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.statistics.TableStatistics;
 import dev.carpool.transport.protocol.ChangeReport.TableReport;
 import dev.carpool.transport.protocol.ColumnCosts;
@@ -13,6 +16,9 @@ import dev.carpool.transport.protocol.SiteRequest;
 import dev.carpool.transport.protocol.TransferKey;
 import dev.carpool.transport.protocol.TransferKey.ReferenceStamp;
 import dev.carpool.transport.protocol.WireReader;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -24,10 +30,21 @@ import java.util.stream.Collectors;
 final class RemoteSiteGateway implements SiteGateway {
     private final Catalog catalog;
     private final SiteConnections sites;
+    private final LiveTopology topology;
+    private final HighWaterMarks marks;
+    private final Duration maxClockSkew;
     private final ReplicatedReferenceStore references;
 
-    RemoteSiteGateway(Catalog catalog, SiteConnections sites, ReplicatedReferenceStore references) {
-        this.catalog = catalog;
+    RemoteSiteGateway(
+            NodeConfig config,
+            LiveTopology topology,
+            SiteConnections sites,
+            HighWaterMarks marks,
+            ReplicatedReferenceStore references) {
+        this.catalog = config.catalog();
+        this.maxClockSkew = config.settings().get(ClusterSettings.QUERY_MAX_CLOCK_SKEW);
+        this.topology = topology;
+        this.marks = marks;
         this.sites = sites;
         this.references = references;
     }
@@ -44,7 +61,19 @@ final class RemoteSiteGateway implements SiteGateway {
 
     @Override
     public long getLatestCommitVersion() {
-        return sites.getLatestCommitVersion();
+        long maxVersion = getMaxPlausibleVersion();
+        return sites.getLatestCommitVersion() <= maxVersion
+                ? sites.getLatestCommitVersion()
+                : getCommitVersions(version -> version <= maxVersion).values().stream()
+                        .reduce(0L, Math::max);
+    }
+
+    @Override
+    public Map<Integer, Long> getFutureCommitVersions() {
+        long maxVersion = getMaxPlausibleVersion();
+        return sites.getLatestCommitVersion() <= maxVersion
+                ? Map.of()
+                : getCommitVersions(version -> version > maxVersion);
     }
 
     @Override
@@ -122,6 +151,18 @@ final class RemoteSiteGateway implements SiteGateway {
                 .handle((transfer, error) ->
                         error == null ? result.complete(transfer) : result.completeExceptionally(error));
         return result;
+    }
+
+    private long getMaxPlausibleVersion() {
+        return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now().plus(maxClockSkew));
+    }
+
+    private Map<Integer, Long> getCommitVersions(LongPredicate filter) {
+        Map<Integer, Long> versions = new TreeMap<>();
+        topology.get().getSiteIds().stream()
+                .forEach(siteId -> versions.put(siteId, marks.getMark(siteId).latestCommitVersion()));
+        versions.values().removeIf(version -> !filter.test(version));
+        return versions;
     }
 
     private static Transfer decodeTransfer(PendingRequest.Response response) {

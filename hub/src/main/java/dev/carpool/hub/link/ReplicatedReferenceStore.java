@@ -247,7 +247,9 @@ final class ReplicatedReferenceStore implements ReferenceStore {
                         return requestChanges(version);
                     })
                     .orElseGet(() -> sites.requestConfirmation(
-                                    REFERENCE_SITE_ID, new SiteRequest.CopyReferenceTables(version), version)
+                                    REFERENCE_SITE_ID,
+                                    new SiteRequest.CopyReferenceTables(version, ReferenceCopy.MAX_TRANSFER_BYTES),
+                                    version)
                             .join());
             applyReport(confirmation.incarnation(), confirmation.report(), version);
             local.addConfirmation(version, confirmation.completeAtNanos(), confirmation.report());

@@ -108,4 +108,9 @@ public interface SiteGateway {
      *     the number of inserted images minus that of removed ones), then the requested columns
      */
     record TableChanges(IntRanges dates, List<byte[]> chunks) {}
+
+    /** Returns by site id the latest commits that are too far ahead of this hub's clock for {@link #getLatestCommitVersion}. */
+    default Map<Integer, Long> getFutureCommitVersions() {
+        return Map.of();
+    }
 }

@@ -52,7 +52,7 @@ public final class SiteLinks implements AutoCloseable {
         localReferences.restoreCopy(
                 highWaterMarks.getMark(SiteLink.REFERENCE_SITE_ID).incarnation());
         prefetcher = new ReferencePrefetcher(references, sites, highWaterMarks);
-        gateway = new RemoteSiteGateway(config.catalog(), sites, references);
+        gateway = new RemoteSiteGateway(config, topology, sites, highWaterMarks, references);
         ProjectionServer projections = new ProjectionServer(database, config.catalog(), databaseExecutor);
 
         handlers.restrictTo(sites::isSiteName)

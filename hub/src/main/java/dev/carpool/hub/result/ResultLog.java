@@ -2,6 +2,7 @@ package dev.carpool.hub.result;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.WriteTracker;
 import dev.carpool.protocol.ResultPage;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -45,6 +46,7 @@ public final class ResultLog implements AutoCloseable {
     private final BlockingQueue<Append> appends = new ArrayBlockingQueue<>(MAX_WAITING_PAGES);
     private final Map<ResultPage.Key, ResultSegment.Location> index = new ConcurrentHashMap<>();
     private final Deque<Segment> segments = new ArrayDeque<>();
+    private final WriteTracker writes;
     private final Thread writer =
             Thread.ofPlatform().daemon().name("result-log").unstarted(this::runWriter);
     private @Nullable FileChannel channel;
@@ -74,6 +76,7 @@ public final class ResultLog implements AutoCloseable {
     private ResultLog(Options options, LongSupplier nanoClock) {
         this.options = options;
         this.nanoClock = nanoClock;
+        writes = new WriteTracker(nanoClock);
     }
 
     /** Opens or creates a log, and indexes the pages that it holds. */
@@ -103,6 +106,10 @@ public final class ResultLog implements AutoCloseable {
                             .formatted(appends.size(), isClosed)));
         }
         return append.durable;
+    }
+
+    public Optional<String> findStall() {
+        return writes.findStall();
     }
 
     Set<ResultPage.Key> getKeys() {
@@ -166,9 +173,11 @@ public final class ResultLog implements AutoCloseable {
                     batch.add(first);
                     appends.drainTo(batch);
                 }
-                rotateSegments();
-                if (!batch.isEmpty()) {
-                    writeBatch(batch);
+                try (var _ = writes.beginWrite()) {
+                    rotateSegments();
+                    if (!batch.isEmpty()) {
+                        writeBatch(batch);
+                    }
                 }
             } catch (IOException | InterruptedException e) {
                 LOG.error("Result log write failed: directory={}", options.directory, e);

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The cells of one definition at one site, on some dates and at one version. It is immutable. */
 final class AggregateRevision {
-/** Each site's revision is decoded by itself from the disk or from another hub, and they share one definition. */
+    /** Each site's revision is decoded by itself from the disk or from another hub, and they share one definition. */
     private static final Interner<AggregateDefinition> DEFINITIONS = Interner.newWeakInterner();
 
     final Description description;

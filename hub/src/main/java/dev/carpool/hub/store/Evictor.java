@@ -1,20 +1,19 @@
 package dev.carpool.hub.store;
 
-import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import java.util.Collections;
-import java.util.Set;
-import java.util.ArrayList;
-import java.util.IdentityHashMap;
-import java.util.Map;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.HeapSize;
-import dev.carpool.core.IntRanges;
 import dev.carpool.hub.store.disk.SegmentDirectory;
 import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,7 +27,6 @@ final class Evictor {
 
     /** The definitions of retained aggregates are on this hub's heap, and on the leader's. */
     static final long MAX_DEFINITION_BYTES = 32 << 20;
-
 
     private final StoreServices services;
     private final SiteRegistry sites;
@@ -81,7 +79,7 @@ final class Evictor {
 
     /** Removes the aggregates of the least recently read definitions, at all sites, until the others fit the heap. */
     void evictDefinitions() {
-        Map<AggregateDefinition, Long> readNanosByDefinition = new IdentityHashMap<>();
+        IdentityHashMap<AggregateDefinition, Long> readNanosByDefinition = new IdentityHashMap<>();
         sites.getSites().stream()
                 .flatMap(site -> site.store().getState().aggregates().getUsages().stream())
                 .forEach(usage -> readNanosByDefinition.merge(
@@ -98,8 +96,11 @@ final class Evictor {
             }
         }
         if (!evicted.isEmpty()) {
-            sites.getSites().forEach(site -> site.store().getState().aggregates()
-                    .removeRevisions(revision -> evicted.contains(revision.description.definition())));
+            sites.getSites()
+                    .forEach(site -> site.store()
+                            .getState()
+                            .aggregates()
+                            .removeRevisions(revision -> evicted.contains(revision.description.definition())));
         }
     }
 

@@ -215,7 +215,7 @@ public final class HubStore implements AggregateStore, AutoCloseable {
 
     void evictSegments() {
         evictor.evictDefinitions();
-evictor.evictSegments(roles.ownSites().subtract(services.gateway().getConnectedSites()));
+        evictor.evictSegments(roles.ownSites().subtract(services.gateway().getConnectedSites()));
     }
 
     /**

@@ -191,7 +191,8 @@ final class SiteAggregates {
 
     @GuardedBy("this")
     private List<Partition> getPartitions(AggregateDefinition definition) {
-        return partitionsByDefinition.computeIfAbsent(AggregateRevision.internDefinition(definition), _ -> new ArrayList<>());
+        return partitionsByDefinition.computeIfAbsent(
+                AggregateRevision.internDefinition(definition), _ -> new ArrayList<>());
     }
 
     @GuardedBy("this")

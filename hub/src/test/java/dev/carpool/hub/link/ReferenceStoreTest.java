@@ -14,17 +14,22 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.config.Settings;
 import dev.carpool.hub.link.ReferenceStore.ReferenceSnapshot;
 import dev.carpool.site.ledger.ByteLedger;
+import dev.carpool.storage.schema.SchemaParser;
 import dev.carpool.storage.version.Change;
 import dev.carpool.storage.version.TableLoader;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -159,6 +164,22 @@ class ReferenceStoreTest {
         waitUntil(() -> cluster.getGateway(0).getConnectedSites().contains(0));
 
         assertThat(readRows(0, "products", version)).hasSameElementsAs(expected);
+    }
+
+    @Test
+    void aStoredCopyOfTheFirstFormatIsKeptUnlessATableHasFloatsAndNoKey() throws IOException {
+        open(0, commitProducts());
+        cluster.stopHub(0);
+        Path directory = cluster.getHubDirectory(0).resolve("reference");
+        Catalog floats = SchemaParser.parse("CREATE TABLE rates (rate real)", Set.of("rates"), Settings.EMPTY);
+        assertThat(new ReferenceFiles(directory).readParts(floats)).isNotEmpty();
+        byte[] content = Files.readAllBytes(directory.resolve("copy"));
+        Files.write(
+                directory.resolve("copy"), ByteBuffer.wrap(content).putInt(1).array());
+
+        assertThat(new ReferenceFiles(directory).readParts(TestingLinkCluster.CATALOG))
+                .isNotEmpty();
+        assertThat(new ReferenceFiles(directory).readParts(floats)).isEmpty();
     }
 
     @Test

@@ -1,12 +1,12 @@
 package dev.carpool.hub.memory;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.carpool.hub.memory.MemoryPool.Purpose;
 import dev.carpool.hub.memory.MemoryPool.Reservation;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -24,6 +24,7 @@ class MemoryPoolTest {
 
         assertThat(cache.estimatedSize()).isLessThanOrEqualTo(10);
     }
+
     private final MemoryPool pool = new MemoryPool(6400);
 
     @Test

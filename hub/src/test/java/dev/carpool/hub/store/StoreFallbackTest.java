@@ -1,10 +1,5 @@
 package dev.carpool.hub.store;
 
-import dev.carpool.core.query.WindowPlan;
-import dev.carpool.core.aggregate.AggregateDefinition;
-import dev.carpool.core.catalog.SqlType;
-import dev.carpool.core.expression.Expression;
-import java.util.stream.IntStream;
 import static dev.carpool.hub.store.TestingDefinitions.DAILY_MAX;
 import static dev.carpool.hub.store.TestingDefinitions.FINE;
 import static dev.carpool.hub.store.TestingDefinitions.TOTAL;
@@ -15,16 +10,24 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Slice;
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.expression.Expression;
+import dev.carpool.core.query.WindowPlan;
 import dev.carpool.hub.store.table.TableReplica;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Shared and retained data only saves bytes, so a read does without it when it fails or grows too large. */
 class StoreFallbackTest {
@@ -133,6 +136,33 @@ class StoreFallbackTest {
         hub.store.evictSegments();
 
         assertThat(hub.store.getRetained().stream().map(slices::indexOf)).containsExactlyInAnyOrder(2, 3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void closingTheLeaseInterruptsAnEndlessExpression(boolean runsInSql) throws InterruptedException {
+        hub = new TestingHub(sources, TestingHub.COLUMNS, directory);
+        hub.verifyRead(FINE_SLICE, 1);
+        // The columnar engine evaluates a function of one column on its dictionary, and leaves others to SQL.
+        Expression endless = new Expression.Call(
+                "f",
+                "({0} + {1} < (SELECT max(hash(range)) FROM range(1000000000000000)))",
+                List.of(
+                        TestingDefinitions.PRODUCT,
+                        runsInSql ? TestingDefinitions.CHANNEL : TestingDefinitions.PRODUCT),
+                SqlType.BOOLEAN,
+                false);
+        Slice slice = new Slice(
+                new AggregateDefinition(TOTAL.source(), List.of(endless), List.of(), List.of()), SITES, IntRanges.ALL);
+        CompletableFuture<?> read;
+        try (AggregateStore.CoverLease lease = hub.acquire(slice, List.of(slice), 1)) {
+            read = lease.read(new WindowPlan.FragmentPlan(slice, 0));
+            Thread.sleep(500);
+        }
+
+        assertThatThrownBy(() -> read.get(60, TimeUnit.SECONDS))
+                .cause()
+                .hasFieldOrPropertyWithValue("code", ErrorCode.QUERY_CANCELED);
     }
 
     private void verifyOnlyTheChangedDayIsTransferred(long version) {

@@ -1,6 +1,5 @@
 package dev.carpool.site.preaggregate;
 
-import dev.carpool.core.aggregate.HeapSize;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.carpool.core.CarpoolException;
@@ -9,6 +8,7 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Cells;
 import dev.carpool.core.aggregate.DateRanges;
+import dev.carpool.core.aggregate.HeapSize;
 import dev.carpool.core.aggregate.Measure;
 import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.aggregate.Source;
@@ -42,7 +42,8 @@ public final class Preaggregates {
     private final Map<Long, Preaggregate> preaggregatesById = new ConcurrentHashMap<>();
     private final Map<Long, Long> usedAtNanosById = new ConcurrentHashMap<>();
     private final Cache<AggregateDefinition, Long> scannedRowsByDemand = Caffeine.newBuilder()
-            .maximumWeight(MAX_DEMAND_BYTES).weigher((AggregateDefinition demand, Long _) -> HeapSize.weighEntry(demand, 0))
+            .maximumWeight(MAX_DEMAND_BYTES)
+            .weigher((AggregateDefinition demand, Long _) -> HeapSize.weighEntry(demand, 0))
             .expireAfterAccess(Duration.ofDays(1))
             .executor(Runnable::run)
             .build();

@@ -1,10 +1,10 @@
 package dev.carpool.site.scan;
 
-import dev.carpool.core.aggregate.HeapSize;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.HeapSize;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.transport.codec.ChunkCodec;
@@ -22,7 +22,8 @@ final class CellCache {
 
     private final Cache<SliceKey, CachedCells> cache = Caffeine.newBuilder()
             .maximumWeight(MAX_BYTES)
-            .weigher((SliceKey key, CachedCells cells) -> HeapSize.weighEntry(key, ENTRY_OVERHEAD_BYTES + ChunkCodec.getByteCount(cells.chunks())))
+            .weigher((SliceKey key, CachedCells cells) ->
+                    HeapSize.weighEntry(key, ENTRY_OVERHEAD_BYTES + ChunkCodec.getByteCount(cells.chunks())))
             .expireAfterAccess(Duration.ofHours(1))
             .executor(Runnable::run)
             .build();

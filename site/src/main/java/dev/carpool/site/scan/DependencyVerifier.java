@@ -1,6 +1,5 @@
 package dev.carpool.site.scan;
 
-import dev.carpool.core.aggregate.HeapSize;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.carpool.core.CarpoolException;
@@ -8,6 +7,7 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.HeapSize;
 import dev.carpool.core.aggregate.LookupJoins;
 import dev.carpool.core.aggregate.Measure;
 import dev.carpool.core.aggregate.Source;
@@ -32,12 +32,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class DependencyVerifier {
     private static final int MAX_CACHE_BYTES = 4 << 20;
-private static final int ENTRY_OVERHEAD_BYTES = 1024;
+    private static final int ENTRY_OVERHEAD_BYTES = 1024;
 
     private final VersionedStore store;
     private final KeyDependencies proofs;
     private final Cache<Dependency, Result> results = Caffeine.newBuilder()
-            .maximumWeight(MAX_CACHE_BYTES).weigher((Dependency key, Result _) -> HeapSize.weighEntry(key, ENTRY_OVERHEAD_BYTES))
+            .maximumWeight(MAX_CACHE_BYTES)
+            .weigher((Dependency key, Result _) -> HeapSize.weighEntry(key, ENTRY_OVERHEAD_BYTES))
             .executor(Runnable::run)
             .build();
 

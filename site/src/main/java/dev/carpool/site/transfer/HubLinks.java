@@ -136,7 +136,7 @@ public final class HubLinks implements AutoCloseable {
 
     /** Polls healthSupplier from now on, and sends its changes to the hubs. */
     public void reportSourceHealth(Supplier<SourceHealth> healthSupplier) {
-        healthReporter.setHealthSupplier(healthSupplier);
+        healthReporter.setHealthSupplier(() -> producer.getVersionCloser().addClockStall(healthSupplier.get()));
     }
 
     public LiveUsers getUsers() {

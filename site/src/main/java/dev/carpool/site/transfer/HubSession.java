@@ -133,7 +133,7 @@ final class HubSession {
         return switch (request) {
             case Advance advance -> producer.produceAdvance(advance, requester, requester.stream);
             case Fetch fetch -> producer.produceCells(fetch, requester);
-            case CopyReferenceTables copy -> producer.produceReferenceCopy(copy.toVersion(), requester);
+            case CopyReferenceTables copy -> producer.produceReferenceCopy(copy, requester);
             case SiteRequest.FetchColumns fetch -> producer.produceColumns(fetch, requester);
             case SiteRequest.GetColumnCosts(String table) -> producer.produceColumnCosts(table, requester);
             case GetStatistics _ -> producer.produceStatistics();

@@ -5,7 +5,6 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.ColumnStates;
-import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.SiteLink;
@@ -61,13 +60,14 @@ final class PayloadProducer {
     private final ScanPools pools;
     private final Spool spool;
     private final ReferenceReplica replica;
-    private final AtomicLong closedVersion = new AtomicLong();
+    private final VersionCloser closer;
     private final SiteScanner scanner;
     private final Preaggregates preaggregates;
     private final ScanWarmUp warmUp;
     private final ScanQueue diffQueue;
     private final ScanQueue scanQueue;
     private final ColumnProducer columns;
+    private final ReferenceCopyEncoder referenceEncoder;
 
     /** The consumer of a payload. */
     interface Requester {
@@ -96,6 +96,8 @@ final class PayloadProducer {
         this.store = store;
         this.pools = pools;
         this.spool = spool;
+        this.closer = new VersionCloser(
+                store, pools.getCloseExecutor(), config.settings().get(ClusterSettings.SITE_MAX_CLOCK_SKEW));
         this.scanner = new SiteScanner(
                 database,
                 catalog,
@@ -121,6 +123,7 @@ final class PayloadProducer {
         this.warmUp = new ScanWarmUp(database, catalog, maintenance.getPreaggregates(), scanner);
         this.preaggregates = maintenance.getPreaggregates();
         this.columns = new ColumnProducer(catalog, database, store, pools, spool);
+        this.referenceEncoder = new ReferenceCopyEncoder(database, catalog);
         this.diffQueue = new ScanQueue(context, pools.getDiffExecutor(), 1);
         this.scanQueue = new ScanQueue(context, pools.getScanExecutor(), pools.getScanThreadCount());
     }
@@ -130,7 +133,7 @@ final class PayloadProducer {
     }
 
     Result produceAdvance(Advance advance, Requester requester, ChangeStream stream) {
-        ClosedVersion closed = closeVersion(advance.toVersion());
+        ClosedVersion closed = closer.closeVersion(advance.toVersion());
         long omittedAgeMs = getOmittedAgeMs(closed);
         ReferenceLayout layout =
                 isReferenceSite ? ReferenceLayout.of(store.getCatalog(), store.getColumnStates()) : null;
@@ -145,31 +148,21 @@ final class PayloadProducer {
                         : report.encode(catalog, advance.toVersion()));
     }
 
-    Result produceReferenceCopy(long toVersion, Requester requester) {
-        ClosedVersion closed = closeVersion(toVersion);
+    Result produceReferenceCopy(SiteRequest.CopyReferenceTables copy, Requester requester) {
+        ClosedVersion closed = closer.closeVersion(copy.toVersion());
         long omittedAgeMs = getOmittedAgeMs(closed);
         return callOn(pools.getTableExecutor(), () -> {
-            long baseVersion = Math.min(Math.max(1, store.getOldestVersion()), toVersion);
+            long baseVersion = Math.min(Math.max(1, store.getOldestVersion()), copy.toVersion());
             try (StoreReader reader = openReader(baseVersion, requester)) {
-                List<TableReport> tables = new ArrayList<>();
                 Catalog stored = store.getCatalog();
                 ReferenceLayout layout = ReferenceLayout.of(stored, store.getColumnStates());
-                for (TableSchema table : stored.tables()) {
-                    if (table.isReference()) {
-                        String signedSql = HistoryTable.getCopySql(
-                                reader.getSnapshotSql(table.name(), baseVersion),
-                                baseVersion,
-                                reader.getChangesSql(table.name(), baseVersion, toVersion));
-                        tables.add(new TableReport(
-                                table.name(),
-                                IntRanges.ALL,
-                                HistoryTable.exportNetChanges(
-                                        database, signedSql, table.columns(), Compression.COMPACT)));
-                    }
-                }
-                return spoolBytes(
-                        new ChangeReport(closed.latestCommitVersion(), omittedAgeMs, baseVersion, layout, tables)
-                                .encode(catalog, toVersion));
+                Object uniqueKey = new Object();
+                return new Result(uniqueKey, spool.write(uniqueKey, output -> {
+                    output.accept(
+                            new ChangeReport(closed.latestCommitVersion(), omittedAgeMs, baseVersion, layout, List.of())
+                                    .encode(catalog, copy.toVersion()));
+                    referenceEncoder.writeTables(stored, reader, baseVersion, copy, output);
+                }));
             }
         });
     }
@@ -181,15 +174,17 @@ final class PayloadProducer {
         if (spooled.isPresent()) {
             return new Result(key.toPayloadKey(), spooled.get());
         }
-        closeVersion(fetch.key().getLaterVersion());
+        closer.closeVersion(fetch.key().getLaterVersion());
         ReferenceView references = replica.openView(fetch.key(), requester::readProjection);
         ScanQueue queue = fetch.key().isDiff() ? diffQueue : scanQueue;
-        return new Result(key.toPayloadKey(), queue.submit(key, references, fetch.queryIds().size(), requester::isAbandoned)
+        return new Result(
+                key.toPayloadKey(),
+                queue.submit(key, references, fetch.queryIds().size(), requester::isAbandoned)
                         .join());
     }
 
     Result produceColumns(SiteRequest.FetchColumns fetch, Requester requester) {
-        closeVersion(fetch.request().version());
+        closer.closeVersion(fetch.request().version());
         return columns.produceColumns(fetch, requester);
     }
 
@@ -248,6 +243,10 @@ final class PayloadProducer {
                 });
     }
 
+    VersionCloser getVersionCloser() {
+        return closer;
+    }
+
     SiteScanner getScanner() {
         return scanner;
     }
@@ -295,15 +294,6 @@ final class PayloadProducer {
             throw new CarpoolException(
                     ErrorCode.PROGRAM_LIMIT_EXCEEDED, "The changes exceed max_bytes=" + MAX_CHANGE_BYTES);
         }
-    }
-
-    private ClosedVersion closeVersion(long version) {
-        if (version <= closedVersion.get()) {
-            return store.closeVersion(version);
-        }
-        ClosedVersion closed = callOn(pools.getCloseExecutor(), () -> store.closeVersion(version));
-        closedVersion.accumulateAndGet(version, Math::max);
-        return closed;
     }
 
     private StoreReader openReader(long oldestVersion, Requester requester) {

@@ -2,8 +2,6 @@ package dev.carpool.site.transfer;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
-import dev.carpool.core.Json;
-import dev.carpool.core.aggregate.AggregateDefinition;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
@@ -56,8 +54,6 @@ final class ScanJournal {
             LOG.warn("Cannot read {}: {}", file, e.toString());
         }
     }
-
-    
 
     /** Returns whether a scan must run outside shared passes. */
     boolean isSuspect(long id) {

@@ -1,11 +1,9 @@
 package dev.carpool.site.transfer;
 
-import dev.carpool.core.Json;
-import dev.carpool.core.Checksums;
-import java.nio.charset.StandardCharsets;
-import java.math.BigInteger;
 import dev.carpool.core.CarpoolException;
+import dev.carpool.core.Checksums;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.Json;
 import dev.carpool.site.reference.ReferenceView;
 import dev.carpool.site.scan.ScanRoute;
 import dev.carpool.site.scan.ScanTask;
@@ -17,6 +15,8 @@ import dev.carpool.storage.Database;
 import dev.carpool.storage.NativeMemoryGuard;
 import dev.carpool.transport.protocol.TransferKey;
 import io.micrometer.core.instrument.Metrics;
+import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -102,13 +102,22 @@ final class ScanQueue {
     /** Identifies the payload of a transfer. {@code definitionDigest} is the same in every process. */
     record SpoolKey(long incarnation, TransferKey transfer, BigInteger definitionDigest) {
         SpoolKey(long incarnation, TransferKey transfer) {
-            this(incarnation, transfer, new BigInteger(Checksums.createSha256()
-                    .digest(Json.toText(transfer.definition()).getBytes(StandardCharsets.UTF_8))));
+            this(
+                    incarnation,
+                    transfer,
+                    new BigInteger(Checksums.createSha256()
+                            .digest(Json.toText(transfer.definition()).getBytes(StandardCharsets.UTF_8))));
         }
 
         /** Returns the key for the spool, which must not keep a large definition on the heap. */
         Object toPayloadKey() {
-            return List.of(incarnation, definitionDigest, transfer.dates(), transfer.fromVersion(), transfer.toVersion(), transfer.stamp());
+            return List.of(
+                    incarnation,
+                    definitionDigest,
+                    transfer.dates(),
+                    transfer.fromVersion(),
+                    transfer.toVersion(),
+                    transfer.stamp());
         }
     }
 
@@ -364,7 +373,8 @@ final class ScanQueue {
 
         @Override
         public void complete(Consumer<Consumer<byte[]>> producer) {
-            Payload written = spool.writeChunks(key.toPayloadKey(), output -> producer.accept(output.andThen(_ -> yieldCore())));
+            Payload written =
+                    spool.writeChunks(key.toPayloadKey(), output -> producer.accept(output.andThen(_ -> yieldCore())));
             long elapsedNanos = nanoClock.getAsLong() - startNanos;
             Metrics.timer("carpool.site.scan", "kind", getKey().isDiff() ? "diff" : "full")
                     .record(elapsedNanos, TimeUnit.NANOSECONDS);

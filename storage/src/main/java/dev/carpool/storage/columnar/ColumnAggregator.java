@@ -1,8 +1,8 @@
 package dev.carpool.storage.columnar;
 
-import dev.carpool.core.aggregate.HeapSize;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.carpool.core.aggregate.HeapSize;
 import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.SqlType;
@@ -57,7 +57,8 @@ public final class ColumnAggregator {
                     public <K, V> Cache<K, V> createCache(
                             Caffeine<Object, Object> builder, ToLongBiFunction<K, V> weigher) {
                         return builder.maximumWeight(cacheBytes / 2)
-                                .<K, V>weigher((key, value) -> HeapSize.weighEntry(key, weigher.applyAsLong(key, value)))
+                                .<K, V>weigher(
+                                        (key, value) -> HeapSize.weighEntry(key, weigher.applyAsLong(key, value)))
                                 .build();
                     }
                 },

@@ -16,6 +16,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -151,27 +152,19 @@ public final class HistoryTable {
     }
 
     /**
-     * Among identical rows, the n-th removal ends the n-th oldest open interval. Floats need only be equal, since DuckDB
-     * stores a segment that has only zeros with one sign.
+     * A removal ends an identical row. If a float has none, equal ones do, since DuckDB can store a segment that has only
+     * zeros with one sign.
      */
     private void applyRemovals(DuckDBConnection connection, long removalCount) throws SQLException {
-        String keysSql =
-                columns.stream().map(column -> getMatchKeySql("", column)).collect(Collectors.joining(", "));
-        String conditionSql = columns.stream()
-                .map(column -> getMatchKeySql("t.", column) + " IS NOT DISTINCT FROM " + getMatchKeySql("r.", column))
-                .collect(Collectors.joining(" AND "));
-        String sql = """
-                WITH removals AS (
-                    SELECT *, row_number() OVER (PARTITION BY %2$s ORDER BY "$version") AS "$rank"
-                    FROM "$signed" WHERE "$weight" < 0),
-                intervals AS (
-                    SELECT t.rowid AS "$row_id", t.*, row_number() OVER (PARTITION BY %2$s ORDER BY "$start") AS "$rank"
-                    FROM %1$s AS t SEMI JOIN removals AS r ON %3$s WHERE "$end" = %4$d)
-                UPDATE %1$s AS u SET "$end" = m."$version"
-                FROM (SELECT t."$row_id", r."$version" FROM intervals AS t JOIN removals AS r
-                    ON %3$s AND t."$rank" = r."$rank") AS m
-                WHERE u.rowid = m."$row_id"
-                """.formatted(nameSql, keysSql, conditionSql, Long.MAX_VALUE);
+        String matchesSql = getMatchesSql(true);
+        if (hasFloats(columns)
+                && Database.query(connection, "SELECT count(*) FROM " + matchesSql, row -> row.getLong(1))
+                                .getFirst()
+                        < removalCount) {
+            matchesSql = getMatchesSql(false);
+        }
+        String sql = "UPDATE %s AS u SET \"$end\" = m.\"$version\" FROM %s AS m WHERE u.rowid = m.\"$row_id\""
+                .formatted(nameSql, matchesSql);
         try (Statement statement = connection.createStatement()) {
             int updateCount = statement.executeUpdate(sql);
             if (updateCount != removalCount) {
@@ -182,9 +175,33 @@ public final class HistoryTable {
         }
     }
 
-    private static String getMatchKeySql(String prefix, ColumnSchema column) {
-        String columnSql = prefix + quoteIdentifier(column.name());
-        return column.type().kind() == SqlType.Kind.INTERVAL ? column.type().toIdentitySql(columnSql) : columnSql;
+    /** Among matching rows, the n-th removal ends the n-th oldest open interval. */
+    private String getMatchesSql(boolean separatesZeros) {
+        BiFunction<String, ColumnSchema, String> getKeySql = (prefix, column) -> separatesZeros || !isFloat(column)
+                ? column.type().toIdentitySql(prefix + quoteIdentifier(column.name()))
+                : prefix + quoteIdentifier(column.name());
+        String keysSql =
+                columns.stream().map(column -> getKeySql.apply("", column)).collect(Collectors.joining(", "));
+        String conditionSql = columns.stream()
+                .map(column -> getKeySql.apply("t.", column) + " IS NOT DISTINCT FROM " + getKeySql.apply("r.", column))
+                .collect(Collectors.joining(" AND "));
+        return """
+                (WITH removals AS (
+                    SELECT *, row_number() OVER (PARTITION BY %2$s ORDER BY "$version") AS "$rank"
+                    FROM "$signed" WHERE "$weight" < 0),
+                intervals AS (
+                    SELECT t.rowid AS "$row_id", t.*, row_number() OVER (PARTITION BY %2$s ORDER BY "$start") AS "$rank"
+                    FROM %1$s AS t SEMI JOIN removals AS r ON %3$s WHERE "$end" = %4$d)
+                SELECT t."$row_id", r."$version" FROM intervals AS t JOIN removals AS r
+                    ON %3$s AND t."$rank" = r."$rank")""".formatted(nameSql, keysSql, conditionSql, Long.MAX_VALUE);
+    }
+
+    public static boolean hasFloats(List<ColumnSchema> columns) {
+        return columns.stream().anyMatch(HistoryTable::isFloat);
+    }
+
+    private static boolean isFloat(ColumnSchema column) {
+        return column.type().kind() == SqlType.Kind.REAL || column.type().kind() == SqlType.Kind.DOUBLE;
     }
 
     private String getColumnsSql() {

@@ -14,6 +14,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class HistoryTableTest {
     private static final List<ColumnSchema> COLUMNS =
@@ -58,6 +60,22 @@ class HistoryTableTest {
         applyRows("(1, 1, '1 day'), (2, 1, '24 hours'), (3, -1, '24 hours')", 0);
 
         assertThat(readValues(3)).containsExactly("1 day");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, -0, -0, 0.0", "-0, 0, 0, -0.0", "0, 1, -0, 1.0"})
+    void removesTheIdenticalZeroOrElseAnEqualOne(String first, String second, String removed, String expected) {
+        List<ColumnSchema> columns = List.of(new ColumnSchema("value", SqlType.DOUBLE, true));
+        HistoryTable replica = database.call(connection -> schema.createTable(connection, columns));
+        String signedSql = """
+                (SELECT "$version", "$weight", CAST(value AS DOUBLE) AS value
+                FROM (VALUES (1, 1, '%s'), (2, 1, '%s'), (3, -1, '%s')) v("$version", "$weight", value))""".formatted(first, second, removed);
+        List<byte[]> chunks = HistoryTable.exportNetChanges(database, signedSql, columns, Compression.FAST);
+
+        database.runInTransaction(connection -> replica.applyChanges(connection, chunks, 0));
+
+        assertThat(database.query("FROM " + replica.getSnapshotSql(3), row -> row.getString(1)))
+                .containsExactly(expected);
     }
 
     @Test

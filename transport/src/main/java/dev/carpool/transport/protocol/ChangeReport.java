@@ -4,8 +4,11 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.Catalog;
+import dev.carpool.transport.codec.ChunkCodec;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,10 +31,27 @@ public record ChangeReport(
      * @param dates the dates of the changed rows; ALL if the table has no date column
      * @param chunks signed rows: the commit version, the weight, then the requested columns
      */
-    public record TableReport(String table, IntRanges dates, List<byte[]> chunks) {}
+    public record TableReport(String table, IntRanges dates, List<byte[]> chunks) {
+        /** Returns bytes that may follow an encoded report. The chunks of several parts of one table are concatenated. */
+        public byte[] encodePart(Catalog catalog) {
+            WireWriter output = new WireWriter();
+            write(output, catalog);
+            return output.toByteArray();
+        }
+
+        private void write(WireWriter output, Catalog catalog) {
+            output.writeElement(catalog.getSnapshot().tableNames(), table);
+            output.writeRanges(dates);
+            output.writeList(chunks, WireWriter::writeBytes);
+        }
+    }
 
     public byte[] encode(Catalog catalog, long toVersion) {
-        WireWriter output = new WireWriter();
+        long chunkBytes = tables.stream()
+                .mapToLong(table -> ChunkCodec.getByteCount(table.chunks()))
+                .sum();
+        // A buffer that doubles would hold a copy of the reference tables several times.
+        WireWriter output = new WireWriter(Math.toIntExact(chunkBytes + chunkBytes / 64));
         output.writeSigned(latestCommitVersion - toVersion);
         output.writeUnsigned(omittedAgeMs);
         output.writeBoolean(layout != null);
@@ -39,11 +59,7 @@ public record ChangeReport(
             output.writeUnsigned(baseVersion);
             layout.write(output);
         }
-        for (TableReport report : tables) {
-            output.writeElement(catalog.getSnapshot().tableNames(), report.table());
-            output.writeRanges(report.dates());
-            output.writeList(report.chunks(), WireWriter::writeBytes);
-        }
+        tables.forEach(report -> report.write(output, catalog));
         return output.toByteArray();
     }
 
@@ -55,7 +71,7 @@ public record ChangeReport(
         long baseVersion = hasLayout ? input.readUnsigned() : 0;
         ReferenceLayout layout = hasLayout ? ReferenceLayout.read(input) : null;
         List<String> names = catalog.getSnapshot().tableNames();
-        List<TableReport> tables = new ArrayList<>();
+        Map<String, TableReport> tables = new LinkedHashMap<>();
         while (input.hasRemaining()) {
             int index = input.readIndex(Integer.MAX_VALUE);
             IntRanges dates = input.readRanges();
@@ -63,7 +79,9 @@ public record ChangeReport(
             // The sender may have a newer catalog. A layout reveals that, but a site table's changed dates would be
             // lost.
             if (index < names.size()) {
-                tables.add(new TableReport(names.get(index), dates, chunks));
+                tables.computeIfAbsent(names.get(index), name -> new TableReport(name, dates, new ArrayList<>()))
+                        .chunks()
+                        .addAll(chunks);
             } else if (layout == null) {
                 throw new CarpoolException(
                         ErrorCode.CANNOT_CONNECT_NOW,
@@ -71,6 +89,6 @@ public record ChangeReport(
                                 .formatted(catalog.getSnapshot().version()));
             }
         }
-        return new ChangeReport(latestCommitVersion, omittedAgeMs, baseVersion, layout, tables);
+        return new ChangeReport(latestCommitVersion, omittedAgeMs, baseVersion, layout, List.copyOf(tables.values()));
     }
 }

@@ -1,11 +1,8 @@
 package dev.carpool.transport.protocol;
 
-import java.util.function.ToLongFunction;
-import java.util.function.Function;
-import java.util.function.BiConsumer;
-import dev.carpool.core.aggregate.HeapSize;
 import dev.carpool.core.Json;
 import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.HeapSize;
 import dev.carpool.core.aggregate.Measure;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.SqlType;
@@ -16,6 +13,9 @@ import dev.carpool.core.expression.Expression.Literal;
 import dev.carpool.core.expression.Expression.Lookup;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -25,7 +25,7 @@ import java.util.stream.Stream;
  */
 final class DefinitionCodec {
     private static final int CAPACITY = 16_383;
-private static final int MAX_CARRIED_BYTES = 8 << 20;
+    private static final int MAX_CARRIED_BYTES = 8 << 20;
     private static final int COLUMN = 0;
     private static final int NULL_LITERAL = 1;
     private static final int LITERAL = 2;
@@ -46,7 +46,10 @@ private static final int MAX_CARRIED_BYTES = 8 << 20;
     private final InternTable<List<Expression>> expressionLists = InternTable.createForLists(CAPACITY, expressions);
     private final InternTable<List<Measure>> measureLists =
             InternTable.createForLists(CAPACITY, new InternTable<>(CAPACITY, this::writeMeasure, this::readMeasure));
-    private final InternTable<Source> sources = createCountedTable(this::writeSource, this::readSource, source -> source instanceof Source.Derived derived ? derived.sql().length() : 0);
+    private final InternTable<Source> sources = createCountedTable(
+            this::writeSource,
+            this::readSource,
+            source -> source instanceof Source.Derived derived ? derived.sql().length() : 0);
     private final InternTable<AggregateDefinition> definitions =
             new InternTable<>(CAPACITY, this::writeDefinitionValue, this::readDefinitionValue);
 

@@ -57,7 +57,7 @@ public final class RequestCodec {
     }
 
     private void writeRequest(WireWriter output, SiteRequest request) {
-replaceFullDefinitions();
+        replaceFullDefinitions();
         switch (request) {
             case Advance advance -> {
                 output.writeUnsigned(advance.continuesStream() ? CONTINUED_ADVANCE : ADVANCE);
@@ -74,9 +74,10 @@ replaceFullDefinitions();
                 stamps.write(output, key.stamp());
                 writeQueryIds(output, queryIds);
             }
-            case CopyReferenceTables(long toVersion) -> {
+            case CopyReferenceTables(long toVersion, long maxBytes) -> {
                 output.writeUnsigned(COPY_REFERENCE_TABLES);
                 versions.write(output, toVersion);
+                output.writeUnsigned(maxBytes);
             }
             case SiteRequest.FetchColumns(ColumnRequest columns, List<Long> queryIds) -> {
                 output.writeUnsigned(FETCH_COLUMNS);
@@ -100,7 +101,7 @@ replaceFullDefinitions();
     }
 
     private SiteRequest readRequest(WireReader input) {
-replaceFullDefinitions();
+        replaceFullDefinitions();
         int kind = input.readIndex(CANCEL + 1);
         return switch (kind) {
             case ADVANCE, CONTINUED_ADVANCE ->
@@ -118,7 +119,7 @@ replaceFullDefinitions();
                         new TransferKey(definition, dates, range.fromVersion(), range.toVersion(), stamps.read(input));
                 yield new Fetch(key, readQueryIds(input));
             }
-            case COPY_REFERENCE_TABLES -> new CopyReferenceTables(versions.read(input));
+            case COPY_REFERENCE_TABLES -> new CopyReferenceTables(versions.read(input), input.readUnsigned());
             case FETCH_COLUMNS ->
                 new SiteRequest.FetchColumns(
                         new ColumnRequest(

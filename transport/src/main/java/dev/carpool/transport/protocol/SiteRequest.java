@@ -43,8 +43,10 @@ public sealed interface SiteRequest {
     /**
      * Closes toVersion. The payload is a {@link ChangeReport} with all columns of the reference tables: their rows at
      * the oldest readable version as insertions at that version, then the later changes.
+     *
+     * @param maxBytes the largest payload that the hub can hold; a larger one fails with PROGRAM_LIMIT_EXCEEDED
      */
-    record CopyReferenceTables(long toVersion) implements SiteRequest {}
+    record CopyReferenceTables(long toVersion, long maxBytes) implements SiteRequest {}
 
     /** The payload is the length-prefixed chunks of an aggregate. */
     record Fetch(TransferKey key, List<Long> queryIds) implements SiteRequest {}

@@ -10,7 +10,17 @@ import java.util.function.BiConsumer;
 
 /** Writes the variable-length binary encoding of site links. {@link WireReader} is its inverse. */
 public final class WireWriter {
-    private final ByteArrayOutputStream output = new ByteArrayOutputStream();
+    private static final int MIN_CAPACITY = 32;
+
+    private final ByteArrayOutputStream output;
+
+    public WireWriter() {
+        this(0);
+    }
+
+    public WireWriter(int expectedSize) {
+        output = new ByteArrayOutputStream(Math.max(MIN_CAPACITY, expectedSize));
+    }
 
     /** Writes 7 bits per byte, so that values below 128 take one byte. */
     public void writeUnsigned(long value) {

@@ -41,7 +41,7 @@ class RequestCodecTest {
                     VERSION, VERSION + round, Map.of("sales", List.of("a" + round)), List.of()));
             requests.add(new SiteRequest.Cancel(round));
             requests.add(new SiteRequest.GetStatistics());
-            requests.add(new SiteRequest.CopyReferenceTables(VERSION));
+            requests.add(new SiteRequest.CopyReferenceTables(VERSION, round));
 
             assertThat(decoder.decode(encoder.encode(requests))).isEqualTo(requests);
         }
@@ -51,13 +51,17 @@ class RequestCodecTest {
     void bothEndsForgetLargeDefinitionsTogether() {
         int firstBytes = encoder.encode(List.of(createFetch(1, VERSION))).length;
         RequestCodec sender = new RequestCodec();
-        Object first = decoder.decode(sender.encode(List.of(createFetch(1, VERSION)))).getFirst();
+        Object first =
+                decoder.decode(sender.encode(List.of(createFetch(1, VERSION)))).getFirst();
         for (int round = 0; round < 12; round++) {
             Literal text = new Literal(round + "x".repeat(1 << 20), SqlType.TEXT);
             List<SiteRequest> requests = List.of(new SiteRequest.Fetch(
                     new TransferKey(
                             new AggregateDefinition(new Source.Table("sales"), List.of(), List.of(text), List.of()),
-                            IntRanges.ALL, 0, VERSION, TransferKey.ReferenceStamp.NONE),
+                            IntRanges.ALL,
+                            0,
+                            VERSION,
+                            TransferKey.ReferenceStamp.NONE),
                     List.of()));
             assertThat(decoder.decode(sender.encode(requests))).isEqualTo(requests);
         }

@@ -1,0 +1,84 @@
+package dev.carpool.coordinator.schedule;
+
+import dev.carpool.protocol.Heartbeat;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The time from which the leader takes versions. A version can never be lowered, and every site that closes it numbers its
+ * commits above it, so one node's wrong clock must not move the versions far ahead of the other clocks.
+ */
+final class ClusterClock {
+    /** One hub cannot show that the leader's clock is the wrong one. */
+    private static final int MIN_WITNESS_COUNT = 2;
+
+    private final EventLoop loop;
+    private final long maxSkewMicros;
+    private final Map<String, Report> reportsByHub = new HashMap<>();
+    private long siteCount;
+
+    private record Report(long epochMicros, long receivedAtNanos, Map<Integer, Long> futureCommitVersions) {}
+
+    ClusterClock(EventLoop loop, Duration maxSkew) {
+        this.loop = loop;
+        maxSkewMicros = TimeUnit.MICROSECONDS.convert(maxSkew);
+    }
+
+    void addReport(String hub, Heartbeat.Reply reply, long newSiteCount) {
+        siteCount = newSiteCount;
+        reportsByHub.put(hub, new Report(reply.epochMicros(), loop.getNanos(), reply.futureCommitVersions()));
+    }
+
+    void removeHub(String hub) {
+        reportsByHub.remove(hub);
+    }
+
+    /** Returns the leader's clock, or the hubs' if the leader's is far ahead of all of theirs. */
+    long getEpochMicros() {
+        long ownMicros = loop.getEpochMicros();
+        long hubMicros = getLatestHubMicros();
+        return reportsByHub.size() >= MIN_WITNESS_COUNT && ownMicros - hubMicros > maxSkewMicros
+                ? hubMicros
+                : ownMicros;
+    }
+
+    /** Returns whether versions may follow a commit. It may be a little ahead of the leader, of a hub, or of most sites. */
+    boolean isPlausible(long commitVersion) {
+        return commitVersion - maxSkewMicros <= Math.max(getEpochMicros(), getLatestHubMicros())
+                || getFutureCommitVersions().values().stream()
+                        .sorted(Comparator.reverseOrder())
+                        .skip(siteCount / 2)
+                        .anyMatch(version -> commitVersion - maxSkewMicros <= version);
+    }
+
+    /** Returns by site id the commits that are far ahead of some hub's clock. */
+    Map<Integer, Long> getFutureCommitVersions() {
+        Map<Integer, Long> versions = new HashMap<>();
+        reportsByHub
+                .values()
+                .forEach(report -> report.futureCommitVersions()
+                        .forEach((siteId, version) -> versions.merge(siteId, version, Math::max)));
+        return versions;
+    }
+
+    /** Returns why snapshots omit a site's commit that is not plausible. */
+    String describeFutureCommit(long commitVersion) {
+        return "its clock was ahead, so snapshots omit its latest commits until %s"
+                .formatted(Instant.EPOCH
+                        .plus(commitVersion - maxSkewMicros, ChronoUnit.MICROS)
+                        .truncatedTo(ChronoUnit.SECONDS));
+    }
+
+    private long getLatestHubMicros() {
+        return reportsByHub.values().stream()
+                .mapToLong(report -> report.epochMicros()
+                        + TimeUnit.NANOSECONDS.toMicros(loop.getNanos() - report.receivedAtNanos()))
+                .max()
+                .orElse(0);
+    }
+}

@@ -1,0 +1,114 @@
+package dev.carpool.coordinator.schedule;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.list;
+
+import dev.carpool.coordinator.schedule.TestingSimulation.Sites;
+import dev.carpool.coordinator.schedule.TestingSimulation.Submission;
+import dev.carpool.core.IntRanges;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One node's wrong clock or stalled disk affects no other, on virtual time. */
+class NodeFaultTest {
+    private static final Duration SECOND = Duration.ofSeconds(1);
+    private static final Duration DAY = Duration.ofDays(1);
+    private static final long MINUTE_MICROS = TimeUnit.MINUTES.toMicros(1);
+
+    private TestingSimulation simulation = new TestingSimulation(1, 2, Map.of());
+
+    @Test
+    void versionsIgnoreACommitFarAheadAndTheStatusNamesItsSite() {
+        simulation.hubs.siteClockOffsets.put(2, DAY);
+        reportFutureCommits(IntRanges.of(2), DAY);
+
+        runQuery();
+        Submission submission = runQuery();
+
+        assertThat(getVersionOffsetMicros(submission)).isLessThan(MINUTE_MICROS);
+        assertThat(submission.outcome.resultNow().stalenessMs()).isGreaterThan(60_000);
+        assertThat(submission.outcome.resultNow().laggingSites()).isEqualTo(IntRanges.of(2));
+        assertThat(simulation.scheduler.getStatus().get("sites"))
+                .asInstanceOf(list(ClusterStatus.SiteStatus.class))
+                .filteredOn(site -> site.stallCause() != null)
+                .extracting(ClusterStatus.SiteStatus::siteId)
+                .containsExactly(2);
+    }
+
+    @Test
+    void versionsFollowACommitThatMostSitesAgreeWith() {
+        reportFutureCommits(IntRanges.range(1, TestingHubs.SITE_COUNT + 1), DAY);
+
+        assertThat(getVersionOffsetMicros(runQuery())).isGreaterThan(TimeUnit.HOURS.toMicros(23));
+    }
+
+    @Test
+    void versionsFollowACommitThatIsAheadOfOnlyOneHub() {
+        simulation.hubs.hubs.get("hub-1").clockOffset = DAY.negated();
+        reportFutureCommits(IntRanges.of(2), Duration.ofMinutes(5));
+
+        assertThat(getVersionOffsetMicros(runQuery())).isBetween(4 * MINUTE_MICROS, 6 * MINUTE_MICROS);
+    }
+
+    @Test
+    void versionsIgnoreALeaderFarAheadOfAllHubs() {
+        simulation.loop.setClockOffset(DAY);
+
+        assertThat(Math.abs(getVersionOffsetMicros(runQuery()))).isLessThan(MINUTE_MICROS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void queriesLeaveAHubWhoseDiskHasStalled(int hubCount) {
+        simulation = new TestingSimulation(1, hubCount, Map.of());
+        simulation.hubs.transferTime = SECOND;
+        IntStream.range(0, 20).forEach(index -> simulation.submit("SELECT " + index, Sites.ALL));
+        simulation.runFor(SECOND.dividedBy(2));
+        simulation.hubs.hubs.get("hub-1").isDiskStalled = true;
+
+        runQuery();
+
+        assertThat(simulation.submissions).allSatisfy(submission -> {
+            assertThat(submission.outcome).isCompleted();
+            assertThat(simulation.getAnswer(submission).hubs()).doesNotContain("hub-1");
+        });
+        simulation.hubs.hubs.get("hub-1").isDiskStalled = false;
+        simulation.runFor(SECOND);
+        assertThat(simulation.scheduler.getStatus().get("hubs"))
+                .asInstanceOf(list(ClusterStatus.HubStatus.class))
+                .allMatch(ClusterStatus.HubStatus::live);
+    }
+
+    @Test
+    void timeoutNamesTheHubsIfAllDisksHaveStalled() {
+        simulation.hubs.hubs.values().forEach(hub -> hub.isDiskStalled = true);
+        Submission submission = runQuery();
+
+        simulation.runFor(TestingSimulation.TIMEOUT);
+
+        assertThat(submission.getError()).hasMessageContaining("Disks have stalled: hubs=[hub-1, hub-2]");
+    }
+
+    private void reportFutureCommits(IntRanges sites, Duration offset) {
+        long version = simulation.loop.getTrueEpochMicros() + TimeUnit.MICROSECONDS.convert(offset);
+        simulation.hubs.futureCommitVersions =
+                sites.stream().boxed().collect(Collectors.toMap(siteId -> siteId, _ -> version));
+        simulation.runFor(SECOND);
+    }
+
+    private Submission runQuery() {
+        Submission submission = simulation.submit("SELECT last", Sites.ALL);
+        simulation.runFor(Duration.ofSeconds(20));
+        return submission;
+    }
+
+    private long getVersionOffsetMicros(Submission submission) {
+        return submission.outcome.resultNow().snapshotVersion() - simulation.loop.getTrueEpochMicros();
+    }
+}

@@ -1,0 +1,31 @@
+package dev.carpool.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RestartTimeoutTest {
+    private static final Duration TIMEOUT = Duration.ofHours(1);
+    private static final Duration DOWNTIME = Duration.ofSeconds(3);
+
+    @Test
+    void timeoutCountsFromTheSubmissionAfterARestart(@TempDir Path directory) throws IOException, InterruptedException {
+        try (TestingCoordinators cluster = new TestingCoordinators(directory, 1, Map.of())) {
+            cluster.scheduler.isHolding = true;
+            cluster.submitQuery(0, Map.of("sql", "SELECT 1", "timeout_ms", TIMEOUT.toMillis()));
+            TestingCoordinators.waitUntil("the query runs", () -> cluster.scheduler.heldExecutions.size() == 1);
+            cluster.stopNode(0);
+            Thread.sleep(DOWNTIME);
+
+            cluster.startNode(0);
+
+            TestingCoordinators.waitUntil("the query runs again", () -> cluster.scheduler.heldExecutions.size() == 2);
+            assertThat(cluster.scheduler.lastHeldTimeout).isBetween(TIMEOUT.dividedBy(2), TIMEOUT.minus(DOWNTIME));
+        }
+    }
+}

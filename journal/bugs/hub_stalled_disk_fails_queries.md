@@ -1,0 +1,18 @@
+# A hub whose disk had stalled stayed in use
+
+**Found by:** the core tester.
+
+**Symptom:** While one hub's `fsync` blocked, every query that stored its result there timed out. The hub stayed live,
+and its `/health` was 200.
+
+**Cause:** Nothing watched the result log's writer, and heartbeats do not touch the disk.
+
+**Fix:** The result log tracks its unfinished write. After 10 s the hub's `/health` is 503, and its heartbeats report
+the stall. The leader excludes such a hub and moves its work, unless every hub has stalled; a timeout then names them.
+
+**What failed on the way:** nothing.
+
+**Cost:** With two hubs, results have one copy while one hub is stalled.
+
+**Test:** `NodeFaultTest.queriesLeaveAHubWhoseDiskHasStalled`, `timeoutNamesTheHubsIfAllDisksHaveStalled` and
+`ResultLogStallTest`.
