@@ -67,6 +67,7 @@ function enlargePlan(plan) {
     actual_bytes: index,
   }));
   plan.fragments = createArray(QUERY_COUNT, (index) => ({ ...createSlice(index), transfer_index: index % 40 }));
+  plan.reused_query_ids = [];
   plan.queries = createArray(QUERY_COUNT, (index) => ({
     query_ids: [String(index)],
     fragment_indexes: [index],

@@ -23,8 +23,19 @@ public record OpenWindow(
         long term, long windowId, long version, boolean isBurst, Map<String, IntRanges> siteAssignment, byte[] plan) {
     private static final ObjectMapper MAPPER = Json.configure(new ObjectMapper(new CBORFactory()));
 
-    /** The covers and the fragments of a {@link WindowPlan}. */
-    public record Plan(List<WindowPlan.Cover> covers, List<WindowPlan.FragmentPlan> fragments) {
+    /**
+     * The covers and the fragments of a {@link WindowPlan}.
+     *
+     * @param queryIdsByFragment by index, the queries of the fragments of each cover whose fragments differ in their sites
+     */
+    public record Plan(
+            List<WindowPlan.Cover> covers,
+            List<WindowPlan.FragmentPlan> fragments,
+            Map<Integer, List<Long>> queryIdsByFragment) {
+        public Plan(List<WindowPlan.Cover> covers, List<WindowPlan.FragmentPlan> fragments) {
+            this(covers, fragments, Map.of());
+        }
+
         public byte[] encode() {
             try {
                 return Zstd.compress(MAPPER.writeValueAsBytes(this), 1);

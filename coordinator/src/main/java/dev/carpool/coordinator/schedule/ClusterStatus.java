@@ -43,7 +43,8 @@ record ClusterStatus(Topology topology, List<HubSnapshot> hubs) {
             long bytesSent,
             long bytesReceived,
             long bytesSentPerSecond,
-            long bytesReceivedPerSecond) {}
+            long bytesReceivedPerSecond,
+            @Nullable Long bytesCountedSinceMs) {}
 
     List<HubStatus> describeHubs() {
         return hubs.stream()
@@ -57,6 +58,7 @@ record ClusterStatus(Topology topology, List<HubSnapshot> hubs) {
                 .map(site -> describeSite(
                         site,
                         traffic.getSiteTraffic(site.siteId(), nanos),
+                        traffic.getCountedSinceMs(),
                         epochMs
                                 - TimeUnit.NANOSECONDS.toMillis(
                                         outages.getLongestNanos(IntRanges.of(site.siteId()), nanos))))
@@ -103,7 +105,8 @@ record ClusterStatus(Topology topology, List<HubSnapshot> hubs) {
                 .orElse(SourceHealth.NORMAL);
     }
 
-    private SiteStatus describeSite(SiteLink site, TrafficMonitor.SiteTraffic traffic, long outageStartMs) {
+    private SiteStatus describeSite(
+            SiteLink site, TrafficMonitor.SiteTraffic traffic, @Nullable Long countedSinceMs, long outageStartMs) {
         List<String> connectedHubs = hubs.stream()
                 .filter(hub -> hub.connectedSites.contains(site.siteId()))
                 .map(HubSnapshot::name)
@@ -128,6 +131,7 @@ record ClusterStatus(Topology topology, List<HubSnapshot> hubs) {
                 traffic.total().fromSite(),
                 traffic.total().toSite(),
                 traffic.perSecond().fromSite(),
-                traffic.perSecond().toSite());
+                traffic.perSecond().toSite(),
+                countedSinceMs);
     }
 }

@@ -7,6 +7,8 @@ import dev.carpool.core.query.WindowPlan;
 import dev.carpool.core.query.WindowPlan.Cover;
 import dev.carpool.core.query.WindowPlan.QueryPlan;
 import dev.carpool.protocol.OpenWindow;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,6 +25,7 @@ final class PlacedWindow {
     final long version;
     final WindowPlan plan;
     final Catalog catalog;
+    final List<Long> reusedQueryIds;
 
     private final boolean isBurst;
     private final long closedAtMs;
@@ -32,6 +35,7 @@ final class PlacedWindow {
     private final Map<Long, QueryPlan> queryPlans = new HashMap<>();
     private final Map<Long, List<Long>> memberIds = new HashMap<>();
     private final AtomicLongArray actualBytes;
+    private final BitSet claimedCovers = new BitSet();
 
     /**
      * An entry of {@code GET /v1/windows}.
@@ -71,7 +75,8 @@ final class PlacedWindow {
                             .map(member -> member.request.queryId())
                             .toList());
         }
-        queryCount = window.reusedQueryCount()
+        reusedQueryIds = window.reusedQueryIds();
+        queryCount = reusedQueryIds.size()
                 + memberIds.values().stream().mapToInt(List::size).sum();
     }
 
@@ -112,7 +117,38 @@ final class PlacedWindow {
                 version,
                 isBurst,
                 siteAssignment,
-                new OpenWindow.Plan(covers, plan.fragments()).encode());
+                new OpenWindow.Plan(covers, plan.fragments(), getQueryIdsByFragment()).encode());
+    }
+
+    private Map<Integer, List<Long>> getQueryIdsByFragment() {
+        BitSet unevenCovers = new BitSet();
+        plan.fragments().stream()
+                .filter(fragment -> !fragment.slice()
+                        .sites()
+                        .containsAll(
+                                plan.covers().get(fragment.coverIndex()).slice().sites()))
+                .forEach(fragment -> unevenCovers.set(fragment.coverIndex()));
+        Map<Integer, List<Long>> queryIds = new HashMap<>();
+        for (QueryPlan query : plan.queries()) {
+            query.getFragmentIndexes().stream()
+                    .filter(index -> unevenCovers.get(getCoverIndex(index)))
+                    .forEach(index -> queryIds.computeIfAbsent(index, _ -> new ArrayList<>())
+                            .addAll(expandQueryIds(List.of(query.queryId()))));
+        }
+        return queryIds;
+    }
+
+    /** Returns the estimates of a query's covers that no earlier call has returned. Only the event loop calls it. */
+    long claimEstimatedBytes(long queryId) {
+        long byteCount = 0;
+        for (int fragmentIndex : getQueryPlan(queryId).getFragmentIndexes()) {
+            int coverIndex = getCoverIndex(fragmentIndex);
+            byteCount += claimedCovers.get(coverIndex)
+                    ? 0
+                    : plan.covers().get(coverIndex).estimatedBytes();
+            claimedCovers.set(coverIndex);
+        }
+        return byteCount;
     }
 
     void addActualBytes(int coverIndex, long byteCount) {

@@ -264,24 +264,24 @@ final class QueryTracker {
 
     private Window createWindow(long version, List<PendingQuery> queries, boolean isBurst) {
         List<Attempt> added = new ArrayList<>();
-        int reusedQueryCount = 0;
+        List<Long> reusedQueryIds = new ArrayList<>();
         for (PendingQuery query : queries) {
             Attempt attempt =
                     attempts.joinOrAdd(createKey(query, version), query.request.queryId(), membership, added::add);
             query.transitionTo(new QueryState.Running(attempt));
             if (attempt.result != null) {
-                reusedQueryCount++;
+                reusedQueryIds.add(query.request.queryId());
                 completeStage(query, attempt, attempt.result);
                 continue;
             }
             attempt.members.add(query);
             if (attempt.execution != null) {
-                reusedQueryCount++;
+                reusedQueryIds.add(query.request.queryId());
                 attempt.lateMembers.add(query);
                 rawRowQuota.markPlanned(query);
             }
         }
-        return new Window(version, loop.getNanos(), List.copyOf(added), reusedQueryCount, isBurst);
+        return new Window(version, loop.getNanos(), List.copyOf(added), List.copyOf(reusedQueryIds), isBurst);
     }
 
     private static Attempt.Key createKey(PendingQuery query, long version) {

@@ -1,5 +1,6 @@
 package dev.carpool.coordinator.schedule;
 
+import dev.carpool.coordinator.schedule.QueryScheduler.ExplainMode;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.LinkedHashMap;
@@ -45,7 +46,13 @@ final class SchedulerReporter implements AutoCloseable {
 
     void recordWindow(PlacedWindow window) {
         history.add(window);
-        window.plan.covers().forEach(cover -> estimatedSharedBytes.addAndGet(cover.estimatedBytes()));
+    }
+
+    /** Both estimates of the savings count only answered queries, or a cancelled one would count as a loss. */
+    void recordCompletion(PlacedWindow window, Attempt attempt) {
+        if (attempt.key.explainMode() == ExplainMode.NONE) {
+            estimatedSharedBytes.addAndGet(window.claimEstimatedBytes(attempt.queryId));
+        }
     }
 
     void recordSavingsIfDue() {

@@ -95,7 +95,7 @@ final class SchedulerWarmUp implements HubCaller {
                         List.of(),
                         Map.of(),
                         Map.of(),
-                        new LinkTraffic(1, Map.of()));
+                        new LinkTraffic(1, 0, Map.of()));
             case ListRuns _ -> new ListRuns.Reply(List.of());
             case ResolveFilters resolve ->
                 new ResolveFilters.Reply(

@@ -5,7 +5,9 @@ import dev.carpool.protocol.LinkTraffic;
 import io.micrometer.core.instrument.Metrics;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** The bytes and rates of the site links, from the hubs' reports. Thread-safe. */
 final class TrafficMonitor {
@@ -15,6 +17,7 @@ final class TrafficMonitor {
     private final Map<String, HubReports> hubs = new HashMap<>();
     private final Map<Integer, LinkBytes> totalsBySite = new HashMap<>();
     private long observedByteCount;
+    private @Nullable Long countedSinceMs;
 
     /** A site's bytes since its hubs started, and its current bytes per second. */
     record SiteTraffic(LinkBytes total, LinkBytes perSecond) {}
@@ -38,6 +41,7 @@ final class TrafficMonitor {
             // These bytes precede this leader's term, so only the sites' totals include them.
             report.bytesBySite().forEach((siteId, bytes) -> totalsBySite.merge(siteId, bytes, LinkBytes::add));
             hubs.put(hubName, new HubReports(report, nanos));
+            countedSinceMs = Math.max(Objects.requireNonNullElse(countedSinceMs, 0L), report.startedAtMs());
             return;
         }
         LinkBytes increase = LinkBytes.ZERO;
@@ -62,6 +66,11 @@ final class TrafficMonitor {
     /** Returns the bytes in both directions over all site links, since each hub's first report. */
     synchronized long getObservedByteCount() {
         return observedByteCount;
+    }
+
+    /** Returns the time from which the sites' totals miss no byte. A hub that restarted before this term lost its counts. */
+    synchronized @Nullable Long getCountedSinceMs() {
+        return countedSinceMs;
     }
 
     synchronized SiteTraffic getSiteTraffic(int siteId, long nanos) {

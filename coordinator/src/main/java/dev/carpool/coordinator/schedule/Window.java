@@ -6,15 +6,15 @@ import java.util.List;
  * The attempts that are planned together.
  *
  * @param closedAtNanos when the gathering ended
- * @param reusedQueryCount the queries that joined an earlier window's attempt or took its result
+ * @param reusedQueryIds the queries that joined an earlier window's attempt or took its result
  */
-record Window(long version, long closedAtNanos, List<Attempt> attempts, int reusedQueryCount, boolean isBurst) {
+record Window(long version, long closedAtNanos, List<Attempt> attempts, List<Long> reusedQueryIds, boolean isBurst) {
     /** Returns a window that was split off this one. */
     Window split(List<Attempt> subset) {
-        return new Window(version, closedAtNanos, subset, 0, isBurst);
+        return new Window(version, closedAtNanos, subset, List.of(), isBurst);
     }
 
     Window withAttempts(List<Attempt> remaining) {
-        return new Window(version, closedAtNanos, remaining, reusedQueryCount, isBurst);
+        return new Window(version, closedAtNanos, remaining, reusedQueryIds, isBurst);
     }
 }

@@ -5,9 +5,17 @@ import dev.carpool.core.query.WindowPlan;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** A window's global plan for the console: which transfer feeds which queries, and where each operator runs. */
+/**
+ * A window's global plan for the console: which transfer feeds which queries, and where each operator runs.
+ *
+ * @param reusedQueryIds the queries that took the answer of an identical query of an earlier window
+ */
 record WindowDetail(
-        PlacedWindow.Summary window, List<Transfer> transfers, List<RollUp> fragments, List<Query> queries) {
+        PlacedWindow.Summary window,
+        List<Transfer> transfers,
+        List<RollUp> fragments,
+        List<Query> queries,
+        List<String> reusedQueryIds) {
     /** A cover, which each of its sites scans, aggregates and sends to one of {@code hubs}. */
     record Transfer(
             int index,
@@ -41,7 +49,8 @@ record WindowDetail(
                                 query.getFragmentIndexes(),
                                 query.mergeHub(),
                                 query.unsharedBytes()))
-                        .toList());
+                        .toList(),
+                window.reusedQueryIds.stream().map(String::valueOf).toList());
     }
 
     static Transfer describeTransfer(PlacedWindow window, int coverIndex) {

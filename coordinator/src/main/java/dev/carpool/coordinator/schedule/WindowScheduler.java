@@ -273,7 +273,7 @@ final class WindowScheduler implements QueryScheduler {
                 .filter(attempt -> !attempt.isFinished)
                 .toList());
         if (window.attempts().isEmpty()) {
-            if (window.reusedQueryCount() > 0) {
+            if (!window.reusedQueryIds().isEmpty()) {
                 WindowPlan plan = new WindowPlan(List.of(), List.of(), List.of(), Map.of());
                 reporter.recordWindow(new PlacedWindow(nextWindowId++, window, plan, catalog, loop));
             }
@@ -421,6 +421,7 @@ final class WindowScheduler implements QueryScheduler {
                 PlacedWindow placed, Attempt attempt, RunQuery.Reply reply, String resultId, long sentAtNanos) {
             switch (reply) {
                 case RunQuery.Completed completed -> {
+                    reporter.recordCompletion(placed, attempt);
                     tracker.completeAttempt(attempt, completed, resultId, sentAtNanos);
                     if (attempt.key.explainMode() == ExplainMode.ANALYZE) {
                         tracker.completeExplain(attempt, ExplainText.createQuery(placed, attempt, completed));

@@ -311,7 +311,7 @@ final class TestingHubs implements HubCaller {
                         List.of(),
                         Map.of(),
                         sourceHealth,
-                        new LinkTraffic(hub.processId, Map.of())));
+                        new LinkTraffic(hub.processId, 0, Map.of())));
             case ResultPage.Key key -> {
                 // The only key that a key query finds is the version that it read.
                 String version = Long.toString(answers.get(key.resultId()).version());

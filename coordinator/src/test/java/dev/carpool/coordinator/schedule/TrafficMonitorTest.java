@@ -25,6 +25,15 @@ class TrafficMonitorTest {
     }
 
     @Test
+    void totalsAreCompleteSinceTheLastStartOfAHubBeforeThisTerm() {
+        monitor.addReport("hub-1", createReport(2, 1000, 100), 0);
+        monitor.addReport("hub-2", createReport(1, 50, 5), 0);
+        monitor.addReport("hub-2", createReport(3, 50, 5), SECOND);
+
+        assertThat(monitor.getCountedSinceMs()).isEqualTo(2000);
+    }
+
+    @Test
     void rateOfASilentHubExpires() {
         monitor.addReport("hub-1", createReport(1, 1000, 0), 0);
         monitor.addReport("hub-1", createReport(1, 9000, 400), 4 * SECOND);
@@ -34,6 +43,6 @@ class TrafficMonitorTest {
     }
 
     private static LinkTraffic createReport(long counterId, long fromSite, long toSite) {
-        return new LinkTraffic(counterId, Map.of(7, new LinkBytes(fromSite, toSite)));
+        return new LinkTraffic(counterId, 1000 * counterId, Map.of(7, new LinkBytes(fromSite, toSite)));
     }
 }

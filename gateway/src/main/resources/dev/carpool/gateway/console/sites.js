@@ -62,6 +62,7 @@ const SITE_COLUMNS = [
   ),
   createNumberColumn("Sent", (site) => site.bytes_sent, formatBytes),
   createNumberColumn("Received", (site) => site.bytes_received, formatBytes),
+  createNumberColumn("Counted since", (site) => site.bytes_counted_since_ms, formatTime),
 ];
 
 /** @type {Column<Hub>[]} */

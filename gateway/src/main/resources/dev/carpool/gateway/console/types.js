@@ -15,21 +15,23 @@
  *   detail: string}} AuditEvent
  * @typedef {{site_id: number, region: string, bandwidth_mbit: number, connected: boolean, stall_cause: string | null,
  *   unavailable_since_ms: number | null, absent_tables: string[], hubs: string[], lag_ms: number | null,
- *   bytes_sent: number, bytes_received: number, bytes_sent_per_second: number, bytes_received_per_second: number}} Site
+ *   bytes_sent: number, bytes_received: number, bytes_sent_per_second: number, bytes_received_per_second: number,
+ *   bytes_counted_since_ms: number | null}} Site
  * @typedef {{name: string, live: boolean, connected_site_count: number, retained_slice_count: number}} Hub
  * @typedef {{leader: string | null, coordinators: {name: string, reachable: boolean}[], unavailable_reason?: string,
  *   sharing: string, active_query_count: number, backlog_ms: number, hubs: Hub[], sites: Site[]}} Status
  * @typedef {{time_ms: number, answer_count: number, link_bytes: number, estimated_shared_bytes: number,
  *   estimated_unshared_bytes: number}} SavingsSample
  * @typedef {{window_id: number, snapshot_version: number, closed_at_ms: number, query_count: number,
- *   distinct_query_count: number, fragment_count: number, transfer_count: number, planning_ms: number,
- *   estimated_bytes: number, actual_bytes: number, estimated_unshared_bytes: number}} WindowSummary
+ *   distinct_query_count: number, fragment_count: number, cover_count: number, transfer_count: number,
+ *   planning_ms: number, estimated_bytes: number, actual_bytes: number, estimated_unshared_bytes: number}} WindowSummary
  * @typedef {{index: number, definition: string, sites: string, dates: string, hubs: string[]}} Slice
  * @typedef {Slice & {query_ids: string[], estimated_bytes: number, actual_bytes: number}} Transfer
  * @typedef {Slice & {transfer_index: number}} Fragment
  * @typedef {{query_ids: string[], fragment_indexes: number[], merge_hub: string,
  *   estimated_unshared_bytes: number}} PlannedQuery
- * @typedef {{window: WindowSummary, transfers: Transfer[], fragments: Fragment[], queries: PlannedQuery[]}} Plan
+ * @typedef {{window: WindowSummary, transfers: Transfer[], fragments: Fragment[], queries: PlannedQuery[],
+ *   reused_query_ids: string[]}} Plan
  */
 
 export {};

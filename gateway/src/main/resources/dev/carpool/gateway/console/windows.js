@@ -20,7 +20,8 @@ const SUMMARY_COLUMNS = [
   createNumberColumn("Queries", (summary) => summary.query_count),
   createNumberColumn("Distinct", (summary) => summary.distinct_query_count),
   createNumberColumn("Fragments", (summary) => summary.fragment_count),
-  createNumberColumn("Transfers", (summary) => summary.transfer_count),
+  createNumberColumn("Transfers", (summary) => summary.cover_count),
+  createNumberColumn("Over site links", (summary) => summary.transfer_count),
   createNumberColumn("Planning", (summary) => summary.planning_ms, formatDuration),
   createNumberColumn("Unshared (estimate)", (summary) => summary.estimated_unshared_bytes, formatBytes),
   createNumberColumn("Planned (estimate)", (summary) => summary.estimated_bytes, formatBytes),
@@ -103,6 +104,14 @@ async function showWindow(container, windowId, queryId) {
       ["Snapshot version", String(plan.window.snapshot_version)],
     ]),
   );
+  if (plan.queries.length > 0 && plan.reused_query_ids.length > 0) {
+    plan.queries.push({
+      query_ids: plan.reused_query_ids,
+      fragment_indexes: [],
+      merge_hub: "an earlier window",
+      estimated_unshared_bytes: 0,
+    });
+  }
   container.append(
     plan.queries.length === 0
       ? createNote("Every query of this window shared the result of an identical, earlier query.")

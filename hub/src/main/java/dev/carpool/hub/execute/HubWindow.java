@@ -60,6 +60,10 @@ final class HubWindow {
         return getFragmentParts(input.fragmentIndexes());
     }
 
+    List<RunQuery.InputProfile> summarizeInputs(List<List<PartCells>> inputs) {
+        return TransferCharges.summarizeInputs(plan, inputs);
+    }
+
     /** The sets of hashes have a small fixed size, so they need no reserved memory. */
     private CompletableFuture<List<byte[]>> fetchKeyHashes(Part.KeySource source) {
         Part.Partition hashes =

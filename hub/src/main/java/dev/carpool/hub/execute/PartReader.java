@@ -39,6 +39,7 @@ final class PartReader {
     private final PartCache cache;
 
     private final PartPartitioner partitioner;
+    private final TransferCharges charges;
     private final long arrivalNanos = System.nanoTime();
 
     @GuardedBy("this")
@@ -57,6 +58,7 @@ final class PartReader {
         this.plan = plan;
         this.services = services;
         this.cache = cache;
+        charges = new TransferCharges(plan);
         partitioner = new PartPartitioner(plan, services.resources().workers(), getPriority(0), keyHashFetcher);
         acquireLeases(window.siteAssignment().getOrDefault(services.hubName(), IntRanges.EMPTY));
     }
@@ -114,8 +116,8 @@ final class PartReader {
                 .removeIf(slices ->
                         slices.stream().noneMatch(slice -> slice.sites().intersects(sites)));
         List<AggregateStore.CoverDemand> demands = new ArrayList<>();
-        slicesByCover.forEach((index, slices) ->
-                demands.add(new AggregateStore.CoverDemand(plan.covers().get(index), slices)));
+        slicesByCover.forEach((index, slices) -> demands.add(new AggregateStore.CoverDemand(
+                plan.covers().get(index), slices, siteId -> charges.getQueryIds(index, siteId))));
         Iterator<AggregateStore.CoverLease> acquired =
                 services.store().acquire(demands, window.version()).iterator();
         for (int index : slicesByCover.keySet()) {
@@ -136,8 +138,7 @@ final class PartReader {
 
     private CompletableFuture<PartCells> evaluateFragment(Part part) {
         FragmentPlan fragment = plan.fragments().get(part.fragmentIndex());
-        int queryCount =
-                Math.max(1, plan.covers().get(fragment.coverIndex()).queryIds().size());
+
         AggregateStore.CoverLease lease = getLease(fragment.coverIndex(), part.sites());
         return WorkerPool.callWithPriority(
                         getPriority(fragment.unsharedBytesPerSite()
@@ -154,7 +155,8 @@ final class PartReader {
                             part,
                             cells.chunks(),
                             cells.freshness(),
-                            new RunQuery.InputProfile(cells.cellCount(), 0, siteLinkBytes, siteLinkBytes / queryCount));
+                            new RunQuery.InputProfile(
+                                    cells.cellCount(), 0, siteLinkBytes, lease.getChargedBytes(part.sites())));
                 });
     }
 

@@ -120,10 +120,7 @@ final class QueryExecution {
             if (freshness.isPresent() && isOutdated(freshness.get(), readyAtNanos)) {
                 return new RunQuery.Outdated(freshness.get().latestCommitVersion());
             }
-            List<RunQuery.InputProfile> profiles = new ArrayList<>();
-            inputs.forEach(input -> profiles.add(input.stream()
-                    .map(PartCells::profile)
-                    .reduce(RunQuery.InputProfile.ZERO, RunQuery.InputProfile::add)));
+            List<RunQuery.InputProfile> profiles = new ArrayList<>(window.summarizeInputs(inputs));
             List<List<String>> digests = inputs.stream()
                     .map(input -> input.stream().map(PartCells::digest).toList())
                     .toList();

@@ -12,6 +12,7 @@ import java.util.concurrent.ThreadLocalRandom;
 /** Adds up the socket counters of each site's connections. It sends nothing over a site link. */
 final class SiteTrafficCounter implements ConnectionListener {
     private final long counterId = ThreadLocalRandom.current().nextLong();
+    private final long startedAtMs = System.currentTimeMillis();
     private final Map<RpcConnection, Integer> openConnections = new HashMap<>();
     private final Map<Integer, LinkBytes> closedBytes = new HashMap<>();
 
@@ -32,7 +33,7 @@ final class SiteTrafficCounter implements ConnectionListener {
         Map<Integer, LinkBytes> bytesBySite = new HashMap<>(closedBytes);
         openConnections.forEach(
                 (connection, siteId) -> bytesBySite.merge(siteId, readCounters(connection), LinkBytes::add));
-        return new LinkTraffic(counterId, bytesBySite);
+        return new LinkTraffic(counterId, startedAtMs, bytesBySite);
     }
 
     private static LinkBytes readCounters(RpcConnection connection) {

@@ -10,6 +10,7 @@ import dev.carpool.hub.link.Freshness;
 import dev.carpool.hub.link.SitesUnavailableException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 
 /** The aggregates and columns that a hub has received from its sites. */
 public interface AggregateStore {
@@ -35,8 +36,16 @@ public interface AggregateStore {
     /** Returns the sites that this hub should not read yet after its start, since another hub has their data. */
     IntRanges getUnfilledSites();
 
-    /** A cover and the fragments that will read it, at the sites of all hubs. */
-    record CoverDemand(Cover cover, List<Slice> fragments) {}
+    /**
+     * A cover and the fragments that will read it, at the sites of all hubs.
+     *
+     * @param queryIdsBySite the queries that a site's transfers are charged to
+     */
+    record CoverDemand(Cover cover, List<Slice> fragments, IntFunction<List<Long>> queryIdsBySite) {
+        public CoverDemand(Cover cover, List<Slice> fragments) {
+            this(cover, fragments, _ -> cover.queryIds());
+        }
+    }
 
     /** Returns what is retained, for the planner. Slices of one definition may overlap. */
     List<Slice> getRetained();
@@ -54,6 +63,11 @@ public interface AggregateStore {
 
         /** Returns the bytes that have crossed site links for this lease so far. */
         long getTransferredBytes();
+
+        /** Returns the share of those bytes for one query that reads some sites. */
+        default long getChargedBytes(IntRanges sites) {
+            return 0;
+        }
 
         @Override
         void close();

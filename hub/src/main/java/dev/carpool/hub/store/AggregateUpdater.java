@@ -144,7 +144,7 @@ final class AggregateUpdater {
     private void startLog(SiteStore site) {
         long headVersion = site.getState().headVersion();
         if (inputs.table() != null && inputs.logColumns() != null && headVersion != 0) {
-            site.extendLog(inputs.table(), inputs.logColumns(), headVersion, context.queryIds());
+            site.extendLog(inputs.table(), inputs.logColumns(), headVersion, context.getQueryIds(site.siteId));
         }
     }
 
@@ -161,7 +161,7 @@ final class AggregateUpdater {
                         diff == null ? update.dates : diff.changedDates(),
                         diff == null ? 0 : diff.source().getVersion(),
                         update.version,
-                        context.queryIds(),
+                        context.getQueryIds(site.siteId),
                         miss::shouldDownload));
         long byteCount = ChunkCodec.getByteCount(transfer.chunks());
         context.recordTransfer(site.siteId, byteCount, diff == null);

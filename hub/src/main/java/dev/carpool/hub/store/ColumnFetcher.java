@@ -160,7 +160,7 @@ final class ColumnFetcher {
                                     : runTransfer(state, request, ranges, context, consumers);
                         }),
                         consumers,
-                        context.queryIds().isEmpty());
+                        context.getQueryIds(site.siteId).isEmpty());
                 scheduleStart(transfer);
                 awaited.add(transfer);
                 transfers.put(request, transfer);
@@ -234,8 +234,8 @@ final class ColumnFetcher {
             TransferConsumers consumers) {
         Transfer transfer;
         try {
-            transfer =
-                    consumers.awaitRequest(services.gateway().fetchColumns(site.siteId, request, context.queryIds()));
+            transfer = consumers.awaitRequest(
+                    services.gateway().fetchColumns(site.siteId, request, context.getQueryIds(site.siteId)));
         } catch (CancellationException e) {
             return 0;
         }
@@ -257,7 +257,7 @@ final class ColumnFetcher {
                     addSegments(state, request, ranges, transfer),
                     byteCount,
                     estimatedBytes,
-                    context.queryIds().size(),
+                    context.getQueryIds(site.siteId).size(),
                     Math.round(site.policy.getHistory().budgetBytes()));
         }
         return byteCount;

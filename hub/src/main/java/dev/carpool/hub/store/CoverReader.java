@@ -56,7 +56,7 @@ final class CoverReader implements AggregateStore.CoverLease {
         this.sites = sites;
         this.coverSlice = demand.cover().slice();
         this.cover = coverSlice.definition();
-        this.context = new ReadContext(version, demand.cover().queryIds());
+        this.context = new ReadContext(version, demand.queryIdsBySite());
         this.siteReader = new SiteReader(services, demand, context, true);
     }
 
@@ -90,6 +90,11 @@ final class CoverReader implements AggregateStore.CoverLease {
     }
 
     @Override
+    public long getChargedBytes(IntRanges siteIds) {
+        return context.getChargedBytes(siteIds);
+    }
+
+    @Override
     public void close() {
         context.close();
     }
@@ -110,7 +115,7 @@ final class CoverReader implements AggregateStore.CoverLease {
             LOG.debug("A fragment is read without its cover: {}", e.getMessage());
             Cover ownCover = new Cover(
                     slice,
-                    context.queryIds(),
+                    List.of(),
                     fragment.unsharedBytesPerSite() * slice.sites().getSize());
             return readCells(
                     fragment,

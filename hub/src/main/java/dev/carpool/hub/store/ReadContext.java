@@ -3,16 +3,18 @@ package dev.carpool.hub.store;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.IntRanges;
 import dev.carpool.hub.compute.WorkerPool;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 
 /** The version at which one lease reads, and the bytes that it has transferred and saved. It is thread-safe. */
 final class ReadContext {
     private final long version;
-    private final List<Long> queryIds;
+    private final IntFunction<List<Long>> queryIdsBySite;
     private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
 
     @GuardedBy("this")
@@ -27,19 +29,27 @@ final class ReadContext {
 
         /** The transferred bytes that no read's savings have been reduced by yet. */
         private long undeductedBytes;
+
+        /** One query's share of the transferred bytes. */
+        private long chargedBytes;
     }
 
     ReadContext(long version, List<Long> queryIds) {
+        this(version, _ -> queryIds);
+    }
+
+    ReadContext(long version, IntFunction<List<Long>> queryIdsBySite) {
         this.version = version;
-        this.queryIds = queryIds;
+        this.queryIdsBySite = queryIdsBySite;
     }
 
     long version() {
         return version;
     }
 
-    List<Long> queryIds() {
-        return queryIds;
+    /** Returns the queries that a site's transfers are charged to; none for background work. */
+    List<Long> getQueryIds(int siteId) {
+        return queryIdsBySite.apply(siteId);
     }
 
     void close() {
@@ -69,10 +79,19 @@ final class ReadContext {
         return transferredBytes;
     }
 
+    synchronized long getChargedBytes(IntRanges sites) {
+        return bytesBySite.entrySet().stream()
+                .filter(entry -> sites.contains(entry.getKey()))
+                .mapToLong(entry -> entry.getValue().chargedBytes)
+                .sum();
+    }
+
     /** Records a transfer of all of a read's cells or columns, or else of a diff. */
     synchronized void recordTransfer(int siteId, long byteCount, boolean isWhole) {
         transferredBytes += byteCount;
         SiteBytes bytes = bytesBySite.computeIfAbsent(siteId, _ -> new SiteBytes());
+        bytes.chargedBytes +=
+                Math.ceilDiv(byteCount, Math.max(1, getQueryIds(siteId).size()));
         bytes.undeductedBytes += byteCount + Materializer.REQUEST_BYTES;
         bytes.fetchedBytes += isWhole ? byteCount + Materializer.REQUEST_BYTES : 0;
     }

@@ -187,7 +187,7 @@ final class SiteReader {
             return state;
         }
         try {
-            return context.await(site.confirmVersion(context.version(), context.queryIds()));
+            return context.await(site.confirmVersion(context.version(), context.getQueryIds(site.siteId)));
         } catch (CarpoolException e) {
             if (isReached && e.getCode() == ErrorCode.CONNECTION_FAILURE) {
                 return state;
@@ -210,7 +210,7 @@ final class SiteReader {
                             table.table(),
                             replica.getLog().startVersions().keySet(),
                             context.version(),
-                            context.queryIds());
+                            context.getQueryIds(site.siteId));
                 } catch (CarpoolException e) {
                     // A retained aggregate may still have the version, and the site may lack only another column of it.
                     if (e.getCode() != ErrorCode.SNAPSHOT_TOO_OLD) {
