@@ -19,7 +19,6 @@ import dev.carpool.protocol.HubCaller;
 import dev.carpool.protocol.HubConnections;
 import dev.carpool.transport.http.HttpServer;
 import dev.carpool.transport.http.Routes;
-import dev.carpool.transport.security.LiveUsers;
 import java.time.InstantSource;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -140,7 +139,7 @@ public final class CoordinatorNode implements Node {
 
         failureCheck = log::findFailure;
         routes.addHealth(log::findUnavailableReason);
-        UserService users = components.push(new UserService(new LiveUsers(config), topology, log, peers, hubs));
+        UserService users = components.push(new UserService(config, topology, log, peers, hubs));
         components.push(clientProtocols.start(
                 new Services(config, peers, log, membership, users, history, audit, service), routes));
         components.push(HttpServer.start(config, users.getLiveUsers(), routes));

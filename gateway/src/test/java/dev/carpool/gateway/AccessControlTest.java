@@ -4,6 +4,7 @@ import static dev.carpool.gateway.TestingCoordinators.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.Json;
 import dev.carpool.core.config.Privileges;
@@ -278,8 +279,10 @@ class AccessControlTest {
                         .body()
                         .toString())
                 .contains("no operator");
-        for (User invalid :
-                List.of(createAnalyst("ann", Map.of()), createAnalyst("eve", Map.of("carpool.on_stale", "x")))) {
+        for (User invalid : List.of(
+                createAnalyst("ann", Map.of()),
+                createAnalyst("n".repeat(257), Map.of()),
+                createAnalyst("eve", Map.of("carpool.on_stale", "x")))) {
             assertThat(putUsers(
                                     "operator",
                                     Stream.concat(configured.stream(), Stream.of(invalid))
@@ -287,6 +290,69 @@ class AccessControlTest {
                             .status())
                     .isEqualTo(400);
         }
+    }
+
+    @Test
+    void keyOfARemovedUserStartsANewQuery() {
+        setExtraUsers(createAnalyst("kay", Map.of()));
+        String oldId = cluster.post(1, "kay", Map.of("sql", "SELECT 1", "idempotency_key", "k"))
+                .body()
+                .get("query_id")
+                .asText();
+        setExtraUsers();
+        setExtraUsers(createAnalyst("kay", Map.of()));
+
+        Map<String, String> request = Map.of("sql", "SELECT 2", "idempotency_key", "k");
+        String newId = cluster.post(1, "kay", request).body().path("query_id").asText();
+
+        assertThat(newId).isNotEqualTo(oldId);
+        assertThat(cluster.post(2, "kay", request).body().path("query_id").asText())
+                .isEqualTo(newId);
+        assertThat(cluster.send(1, "kay", "GET", "/v1/queries/" + newId + "?wait_ms=60000", "")
+                        .body()
+                        .at("/rows/0/0")
+                        .asText())
+                .isEqualTo("2");
+    }
+
+    @Test
+    void viewsOfARemovedUserPassToTheOperator() {
+        setExtraUsers(createAnalyst("vic", Map.of()));
+        assertThat(cluster.send(1, "vic", "POST", "/v1/views", "{\"sql\": \"CREATE VIEW inherited AS SELECT 1\"}")
+                        .status())
+                .isEqualTo(200);
+        setExtraUsers();
+        setExtraUsers(createAnalyst("vic", Map.of()));
+
+        String drop = "{\"sql\": \"DROP VIEW inherited\"}";
+        assertThat(cluster.send(1, "vic", "POST", "/v1/views", drop).status()).isEqualTo(403);
+        assertThat(cluster.send(1, "operator", "POST", "/v1/views", drop).status())
+                .isEqualTo(200);
+    }
+
+    @Test
+    void sitesOfADefinitionAreIds() {
+        setExtraUsers(createAnalyst("sid", Map.of()));
+        ObjectNode body =
+                cluster.send(0, "operator", "GET", "/v1/users", "").body().deepCopy();
+        long version = body.get("version").asLong();
+        body.retain("users").put("expected_version", version);
+        ObjectNode user = (ObjectNode) body.get("users").get(body.get("users").size() - 1);
+
+        user.putObject("privileges").putArray("sites").add(1).add(3);
+        assertThat(cluster.send(0, "operator", "PUT", "/v1/users", body.toString())
+                        .status())
+                .isEqualTo(400);
+        user.set("sites", user.remove("privileges").get("sites"));
+        assertThat(cluster.send(0, "operator", "PUT", "/v1/users", body.toString())
+                        .status())
+                .isEqualTo(200);
+        assertThat(cluster.send(0, "sid", "GET", "/v1/users/me", "").body().get("sites"))
+                .hasToString("[1,3]");
+        user.remove("sites");
+        assertThat(cluster.send(0, "operator", "PUT", "/v1/users", body.toString())
+                        .status())
+                .isEqualTo(409);
     }
 
     private static User createAnalyst(String name, Map<String, String> settings) {
@@ -319,7 +385,7 @@ class AccessControlTest {
                 caller,
                 "PUT",
                 "/v1/users",
-                Json.MAPPER.valueToTree(new UserRoutes.Change(users)).toString());
+                Json.MAPPER.valueToTree(UserRoutes.Change.of(null, users)).toString());
     }
 
     private static Connection connect(String name, String options) throws SQLException {

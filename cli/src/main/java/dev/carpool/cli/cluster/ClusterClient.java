@@ -118,9 +118,10 @@ final class ClusterClient implements AutoCloseable {
         return callCoordinator("/v1/users", HttpRequest.newBuilder(), UserRoutes.UserListStatus.class);
     }
 
-    void replaceUsers(List<User> users) throws IOException, InterruptedException {
-        byte[] body = Json.MAPPER.writeValueAsBytes(new UserRoutes.Change(users));
-        callCoordinator(
+    UserRoutes.UserListStatus replaceUsers(long expectedVersion, List<User> users)
+            throws IOException, InterruptedException {
+        byte[] body = Json.MAPPER.writeValueAsBytes(UserRoutes.Change.of(expectedVersion, users));
+        return callCoordinator(
                 "/v1/users",
                 HttpRequest.newBuilder().PUT(HttpRequest.BodyPublishers.ofByteArray(body)),
                 UserRoutes.UserListStatus.class);

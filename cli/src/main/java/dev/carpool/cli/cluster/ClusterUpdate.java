@@ -36,6 +36,7 @@ public final class ClusterUpdate {
         try (ClusterClient client = new ClusterClient(directory.readClusterFile())) {
             ClusterSchema.Plan plan = ClusterSchema.planChange(client, spec);
             Difference difference = applyTopology(spec);
+            new ClusterUsers(directory).applyAccounts(spec.users());
             if (!plan.steps().isEmpty()) {
                 new ClusterSchema(directory, _ -> {}).commitChange(client, plan);
                 plan.steps().forEach(schemaSteps);
@@ -66,7 +67,6 @@ public final class ClusterUpdate {
                 }
             }
             directory.write(spec, catalog, topology, (_, hubHost) -> hubHost);
-            new ClusterUsers(directory).publishUsers();
             return new Difference(subtract(topology, current.topology()), subtract(current.topology(), topology));
         }
     }

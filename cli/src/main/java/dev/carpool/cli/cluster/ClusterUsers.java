@@ -1,10 +1,18 @@
 package dev.carpool.cli.cluster;
 
 import dev.carpool.cli.cluster.ClusterSpec.Account;
+import dev.carpool.core.config.User;
+import dev.carpool.core.config.UserList;
+import dev.carpool.gateway.http.UserDefinition;
+import dev.carpool.gateway.http.UserRoutes;
+import dev.carpool.transport.security.Authenticator;
+import dev.carpool.transport.security.Credentials;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,20 +36,23 @@ public final class ClusterUsers {
 
     /** Adds a user to a cluster on this machine, or replaces the account of that name. */
     public List<String> setUser(Account account) throws IOException, InterruptedException {
+        ClusterSpec.require(
+                !account.name().equals(UserFile.OPERATOR_NAME), UserFile.OPERATOR_NAME + " is a reserved name");
         return replaceAccount(account.name(), account);
     }
 
     /** Removes a user from a cluster on this machine. */
     public List<String> removeUser(String name) throws IOException, InterruptedException {
         ClusterSpec.require(!name.equals(UserFile.OPERATOR_NAME), "The operator " + name + " cannot be removed");
-        return replaceAccount(UserFile.read(file).getEntry(name).account().name(), null);
+        return replaceAccount(name, null);
     }
 
     /** Gives a user new secrets beside its old ones, or with {@code isFinish} revokes the old ones. */
     public List<String> rotateSecrets(String name, boolean isFinish) throws IOException, InterruptedException {
         try (var _ = directory.lockMembership()) {
-            UserFile users = UserFile.read(file);
-            commitUsers(isFinish ? users.finishRotation(name) : users.startRotation(name));
+            UserList current = readClusterUsers();
+            UserFile users = UserFile.read(file).withChangesOf(current);
+            commitUser(current, isFinish ? users.finishRotation(name) : users.startRotation(name), name);
         }
         return awaitNodes();
     }
@@ -59,9 +70,20 @@ public final class ClusterUsers {
         }
     }
 
-    /** Makes the cluster's users those of users.json. */
+    /** Publishes users.json to a cluster that has only the users of node.json, or was restored to before the file. */
     void publishUsers() throws IOException, InterruptedException {
-        sendUsers(UserFile.read(file));
+        UserList current = readClusterUsers();
+        UserFile users = UserFile.read(file);
+        if (current.version() == 0 || current.version() < users.usersVersion()) {
+            commitUsers(current, users, users.listVerifiers());
+        }
+    }
+
+    /** Makes the cluster's users the accounts of a topology file. A user that the cluster has removed gets new secrets. */
+    void applyAccounts(List<Account> accounts) throws IOException, InterruptedException {
+        UserList current = readClusterUsers();
+        UserFile users = UserFile.read(file).withChangesOf(current).withAccounts(accounts);
+        commitUsers(current, users, users.listVerifiers());
     }
 
     private List<String> replaceAccount(String name, @Nullable Account replacement)
@@ -69,30 +91,55 @@ public final class ClusterUsers {
         directory.checkLocal();
         try (var _ = directory.lockMembership()) {
             ClusterSpec spec = directory.readSpec();
+            UserList current = readClusterUsers();
+            if (replacement == null && current.users().stream().map(User::name).noneMatch(name::equals)) {
+                var _ = UserFile.read(file).getEntry(name);
+            }
             List<Account> accounts = Stream.concat(
                             spec.users().stream()
                                     .filter(account -> !account.name().equals(name)),
                             Stream.ofNullable(replacement))
                     .toList();
             ClusterDirectory.parseCatalog(spec.withUsers(accounts));
-            commitUsers(UserFile.read(file).withAccounts(accounts));
+            commitUser(current, UserFile.read(file).withChangesOf(current).withAccount(name, replacement), name);
             JsonFiles.write(directory.getSpecFile(), spec.withUsers(accounts));
         }
         return awaitNodes();
     }
 
-    /** The files change only after the cluster has, so a command that fails can be repeated. */
-    private void commitUsers(UserFile users) throws IOException, InterruptedException {
-        sendUsers(users);
-        JsonFiles.write(file, users);
-        UserFile.Entry operator = users.getEntry(UserFile.OPERATOR_NAME);
-        directory.updateClusterFile(cluster -> cluster.withSecrets(operator.token(), operator.password()));
-        directory.updateNodeFiles("users", users.listVerifiers());
+    /** Commits the file's entry of one user, or its absence. The cluster's other users stay as they are. */
+    private void commitUser(UserList current, UserFile users, String name) throws IOException, InterruptedException {
+        Map<String, User> requested = new LinkedHashMap<>();
+        current.users().forEach(user -> requested.put(user.name(), user));
+        requested.compute(
+                name,
+                (_, _) ->
+                        new Authenticator(users.listVerifiers()).findUser(name).orElse(null));
+        boolean isClusterOlder = current.version() < users.usersVersion();
+        commitUsers(current, users, isClusterOlder ? users.listVerifiers() : List.copyOf(requested.values()));
     }
 
-    private void sendUsers(UserFile users) throws IOException, InterruptedException {
+    /** The files change only after the cluster has, so a command that fails can be repeated. */
+    private void commitUsers(UserList current, UserFile users, List<User> requested)
+            throws IOException, InterruptedException {
         try (ClusterClient client = new ClusterClient(directory.readClusterFile())) {
-            client.replaceUsers(users.listVerifiers());
+            long version = client.replaceUsers(current.version(), requested).version();
+            JsonFiles.write(file, users.markPublished(new UserList(version, requested)));
+        }
+        UserFile.Entry operator = users.getEntry(UserFile.OPERATOR_NAME);
+        if (!operator.token().equals(directory.readClusterFile().token())
+                && operator.verifiers().tokenSha256().equals(Credentials.digestToken(operator.token()))) {
+            directory.updateClusterFile(cluster -> cluster.withSecrets(operator.token(), operator.password()));
+        }
+        directory.updateNodeFiles("users", requested);
+    }
+
+    private UserList readClusterUsers() throws IOException, InterruptedException {
+        try (ClusterClient client = new ClusterClient(directory.readClusterFile())) {
+            UserRoutes.UserListStatus status = client.getUsers();
+            return new UserList(
+                    status.version(),
+                    status.users().stream().map(UserDefinition::toUser).toList());
         }
     }
 }

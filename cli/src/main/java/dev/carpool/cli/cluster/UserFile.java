@@ -1,9 +1,12 @@
 package dev.carpool.cli.cluster;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.carpool.cli.cluster.ClusterSpec.Account;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.config.User;
+import dev.carpool.core.config.UserList;
+import dev.carpool.transport.security.Authenticator;
 import dev.carpool.transport.security.Credentials;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,9 +15,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** users.json: every user's secrets, for the operator to hand out. Nodes receive only verifiers. */
-record UserFile(int formatVersion, List<Entry> users) {
+/**
+ * users.json: every user's secrets, for the operator to hand out. Nodes receive only verifiers.
+ *
+ * @param usersVersion the version of the cluster's users when a command last changed them
+ */
+record UserFile(int formatVersion, long usersVersion, List<Entry> users) {
     static final String OPERATOR_NAME = "carpool";
 
     private static final int FORMAT_VERSION = 1;
@@ -23,10 +31,26 @@ record UserFile(int formatVersion, List<Entry> users) {
         JsonFiles.checkFormatVersion(formatVersion, FORMAT_VERSION);
     }
 
-    record Entry(Account account, String token, String password, User verifiers) {}
+    /** {@code unpublished} marks secrets that were generated for a cluster that has not received them yet. */
+    record Entry(
+            Account account,
+            String token,
+            String password,
+            User verifiers,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unpublished) {
+        Entry withVerifiers(User newVerifiers) {
+            return new Entry(account, token, password, newVerifiers, unpublished);
+        }
+
+        /** Returns whether a rotation has replaced the token by one that this file lacks. */
+        boolean hasOnlyPreviousSecrets() {
+            User.Verifiers previous = verifiers.previous();
+            return previous != null && previous.tokenSha256().equals(Credentials.digestToken(token));
+        }
+    }
 
     static UserFile read(Path file) throws IOException {
-        return Files.exists(file) ? JsonFiles.read(file, UserFile.class) : new UserFile(FORMAT_VERSION, List.of());
+        return Files.exists(file) ? JsonFiles.read(file, UserFile.class) : new UserFile(FORMAT_VERSION, 0, List.of());
     }
 
     /** Rewrites the file for the accounts, as {@link #withAccounts} describes. */
@@ -45,31 +69,75 @@ record UserFile(int formatVersion, List<Entry> users) {
         ClusterSpec.require(
                 entries.stream().map(entry -> entry.account().name()).distinct().count() == entries.size(),
                 "a user name occurs twice, or is the reserved name " + OPERATOR_NAME);
-        return new UserFile(FORMAT_VERSION, entries);
+        return new UserFile(FORMAT_VERSION, usersVersion, entries);
+    }
+
+    /** Adds, replaces or, if {@code replacement} is null, removes the entry of one user. */
+    UserFile withAccount(String name, @Nullable Account replacement) {
+        return new UserFile(
+                FORMAT_VERSION,
+                usersVersion,
+                Stream.concat(
+                                users.stream()
+                                        .filter(entry -> !entry.account().name().equals(name)),
+                                Stream.ofNullable(replacement).map(this::createEntry))
+                        .toList());
+    }
+
+    /**
+     * Takes over the changes that {@code PUT /v1/users} has made since this file was written, so that no command brings
+     * back revoked secrets. A removed user loses its entry, and another one gets the cluster's verifiers.
+     */
+    UserFile withChangesOf(UserList cluster) {
+        if (cluster.version() <= usersVersion) {
+            return this;
+        }
+        Authenticator current = new Authenticator(cluster.users());
+        return new UserFile(
+                FORMAT_VERSION,
+                usersVersion,
+                users.stream()
+                        .flatMap(entry -> entry.unpublished()
+                                ? Stream.of(entry)
+                                : current.findUser(entry.account().name()).map(entry::withVerifiers).stream())
+                        .toList());
+    }
+
+    /** Returns the file after the cluster has committed {@code cluster}. */
+    UserFile markPublished(UserList cluster) {
+        return new UserFile(
+                FORMAT_VERSION,
+                cluster.version(),
+                users.stream()
+                        .map(entry -> cluster.users().contains(entry.verifiers())
+                                ? new Entry(entry.account(), entry.token(), entry.password(), entry.verifiers(), false)
+                                : entry)
+                        .toList());
     }
 
     /** Gives a user a new token and password. The old ones stay valid until {@link #finishRotation}. */
     UserFile startRotation(String name) {
         return replaceEntry(name, entry -> {
             ClusterSpec.require(
-                    entry.verifiers().previous() == null,
+                    entry.verifiers().previous() == null || entry.hasOnlyPreviousSecrets(),
                     "User " + name + " still has previous secrets; revoke them first with --finish");
             String token = Credentials.generateSecret();
             String password = Credentials.generateSecret();
-            return new Entry(
-                    entry.account(), token, password, Credentials.rotateSecrets(entry.verifiers(), token, password));
+            // An interrupted command leaves current secrets that nobody has, so the previous ones stay valid instead.
+            User.Verifiers kept = entry.verifiers().listVerifiers().getLast();
+            User rotated = Credentials.rotateSecrets(entry.verifiers().withVerifiers(kept, null), token, password);
+            return new Entry(entry.account(), token, password, rotated, entry.unpublished());
         });
     }
 
     UserFile finishRotation(String name) {
-        return replaceEntry(
-                name,
-                entry -> new Entry(
-                        entry.account(),
-                        entry.token(),
-                        entry.password(),
-                        entry.verifiers()
-                                .withVerifiers(entry.verifiers().listVerifiers().getFirst(), null)));
+        return replaceEntry(name, entry -> {
+            ClusterSpec.require(
+                    !entry.hasOnlyPreviousSecrets(),
+                    "users.json lacks the new secrets of " + name + "; run the command without --finish first");
+            return entry.withVerifiers(entry.verifiers()
+                    .withVerifiers(entry.verifiers().listVerifiers().getFirst(), null));
+        });
     }
 
     Entry getEntry(String name) {
@@ -88,12 +156,17 @@ record UserFile(int formatVersion, List<Entry> users) {
         Entry old = getEntry(name);
         return new UserFile(
                 FORMAT_VERSION,
+                usersVersion,
                 users.stream()
                         .map(entry -> entry.equals(old) ? change.apply(entry) : entry)
                         .toList());
     }
 
     private Entry createEntry(Account account) {
+        ClusterSpec.require(
+                account.name().length() <= User.MAX_NAME_LENGTH,
+                "A user name has %d characters; the limit is %d"
+                        .formatted(account.name().length(), User.MAX_NAME_LENGTH));
         Entry secrets = users.stream()
                 .filter(entry -> entry.account().name().equals(account.name())
                         && entry.account().role().equals(account.role())
@@ -107,22 +180,25 @@ record UserFile(int formatVersion, List<Entry> users) {
                 secrets.password(),
                 new User(
                         user.name(),
-                        user.role(),
-                        user.siteId(),
+                        account.getUserRole(),
+                        account.siteId(),
                         user.tokenSha256(),
                         user.scramVerifier(),
                         user.previous(),
                         account.settings(),
-                        account.getPrivileges()));
+                        account.getPrivileges()),
+                secrets.unpublished());
     }
 
-    private static Entry generateSecrets(Account account) {
+    /** The first users of a cluster reach it through node.json. */
+    private Entry generateSecrets(Account account) {
         String token = Credentials.generateSecret();
         String password = Credentials.generateSecret();
         return new Entry(
                 account,
                 token,
                 password,
-                Credentials.createUser(account.name(), account.getUserRole(), account.siteId(), token, password));
+                Credentials.createUser(account.name(), account.getUserRole(), account.siteId(), token, password),
+                !users.isEmpty());
     }
 }

@@ -168,6 +168,27 @@ class AccessIT {
         assertThat(testing.querySum()).isEqualTo(3);
     }
 
+    @Test
+    void commandsKeepARemovalThroughTheApi() throws Exception {
+        users.setUser(createAnalyst("ana"));
+        UserFile.Entry ana = getEntry("ana");
+        try (ClusterClient client = new ClusterClient(testing.cluster.readClusterFile())) {
+            client.replaceUsers(
+                    client.getUsers().version(),
+                    List.of(getEntry(UserFile.OPERATOR_NAME).verifiers()));
+        }
+
+        testing.cluster.start();
+        users.setUser(createAnalyst("other"));
+        assertThat(getStatusCodes(ana)).containsOnly(401);
+
+        users.setUser(createAnalyst("ana"));
+        assertThat(getStatusCodes(ana)).containsOnly(401);
+        assertThat(getStatusCodes(getEntry("ana"))).containsOnly(200);
+        users.removeUser("ana");
+        users.removeUser("other");
+    }
+
     private static Account createAnalyst(String name) {
         return new Account(name, "analyst", 0, Map.of(), null, null);
     }

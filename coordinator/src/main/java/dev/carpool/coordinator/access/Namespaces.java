@@ -100,6 +100,12 @@ public final class Namespaces {
     public void commitViewChanges(Requester requester) {
         ViewState state = log.getTable().getViews();
         while (true) {
+            if (log.getTable().getUsers().getFirstQueryId(requester.user()) == Long.MAX_VALUE) {
+                throw SqlErrors.fail(
+                        ErrorCode.INSUFFICIENT_PRIVILEGE,
+                        "User %s has just been removed or changed",
+                        requester.user().name());
+            }
             Map<String, View> before = state.viewsByName();
             Map<String, View> after = applyChanges(state, requester);
             List<String> droppedNames = before.keySet().stream()

@@ -5,19 +5,24 @@ import dev.carpool.coordinator.log.Command;
 import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.coordinator.log.QueryRecord;
 import dev.carpool.coordinator.log.UserState;
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.config.LiveTopology;
+import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.SiteLink;
 import dev.carpool.core.config.Topology;
 import dev.carpool.core.config.User;
 import dev.carpool.core.config.UserList;
 import dev.carpool.protocol.HubCaller;
+import dev.carpool.transport.EventLoops;
 import dev.carpool.transport.security.LiveUsers;
 import dev.carpool.transport.security.PublishUsers;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +31,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,9 +49,12 @@ public final class UserService implements AutoCloseable {
     private final QueryLog log;
     private final CoordinatorPeers peers;
     private final HubCaller hubs;
+    private final NodeConfig config;
+    private CompletableFuture<?> pendingAdoption = CompletableFuture.completedFuture(true);
 
-    public UserService(LiveUsers users, LiveTopology topology, QueryLog log, CoordinatorPeers peers, HubCaller hubs) {
-        this.users = users;
+    public UserService(NodeConfig config, LiveTopology topology, QueryLog log, CoordinatorPeers peers, HubCaller hubs) {
+        this.config = config;
+        users = new LiveUsers(config);
         this.topology = topology;
         this.log = log;
         this.peers = peers;
@@ -64,29 +73,41 @@ public final class UserService implements AutoCloseable {
         return users.get();
     }
 
-    /** Replaces the users, and cancels the queries that their owners may no longer read. */
-    public void replaceUsers(List<User> requested) {
+    /**
+     * Replaces the users. The leader then cancels the queries that their owners may no longer read. It throws
+     * SERIALIZATION_FAILURE unless the users are at expectedVersion, if that is given, or already are the requested ones.
+     */
+    public void replaceUsers(@Nullable Long expectedVersion, List<User> requested) {
         UserState state = commit(new Command.Barrier());
         while (!state.toUserList().users().equals(requested)) {
-            long minVersion = Math.max(
-                    ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()),
-                    users.get().version() + 1);
-            state = commit(new Command.ChangeUsers(state.version(), minVersion, requested));
-        }
-        for (QueryRecord.Active query : log.getTable().getActiveQueriesAfter(0)) {
-            if (!log.getTable().getUsers().isOwner(query.getUserName(), query.queryId())) {
-                var _ = log.append(new Command.Cancel(query.queryId(), System.currentTimeMillis()));
+            long version = Math.max(state.version(), users.get().version());
+            if (expectedVersion != null && expectedVersion != version) {
+                throw new CarpoolException(
+                        ErrorCode.SERIALIZATION_FAILURE,
+                        "The users have changed meanwhile: expected_version=%d, version=%d"
+                                .formatted(expectedVersion, version));
             }
+            long minVersion = Math.max(ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()), version + 1);
+            state = commit(createChange(state, minVersion, requested));
         }
     }
 
-    /** Returns the other nodes that have not confirmed {@code version} since they last connected. */
+    /** Returns whether a hub has reported its users, and the log has every change that a node has reported. */
+    public boolean isReconciled() {
+        return Topology.getNames(topology.get().hubs()).stream().anyMatch(replies::containsKey)
+                && users.get().version() <= log.getTable().getUsers().version();
+    }
+
+    /** Returns the nodes that have not confirmed {@code version} since they last connected. */
     public List<String> findPendingNodes(long version) {
         Set<String> pending = new TreeSet<>(peers.getPeerNames());
         pending.addAll(Topology.getNames(topology.get().hubs()));
+        if (users.getStoredVersion() < version) {
+            pending.add(config.name());
+        }
         IntRanges pendingSites = topology.get().getSiteIds();
         for (Map.Entry<String, PublishUsers.Reply> entry : replies.entrySet()) {
-            if (entry.getValue().version() >= version) {
+            if (entry.getValue().version() == version) {
                 pending.remove(entry.getKey());
                 pendingSites = pendingSites.subtract(entry.getValue().confirmedSites());
             }
@@ -109,15 +130,42 @@ public final class UserService implements AutoCloseable {
 
     private UserState applyLoggedUsers() {
         UserState state = log.getTable().getUsers();
-        if (state.version() > users.get().version()) {
+        if (state.version() > users.getStoredVersion()) {
             users.update(state.toUserList());
         }
         return state;
     }
 
+    /** A node has newer users than the log if the log was lost or restored. Those users remain in force. */
+    private void adoptNewerUsers(UserState logged) {
+        UserList newest = users.get();
+        if (newest.version() > logged.version() && pendingAdoption.isDone()) {
+            pendingAdoption = log.append(createChange(logged, newest.version(), newest.users()));
+        }
+    }
+
+    private Command createChange(UserState logged, long minVersion, List<User> requested) {
+        return new Command.ChangeUsers(
+                logged.version(), minVersion, requested, logged.version() == 0 ? config.users() : List.of());
+    }
+
+    private void cancelQueriesWithoutOwner() {
+        List<QueryRecord.Active> queries = log.getTable().getActiveQueriesAfter(0);
+        UserState state = log.getTable().getUsers();
+        for (QueryRecord.Active query : queries) {
+            if (!state.isOwner(query.getUserName(), query.queryId())) {
+                var _ = log.append(new Command.Cancel(query.queryId(), System.currentTimeMillis()));
+            }
+        }
+    }
+
     private void publishUsers() {
         try {
-            applyLoggedUsers();
+            UserState state = applyLoggedUsers();
+            if (log.findLeaderTerm().isPresent()) {
+                adoptNewerUsers(state);
+                cancelQueriesWithoutOwner();
+            }
             peers.getPeerNames()
                     .forEach(name ->
                             sendUsers(name, (method, request, timeout) -> peers.call(name, method, request, timeout)));
@@ -131,14 +179,19 @@ public final class UserService implements AutoCloseable {
 
     private void sendUsers(String nodeName, PublishUsers.Caller caller) {
         UserList current = users.get();
-        if (current.version() > 0 && !calledNames.contains(nodeName)) {
+        if (!calledNames.contains(nodeName)) {
             CompletableFuture<PublishUsers.Reply> publication =
                     PublishUsers.send(caller, current.version(), () -> current);
             calledNames.add(nodeName);
-            var _ = publication.whenComplete((reply, _) -> {
-                replies.compute(nodeName, (_, _) -> reply);
-                calledNames.remove(nodeName);
-            });
+            var _ = publication.whenCompleteAsync(
+                    (reply, _) -> {
+                        Optional.ofNullable(reply)
+                                .map(PublishUsers.Reply::newerUsers)
+                                .ifPresent(users::update);
+                        replies.compute(nodeName, (_, _) -> reply);
+                        calledNames.remove(nodeName);
+                    },
+                    EventLoops.VIRTUAL_THREADS);
         }
     }
 }

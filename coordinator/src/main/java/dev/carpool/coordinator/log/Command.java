@@ -9,6 +9,7 @@ import dev.carpool.core.config.Topology;
 import dev.carpool.core.config.User;
 import dev.carpool.core.query.View;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A change to the {@link QueryTable}. Every command is idempotent, so an unknown outcome is retried. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "kind")
@@ -24,8 +25,13 @@ import java.util.List;
     @JsonSubTypes.Type(Command.Barrier.class)
 })
 public sealed interface Command {
-    /** Assigns the next query id, unless the user has already used the idempotency key. */
-    record Submit(Submission submission) implements Command {}
+    /**
+     * Assigns the next query id, unless the user has already used the idempotency key.
+     *
+     * @param minQueryId a lower bound of the id. It is 0 in entries that predate it, for which the key of any
+     *     user of that name counts as used: a replay must assign the same ids.
+     */
+    record Submit(Submission submission, long minQueryId) implements Command {}
 
     /**
      * Sets a query's outcome. It has no effect unless it commits in leaderTerm and under membershipVersion. That fences a
@@ -54,8 +60,18 @@ public sealed interface Command {
     /** Cancels a query that has no outcome yet. */
     record Cancel(long queryId, long cancelledAtMs) implements Command {}
 
-    /** Replaces the users if they are at expectedVersion. The new version is at least minVersion. */
-    record ChangeUsers(long expectedVersion, long minVersion, List<User> users) implements Command {}
+    /**
+     * Replaces the users if they are at expectedVersion, and gives the views of removed users to the first operator. The
+     * new version is at least minVersion.
+     *
+     * @param configuredUsers the users of node.json if expectedVersion is 0, and otherwise empty. It is null in entries
+     *     that predate it, which leave the views unchanged.
+     */
+    record ChangeUsers(
+            long expectedVersion,
+            long minVersion,
+            List<User> users,
+            @Nullable List<User> configuredUsers) implements Command {}
 
     /** Drops and stores views if they are at expectedVersion. */
     record ChangeViews(long expectedVersion, List<String> droppedNames, List<View> storedViews) implements Command {}

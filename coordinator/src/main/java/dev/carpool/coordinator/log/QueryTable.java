@@ -4,7 +4,9 @@ import dev.carpool.coordinator.log.QueryRecord.Active;
 import dev.carpool.coordinator.log.QueryRecord.Finished;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.config.Membership;
+import dev.carpool.core.config.User;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,6 +14,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -49,19 +52,14 @@ public final class QueryTable {
     /** Applies a command that committed in the given term, and returns the record that it created, if any. */
     synchronized Optional<QueryRecord> apply(Command command, long term) {
         return switch (command) {
-            case Command.Submit(Submission submission) ->
-                findQueryId(submission.userName(), submission.idempotencyKey()).isPresent()
-                                || !users.permits(submission)
-                                || !views.permits(submission)
-                        ? Optional.empty()
-                        : Optional.of(addActive(new Active(nextQueryId++, submission)));
+            case Command.Submit submit -> submitQuery(submit);
             case Command.Finish finish ->
                 finish.leaderTerm() == term && finish.membershipVersion() == getMembershipVersion()
                         ? finishQuery(finish.queryId(), finish.outcome())
                         : Optional.empty();
             case Command.Cancel cancel -> finishQuery(cancel.queryId(), new Outcome.Cancelled(cancel.cancelledAtMs()));
             case Command.ChangeUsers change -> {
-                users = users.apply(change, nextQueryId);
+                changeUsers(change);
                 yield Optional.empty();
             }
             case Command.ChangeViews change -> {
@@ -107,8 +105,10 @@ public final class QueryTable {
         return Optional.ofNullable(active != null ? active : finishedQueries.get(queryId));
     }
 
+    /** Returns the query of a key, unless it belongs to a removed user of that name, or ran with other privileges. */
     public synchronized Optional<Long> findQueryId(String userName, String idempotencyKey) {
-        return Optional.ofNullable(queryIdsByKey.get(new UserKey(userName, idempotencyKey)));
+        return Optional.ofNullable(queryIdsByKey.get(new UserKey(userName, idempotencyKey)))
+                .filter(queryId -> users.isOwner(userName, queryId));
     }
 
     /** Returns the active queries whose id exceeds queryId, in order of id. */
@@ -171,8 +171,39 @@ public final class QueryTable {
         snapshot.active().forEach(this::addActive);
         for (Finished query : snapshot.finished()) {
             finishedQueries.put(query.queryId(), query);
-            queryIdsByKey.put(new UserKey(query.userName(), query.idempotencyKey()), query.queryId());
+            queryIdsByKey.merge(new UserKey(query.userName(), query.idempotencyKey()), query.queryId(), Math::max);
         }
+    }
+
+    private Optional<QueryRecord> submitQuery(Command.Submit submit) {
+        Submission submission = submit.submission();
+        boolean isKeyUsed = submit.minQueryId() == 0
+                ? queryIdsByKey.containsKey(new UserKey(submission.userName(), submission.idempotencyKey()))
+                : findQueryId(submission.userName(), submission.idempotencyKey())
+                        .isPresent();
+        if (isKeyUsed || !users.permits(submission) || !views.permits(submission)) {
+            return Optional.empty();
+        }
+        nextQueryId = Math.max(nextQueryId, submit.minQueryId());
+        return Optional.of(addActive(new Active(nextQueryId++, submission)));
+    }
+
+    private void changeUsers(Command.ChangeUsers change) {
+        if (change.expectedVersion() != users.version()) {
+            return;
+        }
+        List<User> configuredUsers = change.configuredUsers();
+        if (configuredUsers == null) {
+            users = users.apply(change, nextQueryId);
+            return;
+        }
+        UserState previous = users.version() == 0 ? UserState.ofConfigured(configuredUsers) : users;
+        users = previous.apply(change, nextQueryId);
+        Set<String> remainingNames = new HashSet<>(previous.entriesByName().keySet());
+        remainingNames.retainAll(users.entriesByName().keySet());
+        users.toUserList()
+                .findFirstOperator()
+                .ifPresent(operator -> views = views.reassignViews(remainingNames, operator.name()));
     }
 
     private long getMembershipVersion() {
@@ -244,7 +275,7 @@ public final class QueryTable {
         Iterator<Finished> iterator = finishedQueries.values().iterator();
         for (; expiredCount < targetExpiredCount && iterator.hasNext(); expiredCount++) {
             Finished query = iterator.next();
-            queryIdsByKey.remove(new UserKey(query.userName(), query.idempotencyKey()));
+            queryIdsByKey.remove(new UserKey(query.userName(), query.idempotencyKey()), query.queryId());
             iterator.remove();
         }
     }

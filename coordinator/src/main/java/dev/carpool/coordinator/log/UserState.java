@@ -4,7 +4,9 @@ import dev.carpool.core.config.Privileges;
 import dev.carpool.core.config.User;
 import dev.carpool.core.config.UserList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * The users in the query log.
@@ -19,6 +21,11 @@ public record UserState(long version, Map<String, Entry> entriesByName) {
      * ran with other privileges.
      */
     public record Entry(User user, long firstQueryId) {}
+
+    /** Returns the state before the first change, in which each user owns every query under its name. */
+    static UserState ofConfigured(List<User> users) {
+        return new UserState(0, users.stream().collect(Collectors.toMap(User::name, user -> new Entry(user, 0))));
+    }
 
     public UserList toUserList() {
         return new UserList(
@@ -52,14 +59,13 @@ public record UserState(long version, Map<String, Entry> entriesByName) {
     }
 
     UserState apply(Command.ChangeUsers change, long nextQueryId) {
-        if (change.expectedVersion() != version) {
-            return this;
-        }
         Map<String, Entry> entries = new LinkedHashMap<>();
         for (User user : change.users()) {
             Entry old = entriesByName.get(user.name());
             boolean keepsQueries = old == null
-                    ? version == 0 && user.privileges().equals(Privileges.ALL)
+                    ? change.configuredUsers() == null
+                            && version == 0
+                            && user.privileges().equals(Privileges.ALL)
                     : old.user().privileges().equals(user.privileges());
             long firstQueryId = !keepsQueries ? nextQueryId : old == null ? 0 : old.firstQueryId();
             entries.put(user.name(), new Entry(user, firstQueryId));

@@ -2,6 +2,7 @@ package dev.carpool.coordinator.log;
 
 import dev.carpool.core.query.View;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** The views in the query log. Their inputs form no cycle, and each input that is a view exists. */
@@ -12,6 +13,15 @@ public record ViewState(long version, Map<String, View> viewsByName) {
     public boolean permits(Submission submission) {
         long usedVersion = submission.context().namespace().viewVersion();
         return usedVersion == 0 || usedVersion == version;
+    }
+
+    /** Gives newOwnerName each view whose owner is not in remainingNames, so that no later user of that name owns it. */
+    ViewState reassignViews(Set<String> remainingNames, String newOwnerName) {
+        Map<String, View> views = new TreeMap<>(viewsByName);
+        views.replaceAll((name, view) -> remainingNames.contains(view.ownerName())
+                ? view
+                : new View(name, newOwnerName, view.sql(), view.columns(), view.inputs()));
+        return views.equals(viewsByName) ? this : new ViewState(version + 1, views);
     }
 
     ViewState apply(Command.ChangeViews change) {

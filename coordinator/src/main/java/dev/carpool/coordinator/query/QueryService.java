@@ -29,7 +29,6 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Executors;
@@ -124,10 +123,14 @@ public final class QueryService implements AutoCloseable {
         ExplainPrefix prefix = ExplainPrefix.parse(request.sql());
         UUID digest = Submission.computeDigest(prefix.query(), prefix.mode(), request.minVersion());
         // The check follows the commit, because another coordinator may have admitted the same key meanwhile.
-        if (!digest.equals(log.getTable()
-                .findQuery(queryId)
-                .map(QueryRecord::requestDigest)
-                .orElse(digest))) {
+        QueryRecord query = log.getTable().findQuery(queryId).orElse(null);
+        if (query != null && query.requestDigest() == null) {
+            throw new CarpoolException(
+                    ErrorCode.UNIQUE_VIOLATION,
+                    "idempotency_key \"%s\" belongs to query %d from before the upgrade, whose sql cannot be compared. Read that query if this is a retry, or use a new key"
+                            .formatted(key, queryId));
+        }
+        if (query != null && !digest.equals(query.requestDigest())) {
             throw new CarpoolException(
                     ErrorCode.UNIQUE_VIOLATION,
                     "idempotency_key \"%s\" belongs to query %d, which has another sql or min_version"
@@ -138,9 +141,12 @@ public final class QueryService implements AutoCloseable {
 
     private long findOrAdmitQuery(Requester requester, QueryRequest request, String key) {
         User user = requester.user();
-        Optional<Long> existing = log.hasCaughtUp() ? log.getTable().findQueryId(user.name(), key) : Optional.empty();
+        if (log.getTable().findQueryId(user.name(), key).isPresent()) {
+            // The query may have expired, or its user may have changed, in entries that this replica lacks.
+            synchronizeWithLeader();
+        }
         try {
-            return existing.orElseGet(() -> admitQuery(requester, request, key));
+            return log.getTable().findQueryId(user.name(), key).orElseGet(() -> admitQuery(requester, request, key));
         } catch (CarpoolException e) {
             if (e.getCode() == ErrorCode.CANNOT_CONNECT_NOW) {
                 throw e;
@@ -299,7 +305,7 @@ public final class QueryService implements AutoCloseable {
             if (CarpoolException.joinOrThrow(compiler.compile(submission)).returnsEveryRow()) {
                 rawRowAdmission.admitQuery(user.name());
             }
-            CarpoolException.joinOrThrow(log.append(new Command.Submit(submission)));
+            CarpoolException.joinOrThrow(log.append(new Command.Submit(submission, 1)));
         } finally {
             admission.release(user.name(), submission.getSlotCount());
         }

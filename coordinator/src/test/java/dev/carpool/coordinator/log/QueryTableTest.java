@@ -11,8 +11,10 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.config.Membership;
+import dev.carpool.core.config.Privileges;
 import dev.carpool.core.config.SiteLink;
 import dev.carpool.core.config.Topology;
+import dev.carpool.core.config.User;
 import dev.carpool.core.query.QueryContext;
 import dev.carpool.core.query.ResultColumn;
 import java.io.ByteArrayInputStream;
@@ -149,6 +151,41 @@ class QueryTableTest {
                         CarpoolException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.DATA_CORRUPTED));
     }
 
+    @Test
+    void firstChangeOfUsersKeepsTheQueriesOfUnchangedUsersOnly() {
+        Privileges limited = new Privileges(IntRanges.of(3), null);
+        User unchanged = createAnalyst("ann", limited);
+        table.apply(createSubmit("ann", "key"), 1);
+        table.apply(createSubmit("bob", "key"), 1);
+
+        table.apply(
+                new Command.ChangeUsers(
+                        0,
+                        1,
+                        List.of(unchanged, createAnalyst("bob", Privileges.ALL)),
+                        List.of(unchanged, createAnalyst("bob", limited))),
+                1);
+
+        assertThat(table.findQueryId("ann", "key")).contains(1L);
+        assertThat(table.findQueryId("bob", "key")).isEmpty();
+    }
+
+    @Test
+    void submissionWithoutMinQueryIdReplaysAsItWasFirstApplied() {
+        List<User> users = List.of(createAnalyst("ann", Privileges.ALL));
+        Submission submission = ((Command.Submit) createSubmit("ann", "key")).submission();
+        table.apply(new Command.Submit(submission, 0), 1);
+        table.apply(new Command.ChangeUsers(0, 1, List.of(), null), 1);
+        table.apply(new Command.ChangeUsers(1, 2, users, null), 1);
+
+        assertThat(table.apply(new Command.Submit(submission, 0), 1)).isEmpty();
+        assertThat(table.apply(new Command.Submit(submission, 1), 1)).isPresent();
+    }
+
+    private static User createAnalyst(String name, Privileges privileges) {
+        return new User(name, User.UserRole.ANALYST, 0, name, name, null, Map.of(), privileges);
+    }
+
     private static Command createChange(long expectedVersion, int... siteIds) {
         List<SiteLink> sites = IntStream.of(siteIds)
                 .mapToObj(siteId -> new SiteLink(siteId, "north", 20, 10, List.of()))
@@ -159,6 +196,7 @@ class QueryTableTest {
 
     private static Command createSubmit(String userName, String key) {
         QueryContext context = new QueryContext(1, "UTC", List.of(new QueryContext.Parameter(null, SqlType.DATE)));
-        return new Command.Submit(new Submission(userName, key, "SELECT $1", ExplainMode.NONE, context, 0, 0, 1000, 1));
+        return new Command.Submit(
+                new Submission(userName, key, "SELECT $1", ExplainMode.NONE, context, 0, 0, 1000, 1), 1);
     }
 }

@@ -2,6 +2,7 @@ package dev.carpool.core.config;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ChecksummedJson;
 import dev.carpool.core.DurableFiles;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Json;
@@ -9,12 +10,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A part of the configuration that a node has received from its cluster. The file lies beside the bootstrap marker, and
  * so survives a lost data directory.
  */
 public final class NodeStateFile<T> {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeStateFile.class);
     private static final int FORMAT_VERSION = 1;
 
     private final Path file;
@@ -26,12 +30,13 @@ public final class NodeStateFile<T> {
         this.type = type;
     }
 
+    /** Returns the content if the file exists, and throws DATA_CORRUPTED if it is damaged. */
     public Optional<T> read() {
-        if (!Files.exists(file)) {
+        if (!exists()) {
             return Optional.empty();
         }
         try {
-            ObjectNode fields = Json.MAPPER.readValue(file.toFile(), ObjectNode.class);
+            ObjectNode fields = ChecksummedJson.decode(Files.readAllBytes(file), ObjectNode.class);
             DurableFiles.checkFormatVersion(fields.path("format_version").asInt(), FORMAT_VERSION);
             return Optional.of(Json.MAPPER.treeToValue(fields.without("format_version"), type));
         } catch (IOException e) {
@@ -42,10 +47,23 @@ public final class NodeStateFile<T> {
         }
     }
 
+    /** Like {@link #read}, but returns nothing for a damaged file. Use it for content that the cluster sends again. */
+    public Optional<T> readIfIntact() {
+        try {
+            return read();
+        } catch (CarpoolException e) {
+            LOG.warn("Ignoring {} until the cluster sends its content again: {}", file, String.valueOf(e.getCause()));
+            return Optional.empty();
+        }
+    }
+
+    public boolean exists() {
+        return Files.exists(file);
+    }
+
     public void write(T content) throws IOException {
         ObjectNode fields = Json.MAPPER.valueToTree(content);
-        DurableFiles.replacePrivateFile(
-                file, Json.MAPPER.writeValueAsBytes(fields.put("format_version", FORMAT_VERSION)));
+        DurableFiles.replacePrivateFile(file, ChecksummedJson.encode(fields.put("format_version", FORMAT_VERSION)));
     }
 
     @Override

@@ -27,6 +27,8 @@ public record User(
         @Nullable Verifiers previous,
         @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, String> settings,
         Privileges privileges) {
+    public static final int MAX_NAME_LENGTH = 256;
+
     /** What a user may do. */
     public enum UserRole {
         /** Runs queries, and sees only its own. */

@@ -9,6 +9,7 @@ import dev.carpool.coordinator.audit.AuditLog;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Json;
+import dev.carpool.core.config.Privileges;
 import dev.carpool.core.config.User;
 import dev.carpool.core.config.UserList;
 import dev.carpool.gateway.session.Session;
@@ -22,19 +23,28 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The {@code /v1/users} resource. */
 public final class UserRoutes {
     private final UserService service;
     private final AuditLog audit;
 
-    /** The body of {@code PUT /v1/users}. */
+    /** The body of {@code PUT /v1/users}. Without expectedVersion, it replaces any version. */
     public record Change(
-            @JsonSetter(nulls = Nulls.AS_EMPTY, contentNulls = Nulls.FAIL)
-            List<User> users) {}
+            @Nullable Long expectedVersion,
 
-    /** The names of the users, and the nodes that may still have older ones. */
-    public record UserListStatus(long version, List<String> userNames, List<String> pendingNodes) {}
+            @JsonSetter(nulls = Nulls.AS_EMPTY, contentNulls = Nulls.FAIL)
+            List<UserDefinition> users) {
+        public static Change of(@Nullable Long expectedVersion, List<User> users) {
+            return new Change(
+                    expectedVersion, users.stream().map(UserDefinition::of).toList());
+        }
+    }
+
+    /** The users, and the nodes that may still have other ones. */
+    public record UserListStatus(
+            long version, List<String> userNames, List<UserDefinition> users, List<String> pendingNodes) {}
 
     public UserRoutes(UserService service, AuditLog audit) {
         this.audit = audit;
@@ -49,10 +59,12 @@ public final class UserRoutes {
                         Access.QUERY,
                         request -> HttpResponse.json(200, describeUser(request.getUser())))
                 .add("PUT", "/v1/users", Access.OPERATOR, request -> {
-                    List<User> users = request.readJson(Change.class).users();
+                    Change change = request.readJson(Change.class);
+                    List<User> users =
+                            change.users().stream().map(UserDefinition::toUser).toList();
                     checkUsers(users);
                     List<User> previous = service.getUsers().users();
-                    service.replaceUsers(users);
+                    service.replaceUsers(change.expectedVersion(), users);
                     recordChanges(HistoryRoutes.getActor(request), previous, users);
                     return getStatus();
                 });
@@ -65,6 +77,7 @@ public final class UserRoutes {
                 new UserListStatus(
                         current.version(),
                         current.users().stream().map(User::name).toList(),
+                        current.users().stream().map(UserDefinition::of).toList(),
                         service.findPendingNodes(current.version())));
     }
 
@@ -107,6 +120,13 @@ public final class UserRoutes {
             require(
                     user.name() != null && !user.name().isEmpty() && user.role() != null,
                     "A user lacks its name or role");
+            require(
+                    user.name().length() <= User.MAX_NAME_LENGTH,
+                    "A user name has %d characters; the limit is %d"
+                            .formatted(user.name().length(), User.MAX_NAME_LENGTH));
+            require(
+                    user.role() == User.UserRole.ANALYST || user.privileges().equals(Privileges.ALL),
+                    "User %s has sites or tables, which only an analyst can have".formatted(user.name()));
             require(names.add(user.name()), "User %s occurs twice".formatted(user.name()));
             for (User.Verifiers verifiers : user.listVerifiers()) {
                 require(

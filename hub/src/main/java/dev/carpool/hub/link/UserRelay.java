@@ -1,32 +1,43 @@
 package dev.carpool.hub.link;
 
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.SiteLink;
+import dev.carpool.core.config.User;
 import dev.carpool.core.config.UserList;
+import dev.carpool.transport.EventLoops;
 import dev.carpool.transport.rpc.ConnectionListener;
 import dev.carpool.transport.rpc.RpcConnection;
 import dev.carpool.transport.rpc.RpcHandlers;
 import dev.carpool.transport.security.LiveUsers;
 import dev.carpool.transport.security.PublishUsers;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 
 /** Follows the users that the coordinators publish, and sends each version once to every connected site. */
 public final class UserRelay implements ConnectionListener {
-    private static final Publication NO_PUBLICATION = new Publication(0, CompletableFuture.completedFuture(true));
+    private static final Publication NO_PUBLICATION = new Publication(-1, CompletableFuture.completedFuture(false));
 
     private final Map<RpcConnection, Publication> publications = new HashMap<>();
 
-    private record Publication(long version, CompletableFuture<?> reply) {}
+    private final LiveUsers liveUsers;
 
-    private UserRelay() {}
+    /** {@code reply} tells whether the site has stored exactly that version. It fails if the call must be repeated. */
+    private record Publication(long version, CompletableFuture<Boolean> reply) {}
+
+    private UserRelay(LiveUsers liveUsers) {
+        this.liveUsers = liveUsers;
+    }
 
     /** Call it before the RPC server starts. */
     public static void register(RpcHandlers handlers, LiveTopology topology, LiveUsers users) {
-        UserRelay relay = new UserRelay();
+        UserRelay relay = new UserRelay(users);
         PublishUsers.register(
                 handlers.addListener(relay).restrictTo(topology::isCoordinator), users, relay::relayUsers);
     }
@@ -45,16 +56,42 @@ public final class UserRelay implements ConnectionListener {
 
     /** The coordinators call this several times a second, which also reaches new connections and repeats failed calls. */
     private synchronized IntRanges relayUsers(UserList users) {
-        publications.replaceAll((connection, last) -> last.version() >= users.version()
-                        && !last.reply().isCompletedExceptionally()
-                ? last
-                : new Publication(
-                        users.version(),
-                        PublishUsers.send(
-                                connection::call, users.version(), () -> users.getSiteView(getSiteId(connection)))));
+        publications.replaceAll((connection, last) ->
+                last.version() >= users.version() && !last.reply().isCompletedExceptionally()
+                        ? last
+                        : new Publication(users.version(), sendUsers(connection, users)));
         return IntRanges.from(publications.entrySet().stream()
-                .filter(entry -> entry.getValue().reply().state() == Future.State.SUCCESS)
+                .filter(entry -> entry.getValue().reply().state() == Future.State.SUCCESS
+                        && entry.getValue().reply().resultNow())
                 .mapToInt(entry -> getSiteId(entry.getKey())));
+    }
+
+    private CompletableFuture<Boolean> sendUsers(RpcConnection connection, UserList users) {
+        int siteId = getSiteId(connection);
+        return PublishUsers.send(connection::call, users.version(), () -> users.getSiteView(siteId))
+                .thenApplyAsync(
+                        reply -> {
+                            if (reply.version() < users.version()) {
+                                throw new CarpoolException(
+                                        ErrorCode.IO_ERROR, "site_id=%d has not stored the users".formatted(siteId));
+                            }
+                            Optional.ofNullable(reply.newerUsers())
+                                    .ifPresent(siteView -> applyRemovals(siteId, siteView));
+                            return reply.version() == users.version();
+                        },
+                        EventLoops.VIRTUAL_THREADS);
+    }
+
+    /**
+     * A site has newer users than its hub if the other nodes were restored. The version advances by 1 only, so that it
+     * stays below that of the other sites, which know of their own sources' removals. The coordinators adopt the result.
+     */
+    private void applyRemovals(int siteId, UserList siteView) {
+        UserList current = liveUsers.get();
+        List<User> remaining = current.removeRevokedUsers(siteId, siteView);
+        if (siteView.version() > current.version() && !remaining.equals(current.users())) {
+            liveUsers.update(new UserList(current.version() + 1, remaining));
+        }
     }
 
     private static int getSiteId(RpcConnection connection) {

@@ -13,13 +13,13 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.timeout.IdleState;
 import io.netty.handler.timeout.IdleStateEvent;
 import java.io.ByteArrayOutputStream;
 import java.net.InetSocketAddress;
@@ -27,8 +27,8 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +37,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Serves the requests of one connection in order. A request is routed and authorized from its headers, so the body of
- * a refused request is discarded instead of buffered.
+ * a refused request is discarded instead of buffered. It is authorized again when it is complete, since the users may
+ * have changed meanwhile.
  */
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
@@ -45,13 +46,18 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private static final int MAX_PIPELINED_REQUESTS = 128;
 
     /** The state that all connections of a server share. */
-    record Shared(Routes routes, LiveUsers users, int siteId, int maxBodyBytes, AtomicLong availableBodyBytes) {}
+    record Shared(Routes routes, LiveUsers users, int siteId, int maxBodyBytes, BodyBudget bodyBudget) {}
 
     /** One request, from its headers until its response is written. */
     private static final class Exchange {
         Function<byte[], HttpResponse> action = _ -> HttpResponse.json(500, Map.of());
         ByteArrayOutputStream body = new ByteArrayOutputStream(0);
         IntConsumer statusListener = _ -> {};
+
+        /** The user to whom the body is charged; null if the body is discarded. */
+        @Nullable
+        User bodyOwner;
+
         boolean refused;
         boolean keepAlive;
     }
@@ -127,30 +133,57 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             return;
         }
         Access access = match.route().access();
-        HttpHeaders headers = head.headers();
-        User user = authenticateUser(headers.get("authorization", "")).orElse(null);
+        String authorization = head.headers().get("authorization", "");
+        User user = authenticateUser(authorization).orElse(null);
         exchange.statusListener =
                 status -> shared.routes().getObserver().onResponse(user, address, target, access, status);
-        if (user == null && access != Access.PUBLIC) {
-            refuseRequest(
-                    exchange,
-                    401,
-                    ErrorCode.INVALID_AUTHORIZATION_SPECIFICATION,
-                    "The Authorization header has no valid bearer token");
-        } else if (user != null && !access.isGranted(user, shared.siteId())) {
-            refuseRequest(
-                    exchange,
-                    403,
-                    ErrorCode.INSUFFICIENT_PRIVILEGE,
-                    "User %s with role %s may not use %s on this node".formatted(user.name(), user.role(), target));
+        Optional<HttpResponse> refusal = findRefusal(user, access, target);
+        if (refusal.isPresent()) {
+            refuseRequest(exchange, refusal.get());
         } else if (HttpUtil.getContentLength(head, 0L) > shared.maxBodyBytes()) {
             refuseLargeBody(exchange);
         } else {
-            exchange.action = body -> runHandler(
-                    target,
-                    match.route().handler(),
-                    new HttpRequest(user, address, match.pathParameters(), queryParameters, body));
+            boolean isRead = method.equals("GET");
+            exchange.bodyOwner = isRead || access == Access.PUBLIC ? null : user;
+            exchange.action = body -> {
+                while (true) {
+                    User current = authenticateUser(authorization).orElse(null);
+                    HttpResponse response = findRefusal(current, access, target)
+                            .orElseGet(() -> runHandler(
+                                    target,
+                                    match.route().handler(),
+                                    new HttpRequest(current, address, match.pathParameters(), queryParameters, body)));
+                    // A long poll must not return what its user may no longer read.
+                    if (!isRead
+                            || Objects.equals(
+                                    current, authenticateUser(authorization).orElse(null))) {
+                        return response;
+                    }
+                }
+            };
         }
+    }
+
+    private Optional<HttpResponse> findRefusal(@Nullable User user, Access access, String target) {
+        if (user == null) {
+            return access == Access.PUBLIC ? Optional.empty() : Optional.of(createUnauthorizedResponse());
+        }
+        return access.isGranted(user, shared.siteId())
+                ? Optional.empty()
+                : Optional.of(HttpResponse.error(
+                        403,
+                        new CarpoolException(
+                                ErrorCode.INSUFFICIENT_PRIVILEGE,
+                                "User %s with role %s may not use %s on this node"
+                                        .formatted(user.name(), user.role(), target))));
+    }
+
+    private static HttpResponse createUnauthorizedResponse() {
+        return HttpResponse.error(
+                401,
+                new CarpoolException(
+                        ErrorCode.INVALID_AUTHORIZATION_SPECIFICATION,
+                        "The Authorization header has no valid bearer token"));
     }
 
     private Optional<User> authenticateUser(String authorization) {
@@ -164,15 +197,21 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     private void appendBody(Exchange exchange, ByteBuf content) {
         int length = content.readableBytes();
-        if (exchange.refused || length == 0) {
+        User owner = exchange.bodyOwner;
+        if (owner == null || length == 0) {
+            return;
+        }
+        if (shared.users().getAuthenticator().findUser(owner.name()).isEmpty()) {
+            refuseRequest(exchange, createUnauthorizedResponse());
             return;
         }
         if ((long) exchange.body.size() + length > shared.maxBodyBytes()) {
             refuseLargeBody(exchange);
             return;
         }
-        exchange.body.writeBytes(ByteBufUtil.getBytes(content));
-        if (shared.availableBodyBytes().addAndGet(-length) < 0) {
+        if (shared.bodyBudget().tryReserve(owner, length)) {
+            exchange.body.writeBytes(ByteBufUtil.getBytes(content));
+        } else {
             refuseRequest(
                     exchange,
                     429,
@@ -190,13 +229,20 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     private void refuseRequest(Exchange exchange, int status, ErrorCode code, String message) {
+        refuseRequest(exchange, HttpResponse.error(status, new CarpoolException(code, message)));
+    }
+
+    private void refuseRequest(Exchange exchange, HttpResponse refusal) {
         releaseBody(exchange);
         exchange.refused = true;
-        exchange.action = _ -> HttpResponse.error(status, new CarpoolException(code, message));
+        exchange.action = _ -> refusal;
     }
 
     private void releaseBody(Exchange exchange) {
-        shared.availableBodyBytes().addAndGet(exchange.body.size());
+        if (exchange.bodyOwner != null) {
+            shared.bodyBudget().release(exchange.bodyOwner, exchange.body.size());
+            exchange.bodyOwner = null;
+        }
         exchange.body = new ByteArrayOutputStream(0);
     }
 
@@ -257,8 +303,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
-        if (event instanceof IdleStateEvent
-                && (completeExchanges.isEmpty() || !context.channel().isWritable())) {
+        if (event instanceof IdleStateEvent idle
+                && (idle.state() == IdleState.READER_IDLE
+                        ? receivingExchange != null && completeExchanges.isEmpty()
+                        : completeExchanges.isEmpty() || !context.channel().isWritable())) {
             var _ = context.close();
         }
     }

@@ -11,12 +11,13 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /** A node's HTTP/1.1 server. It uses TLS unless it listens on a loopback address. */
 public final class HttpServer implements AutoCloseable {
-    private static final int MAX_BUFFERED_BODY_COUNT = 8;
+    /** The longest silence in the middle of a request, whose body is buffered meanwhile. */
+    private static final int REQUEST_READ_TIMEOUT_SECONDS = 120;
+
     private static final int IDLE_TIMEOUT_SECONDS = 1800;
 
     private final TcpListener listener;
@@ -30,19 +31,15 @@ public final class HttpServer implements AutoCloseable {
         Supplier<SslContext> tls =
                 isEncrypted(config.listenHost()) ? TlsContexts.createServerContext(config.tls()) : null;
         int maxBodyBytes = config.settings().get(ClusterSettings.HTTP_MAX_BODY_BYTES);
-        HttpConnection.Shared shared = new HttpConnection.Shared(
-                routes,
-                users,
-                config.siteId(),
-                maxBodyBytes,
-                new AtomicLong((long) MAX_BUFFERED_BODY_COUNT * maxBodyBytes));
+        HttpConnection.Shared shared =
+                new HttpConnection.Shared(routes, users, config.siteId(), maxBodyBytes, new BodyBudget(maxBodyBytes));
         return new HttpServer(TcpListener.bind(config.role(), config.listenHost(), config.httpPort(), channel -> {
             if (tls != null) {
                 channel.pipeline().addLast(tls.get().newHandler(channel.alloc(), EventLoops.VIRTUAL_THREADS));
             }
             channel.pipeline()
                     .addLast(
-                            new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS),
+                            new IdleStateHandler(REQUEST_READ_TIMEOUT_SECONDS, 0, IDLE_TIMEOUT_SECONDS),
                             new HttpServerCodec(),
                             new HttpConnection(shared));
         }));

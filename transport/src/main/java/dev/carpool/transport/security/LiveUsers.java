@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * The newest users that a node has received. Its file lies beside the bootstrap marker, so neither a restart nor a lost
@@ -20,17 +21,27 @@ public final class LiveUsers {
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private volatile UserList current;
     private volatile Authenticator authenticator;
+    private volatile long storedVersion;
 
     record Content(UserList received) {}
 
     public LiveUsers(NodeConfig config) {
         file = new NodeStateFile<>(config, "users", Content.class);
-        current = file.read().map(Content::received).orElseGet(() -> new UserList(0, config.users()));
+        // A damaged file may have recorded a removal, so the users of node.json cannot replace it.
+        current = file.readIfIntact()
+                .map(Content::received)
+                .orElseGet(() -> new UserList(0, file.exists() ? List.of() : config.users()));
+        storedVersion = current.version();
         authenticator = new Authenticator(current.users());
     }
 
     public UserList get() {
         return current;
+    }
+
+    /** Returns the version with which a restart would begin. It is below that of {@link #get} after a failed write. */
+    public long getStoredVersion() {
+        return storedVersion;
     }
 
     public Authenticator getAuthenticator() {
@@ -42,18 +53,25 @@ public final class LiveUsers {
         listeners.add(listener);
     }
 
-    /** Switches to the users if they are newer. {@link #get} returns them only once they are in force. */
+    /**
+     * Switches to the users if they are newer, and stores the current ones unless that has been done. {@link #get} returns
+     * them only once they are in force.
+     */
     public synchronized void update(UserList received) {
-        if (received.version() <= current.version()) {
-            return;
+        boolean isNewer = received.version() > current.version();
+        if (isNewer) {
+            authenticator = new Authenticator(received.users());
+            listeners.forEach(Runnable::run);
+            current = received;
         }
-        authenticator = new Authenticator(received.users());
-        listeners.forEach(Runnable::run);
-        try {
-            file.write(new Content(received));
-        } catch (IOException e) {
-            LOG.warn("Cannot write {}, so a restart begins with older users: {}", file, e.toString());
+        if (storedVersion < current.version()) {
+            try {
+                file.write(new Content(current));
+                storedVersion = current.version();
+            } catch (IOException e) {
+                LOG.atLevel(isNewer ? Level.WARN : Level.DEBUG)
+                        .log("Cannot write {}; retrying: {}", file, e.toString());
+            }
         }
-        current = received;
     }
 }

@@ -16,15 +16,25 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends the current users, from a coordinator to a hub or a peer, or from a hub to a site.
  *
- * @param update null to ask for the node's version only
+ * @param version the caller's version of the users
+ * @param update null to compare the versions only
  */
-public record PublishUsers(@Nullable UserList update) {
+public record PublishUsers(long version, @Nullable UserList update) {
     private static final RpcMethod<PublishUsers, Reply> METHOD =
             new RpcMethod<>(MethodId.PUBLISH_USERS, PublishUsers.class, Reply.class, Priority.DELTA);
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
-    /** The node's version of the users, and the sites that have confirmed that version to it. */
-    public record Reply(long version, IntRanges confirmedSites) {}
+    /**
+     * A node's state.
+     *
+     * @param version the version that the node has stored
+     * @param confirmedSites the sites that have confirmed that version to it
+     * @param newerUsers set if the node has users that are newer than the caller's, as after the caller's restore
+     */
+    public record Reply(
+            long version,
+            IntRanges confirmedSites,
+            @Nullable UserList newerUsers) {}
 
     /** Calls one node. */
     @FunctionalInterface
@@ -34,10 +44,10 @@ public record PublishUsers(@Nullable UserList update) {
 
     /** Asks for a node's version, and sends it the users only if that is below {@code version}. */
     public static CompletableFuture<Reply> send(Caller caller, long version, Supplier<UserList> users) {
-        return caller.call(METHOD, new PublishUsers(null), TIMEOUT)
+        return caller.call(METHOD, new PublishUsers(version, null), TIMEOUT)
                 .thenCompose(reply -> reply.version() >= version
                         ? CompletableFuture.completedFuture(reply)
-                        : caller.call(METHOD, new PublishUsers(users.get()), TIMEOUT));
+                        : caller.call(METHOD, new PublishUsers(version, users.get()), TIMEOUT));
     }
 
     /** Makes a node follow the published users. {@code relay} passes them on, and returns the sites that have them. */
@@ -45,7 +55,10 @@ public record PublishUsers(@Nullable UserList update) {
         handlers.register(METHOD, (request, _) -> {
             Optional.ofNullable(request.update()).ifPresent(users::update);
             UserList current = users.get();
-            return new Reply(current.version(), relay.apply(current));
+            return new Reply(
+                    Math.min(current.version(), users.getStoredVersion()),
+                    relay.apply(current),
+                    current.version() > request.version() ? current : null);
         });
     }
 }

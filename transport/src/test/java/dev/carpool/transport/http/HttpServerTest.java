@@ -9,6 +9,7 @@ import dev.carpool.core.config.Role;
 import dev.carpool.core.config.Settings;
 import dev.carpool.core.config.TlsFiles;
 import dev.carpool.core.config.User;
+import dev.carpool.core.config.UserList;
 import dev.carpool.transport.security.CertificateAuthority;
 import dev.carpool.transport.security.Credentials;
 import dev.carpool.transport.security.LiveUsers;
@@ -21,7 +22,9 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -44,6 +47,8 @@ final class HttpServerTest {
 
     @TempDir
     Path directory;
+
+    private LiveUsers users;
 
     private final Routes routes = new Routes()
             .add("POST", "/echo", Access.QUERY, request -> HttpResponse.json(202, request.readJson(Submission.class)))
@@ -152,12 +157,101 @@ final class HttpServerTest {
         }
     }
 
+    @Test
+    void refusesOpenRequestOfRemovedUser() throws IOException {
+        try (HttpServer server = startServer("127.0.0.1");
+                Socket socket = beginRequest(server, "POST /write", "source-7", 0)) {
+            users.update(new UserList(
+                    1, List.of(Credentials.createUser("source-7", User.UserRole.SOURCE, 7, "new", "new"))));
+            socket.getOutputStream().write(" ".repeat(1000).getBytes(StandardCharsets.UTF_8));
+
+            assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+                    .contains(" 401 ");
+        }
+    }
+
+    @Test
+    void withholdsResponseOfLongPollFromRemovedUser() throws IOException {
+        routes.add("GET", "/poll", Access.QUERY, _ -> {
+            users.update(new UserList(1, List.of()));
+            return HttpResponse.json(200, "rows");
+        });
+        try (HttpServer server = startServer("127.0.0.1")) {
+            assertThat(exchange(server, "GET /poll", "analyst", "")).contains(" 401 ");
+        }
+    }
+
+    @Test
+    void incompleteBodiesOfOneClientDoNotBlockAnother() throws IOException {
+        List<Socket> sockets = new ArrayList<>();
+        try (HttpServer server = startServer("127.0.0.1")) {
+            for (int index = 0; index < 20; index++) {
+                sockets.add(beginRequest(server, "GET /health", "", 999));
+                sockets.add(beginRequest(server, "POST /echo", "analyst", 999));
+            }
+
+            assertThat(exchange(server, "POST /write", "source-7", " ".repeat(1000)))
+                    .contains(" 200 ");
+        } finally {
+            for (Socket socket : sockets) {
+                socket.close();
+            }
+        }
+    }
+
+    @Test
+    void usersAreConfirmedOnlyOnceStoredAndADamagedFileAdmitsNobody() throws IOException {
+        startServer("127.0.0.1").close();
+        Path file = directory.resolve("marker.users.json");
+        Files.createDirectories(file.resolve("obstacle"));
+        UserList remaining = new UserList(5, USERS.subList(0, 1));
+
+        users.update(remaining);
+        assertThat(users.getAuthenticator().findUser("source-7")).isEmpty();
+        assertThat(users.getStoredVersion()).isZero();
+        Files.delete(file.resolve("obstacle"));
+        Files.delete(file);
+        users.update(remaining);
+        assertThat(users.getStoredVersion()).isEqualTo(5);
+
+        Files.writeString(file, Files.readString(file).replace("\"version\":5", "\"version\":7"));
+        startServer("127.0.0.1").close();
+        assertThat(users.get()).isEqualTo(new UserList(0, List.of()));
+    }
+
+    /** Returns once the server has routed a request for 1,000 bytes, of which sentByteCount have been sent. */
+    private static Socket beginRequest(HttpServer server, String target, String token, int sentByteCount)
+            throws IOException {
+        Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort());
+        String request = target + " HTTP/1.1\r\nConnection: close\r\nExpect: 100-continue\r\nAuthorization: Bearer "
+                + token + "\r\nContent-Length: 1000\r\n\r\n" + " ".repeat(sentByteCount);
+        socket.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
+        assertThat(socket.getInputStream().readNBytes(12))
+                .asString(StandardCharsets.UTF_8)
+                .isEqualTo("HTTP/1.1 100");
+        return socket;
+    }
+
     private HttpServer startServer(String host) {
         TlsFiles tls = CertificateAuthority.loadOrCreate(directory).issue("site-7", List.of("127.0.0.1"), directory);
         Settings settings = new Settings(Map.of("http.max_body_bytes", "1000"));
         NodeConfig config = new NodeConfig(
-                "site-7", Role.SITE, 7, host, 0, 0, directory, null, directory, tls, USERS, null, null, settings);
-        return HttpServer.start(config, new LiveUsers(config), routes);
+                "site-7",
+                Role.SITE,
+                7,
+                host,
+                0,
+                0,
+                directory,
+                null,
+                directory.resolve("marker"),
+                tls,
+                USERS,
+                null,
+                null,
+                settings);
+        users = new LiveUsers(config);
+        return HttpServer.start(config, users, routes);
     }
 
     private static String exchange(HttpServer server, String target, String token, String body) throws IOException {
