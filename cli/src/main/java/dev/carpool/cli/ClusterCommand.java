@@ -219,6 +219,6 @@ final class ClusterCommand {
         new ClusterDirectory(directory).write(ClusterSpec.read(topologyFile));
         System.out.println(
                 "Copy each directory under " + directory.resolve("nodes")
-                        + " to its machine. If the cluster has run before, also run cluster apply, which changes its nodes and users.");
+                        + " to its machine. If the cluster has run before, first run cluster apply, which changes its nodes and users.");
     }
 }

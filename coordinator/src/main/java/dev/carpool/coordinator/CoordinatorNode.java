@@ -124,14 +124,16 @@ public final class CoordinatorNode implements Node {
         CoordinatorPeers peers = components.push(new CoordinatorPeers(config, topology, NodeAddress::rpcPort));
         QueryHistory history = components.push(new QueryHistory(config, peers));
         AuditLog audit = components.push(new AuditLog(config, peers));
-        QueryLog log = components.push(QueryLog.start(config, topology, history::recordOutcome));
-        components.push(new HubReachabilityCheck(log, peers, hubProbe));
+        QueryLog log = components.push(QueryLog.start(config, topology, history));
         MembershipService membership =
                 components.push(new MembershipService(config, topology, log, peers, hubs, InstantSource.system()));
+        components.push(new HubReachabilityCheck(log, membership, peers, hubProbe));
+        UserService users = components.push(new UserService(config, topology, log, peers, hubs));
         QueryService service = components.push(new QueryService(
                 config,
                 log,
                 membership.getCatalogService(),
+                () -> membership.isReconciled() && users.isReconciled(),
                 peers,
                 schedulerFactory,
                 resultReader,
@@ -139,7 +141,6 @@ public final class CoordinatorNode implements Node {
 
         failureCheck = log::findFailure;
         routes.addHealth(log::findUnavailableReason);
-        UserService users = components.push(new UserService(config, topology, log, peers, hubs));
         components.push(clientProtocols.start(
                 new Services(config, peers, log, membership, users, history, audit, service), routes));
         components.push(HttpServer.start(config, users.getLiveUsers(), routes));

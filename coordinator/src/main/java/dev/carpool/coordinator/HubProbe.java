@@ -1,23 +1,24 @@
 package dev.carpool.coordinator;
 
 import dev.carpool.core.config.LiveTopology;
-import dev.carpool.protocol.CommitMark;
+import dev.carpool.core.config.NodeAddress;
 import dev.carpool.protocol.HubCaller;
+import dev.carpool.protocol.HubWitness;
 import java.time.Duration;
-import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
-/** Calls {@link CommitMark#EXCHANGE}, which also shows whether a hub is reachable. */
+/** Calls {@link HubWitness#EXCHANGE}, which also shows whether a hub is reachable. */
 public interface HubProbe {
     Duration TIMEOUT = Duration.ofSeconds(2);
 
-    /** Sends the mark to the first maxHubCount hubs, and returns one future for each. */
-    List<CompletableFuture<CommitMark>> exchangeMark(CommitMark mark, int maxHubCount);
+    /** Sends the request to every hub, and returns the replies by hub name. */
+    Map<String, CompletableFuture<HubWitness.Reply>> exchangeMark(HubWitness.Request request);
 
     static HubProbe create(HubCaller hubs, LiveTopology topology) {
-        return (mark, maxHubCount) -> topology.get().hubs().stream()
-                .limit(maxHubCount)
-                .map(hub -> hubs.call(hub.name(), CommitMark.EXCHANGE, mark, TIMEOUT))
-                .toList();
+        return request -> topology.get().hubs().stream()
+                .collect(Collectors.toMap(
+                        NodeAddress::name, hub -> hubs.call(hub.name(), HubWitness.EXCHANGE, request, TIMEOUT)));
     }
 }

@@ -1,26 +1,33 @@
 package dev.carpool.coordinator;
 
 import dev.carpool.coordinator.log.QueryLog;
+import dev.carpool.coordinator.membership.MembershipService;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.protocol.CommitMark;
+import dev.carpool.protocol.HubWitness;
+import dev.carpool.transport.EventLoops;
 import dev.carpool.transport.rpc.Empty;
 import dev.carpool.transport.rpc.MethodId;
 import dev.carpool.transport.rpc.Priority;
 import dev.carpool.transport.rpc.RpcMethod;
 import java.time.Duration;
-import java.util.List;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Transfers the leadership if the leader reaches no hub while another coordinator does. The leader would otherwise keep
- * its majority, and acknowledge queries that it cannot run. The probes also carry {@link CommitMark}s.
+ * Probes every hub, and transfers the leadership to a coordinator that reaches more of them. The leader would otherwise
+ * keep its majority, and acknowledge queries that it cannot run. The probes also carry {@link CommitMark}s, and return
+ * what a hub knows beyond the log.
  *
  * <p>It counts ticks instead of reading a clock, and compares this node with its peers, so that neither a pause of this
  * process nor slow hubs cause an election.
@@ -30,38 +37,37 @@ public final class HubReachabilityCheck implements AutoCloseable {
     private static final RpcMethod<Empty, Reachability> GET_REACHABILITY =
             new RpcMethod<>(MethodId.GET_HUB_REACHABILITY, Empty.class, Reachability.class, Priority.CONTROL);
     private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
-    private static final int HUBS_PER_PROBE = 3;
-    /** After this many ticks without a reply, the leader probes every hub, and asks its peers to do so. */
-    private static final int SUSPICION_TICK_COUNT = 3;
+    /** A reply of a hub or a peer counts for this many ticks. */
+    private static final int REPLY_TICK_COUNT = 3;
     /** These ticks span more than the reconnection backoff, so a hub that has just started causes no election. */
     private static final int CONFIRMATION_TICK_COUNT = 7;
+    /** A leader that still reaches some hubs answers most queries, so it waits longer. */
+    private static final int PARTIAL_CONFIRMATION_TICK_COUNT = 50;
 
     private final QueryLog log;
+    private final MembershipService membership;
     private final CoordinatorPeers peers;
     private final HubProbe hubs;
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("hub-reachability").factory());
-    private volatile Silence silence = new Silence();
+    private final Map<String, Long> replyTicksByHub = new ConcurrentHashMap<>();
+    private final Map<String, PeerReport> reportsByPeer = new ConcurrentHashMap<>();
+    private final AtomicLong tick = new AtomicLong();
+    private int ticksWithSuccessor;
 
-    record Reachability(boolean isAnyHubReachable) {}
+    record Reachability(long hubCount) {}
 
-    /** The time since a hub last replied. Only the timer's thread uses the counts. */
-    private static final class Silence {
-        /** The peer that has most recently reported a reachable hub during this time. */
-        volatile @Nullable String successor;
+    private record PeerReport(String peerName, long hubCount, long tick) {}
 
-        int tickCount;
-        int ticksWithSuccessor;
-    }
-
-    public HubReachabilityCheck(QueryLog log, CoordinatorPeers peers, HubProbe hubs) {
+    public HubReachabilityCheck(QueryLog log, MembershipService membership, CoordinatorPeers peers, HubProbe hubs) {
         this.log = log;
+        this.membership = membership;
         this.peers = peers;
         this.hubs = hubs;
         peers.getHandlers()
-                .registerAsync(
+                .register(
                         GET_REACHABILITY,
-                        (_, _) -> probeHubs(CommitMark.NONE, Integer.MAX_VALUE).thenApply(Reachability::new));
+                        (_, _) -> new Reachability(log.findUnavailableReason().isEmpty() ? countReachableHubs() : 0));
         var _ = timer.scheduleWithFixedDelay(this::runTick, 0, TICK_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
     }
 
@@ -72,60 +78,75 @@ public final class HubReachabilityCheck implements AutoCloseable {
 
     private void runTick() {
         try {
-            if (!log.hasCaughtUp()) {
-                for (CompletableFuture<CommitMark> reply : hubs.exchangeMark(CommitMark.NONE, HUBS_PER_PROBE)) {
-                    var _ = reply.thenAccept(log::addCommitMark);
-                }
-            }
-            if (log.findLeaderTerm().isPresent()) {
-                checkHubs(silence);
+            tick.incrementAndGet();
+            boolean isLeader = log.findLeaderTerm().isPresent();
+            int hubCount = probeHubs(isLeader ? log.getCommitMark() : CommitMark.NONE);
+            long reachableCount = countReachableHubs();
+            if (isLeader && reachableCount < hubCount) {
+                findSuccessor(reachableCount)
+                        .ifPresentOrElse(name -> confirmSuccessor(name, reachableCount), () -> ticksWithSuccessor = 0);
             } else {
-                silence = new Silence();
+                ticksWithSuccessor = 0;
             }
         } catch (RuntimeException e) {
             LOG.warn("Cannot check the reachability of the hubs; retrying in {}", TICK_INTERVAL, e);
         }
     }
 
-    private void checkHubs(Silence current) {
-        String successor = current.successor;
-        if (successor != null && ++current.ticksWithSuccessor >= CONFIRMATION_TICK_COUNT) {
-            LOG.warn("This leader reaches no hub, and transfers the leadership to {}, which does", successor);
-            silence = new Silence();
+    /** Returns the number of hubs. An error other than a connection failure also shows that a hub is reachable. */
+    private int probeHubs(CommitMark mark) {
+        Map<String, CompletableFuture<HubWitness.Reply>> replies = hubs.exchangeMark(membership.createHubRequest(mark));
+        replies.forEach((name, call) -> {
+            var _ = call.whenCompleteAsync(
+                    (reply, error) -> {
+                        ErrorCode code = error == null
+                                ? null
+                                : CarpoolException.from(error).getCode();
+                        if (code != ErrorCode.CONNECTION_FAILURE) {
+                            replyTicksByHub.put(name, tick.get());
+                        }
+                        if (code == ErrorCode.INSUFFICIENT_PRIVILEGE) {
+                            log.addRefusal();
+                        }
+                        if (reply != null) {
+                            // The topology comes first, because it names the peers for which the log waits.
+                            membership.addHubReply(reply);
+                            log.addCommitMark(name, replies.size(), reply.mark());
+                        }
+                    },
+                    EventLoops.VIRTUAL_THREADS);
+        });
+        return replies.size();
+    }
+
+    private long countReachableHubs() {
+        return replyTicksByHub.values().stream().filter(this::isRecent).count();
+    }
+
+    private boolean isRecent(long replyTick) {
+        return tick.get() - replyTick <= REPLY_TICK_COUNT;
+    }
+
+    /** Asks the peers again, and returns the one that recently reached most hubs, if it reached more than this node. */
+    private Optional<String> findSuccessor(long reachableCount) {
+        for (String name : peers.getPeerNames()) {
+            var _ = peers.call(name, GET_REACHABILITY, Empty.INSTANCE, HubProbe.TIMEOUT)
+                    .thenAccept(reply -> reportsByPeer.put(name, new PeerReport(name, reply.hubCount(), tick.get())));
+        }
+        return reportsByPeer.values().stream()
+                .filter(report -> isRecent(report.tick()) && report.hubCount() > reachableCount)
+                .max(Comparator.comparingLong(PeerReport::hubCount))
+                .map(PeerReport::peerName);
+    }
+
+    private void confirmSuccessor(String successor, long reachableCount) {
+        if (++ticksWithSuccessor >= (reachableCount == 0 ? CONFIRMATION_TICK_COUNT : PARTIAL_CONFIRMATION_TICK_COUNT)) {
+            LOG.warn(
+                    "This leader reaches {} hubs, and transfers the leadership to {}, which reaches more",
+                    reachableCount,
+                    successor);
+            ticksWithSuccessor = 0;
             var _ = log.transferLeadership(successor);
-            return;
         }
-        boolean isSuspicious = ++current.tickCount > SUSPICION_TICK_COUNT;
-        var _ = probeHubs(log.getCommitMark(), isSuspicious ? Integer.MAX_VALUE : HUBS_PER_PROBE)
-                .thenAccept(isReachable -> {
-                    if (isReachable) {
-                        silence = new Silence();
-                    }
-                });
-        if (isSuspicious) {
-            peers.getPeerNames().forEach(name -> askPeer(name, current));
-        }
-    }
-
-    private void askPeer(String peerName, Silence current) {
-        var _ = peers.call(peerName, GET_REACHABILITY, Empty.INSTANCE, HubProbe.TIMEOUT)
-                .thenAccept(reply -> {
-                    if (reply.isAnyHubReachable()) {
-                        current.successor = peerName;
-                    }
-                });
-    }
-
-    /** Completes with true at the first reply, which may be an error, and with false once every call has failed. */
-    private CompletableFuture<Boolean> probeHubs(CommitMark mark, int maxHubCount) {
-        CompletableFuture<Boolean> isReachable = new CompletableFuture<>();
-        List<CompletableFuture<Boolean>> replies = hubs.exchangeMark(mark, maxHubCount).stream()
-                .map(reply -> reply.handle((_, error) ->
-                        (error == null || CarpoolException.from(error).getCode() != ErrorCode.CONNECTION_FAILURE)
-                                && isReachable.complete(true)))
-                .toList();
-        var _ = CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new))
-                .thenRun(() -> isReachable.complete(false));
-        return isReachable;
     }
 }

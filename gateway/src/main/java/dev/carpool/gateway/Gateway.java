@@ -18,7 +18,7 @@ public final class Gateway {
 
     /** Implements {@link CoordinatorNode.ClientProtocols}. */
     public static AutoCloseable start(CoordinatorNode.Services services, Routes routes) {
-        MembershipRoutes.addTo(routes, services.membership());
+        MembershipRoutes.addTo(routes, services.membership(), services.log());
         CatalogDatabase catalog = new CatalogDatabase();
         new QueryRoutes(services, catalog).addTo(routes);
         new TableRoutes(services.queries(), services.audit()).addTo(routes);

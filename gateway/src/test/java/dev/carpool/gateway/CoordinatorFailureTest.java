@@ -3,13 +3,19 @@ package dev.carpool.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
 import dev.carpool.protocol.CommitMark;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
@@ -77,10 +83,7 @@ class CoordinatorFailureTest {
         try (TestingCoordinators cluster =
                 new TestingCoordinators(directory, 3, Map.of("raft.snapshot_entries", snapshotEntries))) {
             int follower = (cluster.getLeaderIndex(0) + 1) % 3;
-            // The log is purged in whole segments, and these queries fill one.
-            for (int index = 0; index < 10; index++) {
-                cluster.awaitQuery(0, cluster.submitQuery(0, Map.of("sql", "SELECT 1 --" + "x".repeat(1_000_000))));
-            }
+            fillSegment(cluster, 0);
             List<String> queryIds = runQueries(cluster, 0, 20);
             cluster.stopNode(follower);
             FileUtils.deleteFully(cluster.getConfig(follower).dataDirectory());
@@ -147,6 +150,185 @@ class CoordinatorFailureTest {
                     () -> cluster.awaitQuery(0, queryId).status() == 404);
             assertThat(cluster.submitQuery(0, Map.of("sql", "SELECT 1"))).isNotEqualTo(queryId);
         }
+    }
+
+    @Test
+    void leaderThatReachesFewerHubsThanAPeerStepsDown() throws IOException {
+        try (TestingCoordinators cluster = new TestingCoordinators(directory, 3, Map.of())) {
+            int leader = cluster.getLeaderIndex(0);
+
+            cluster.cutHubNames = List.of("hub-1");
+            cluster.indexWithoutHubs = leader;
+
+            TestingCoordinators.waitUntil(
+                    "another node leads", () -> !List.of(-1, leader).contains(cluster.getLeaderIndex(leader)));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, true", "3, false"})
+    void restoredCoordinatorsServeOnceTheLossIsAcceptedAndReuseNoId(int nodeCount, boolean isEmpty) throws IOException {
+        try (TestingCoordinators cluster =
+                new TestingCoordinators(directory, nodeCount, Map.of("raft.election_timeout_ms", "600"))) {
+            for (int index = 0; index < nodeCount; index++) {
+                copyDirectory(directory.resolve("coordinator-" + index), directory.resolve("backup-" + index));
+            }
+            CommitMark backupMark = cluster.hubMark.get();
+            List<String> lostIds = runQueries(cluster, 0, 20);
+            TestingCoordinators.waitUntil(
+                    "the hubs have a later mark", () -> cluster.hubMark.get().index() > backupMark.index() + 30);
+            IntStream.range(0, nodeCount).forEach(cluster::stopNode);
+            for (int index = 0; index < nodeCount; index++) {
+                FileUtils.deleteFully(directory.resolve("coordinator-" + index));
+                Files.move(directory.resolve("backup-" + index), directory.resolve("coordinator-" + index));
+                if (isEmpty) {
+                    FileUtils.deleteFully(cluster.getConfig(index).dataDirectory());
+                }
+                cluster.startNode(index);
+            }
+            CommitMark lostMark = cluster.hubMark.get();
+
+            TestingCoordinators.waitUntil(
+                    "/health names the remedy",
+                    () -> cluster.send(0, "ann", "GET", "/health", "")
+                            .body()
+                            .toString()
+                            .contains("POST /v1/recovery"));
+            assertThat(cluster.send(0, "operator", "POST", "/v1/recovery", "{\"mode\": \"accept\"}")
+                            .status())
+                    .isEqualTo(200);
+
+            IntStream.range(0, nodeCount).forEach(cluster::awaitHealthy);
+            assertThat(runQueries(cluster, nodeCount - 1, 3)).doesNotContainAnyElementsOf(lostIds);
+            TestingCoordinators.waitUntil(
+                    "the hubs follow the new log", () -> cluster.hubMark.get().term() > lostMark.term());
+        }
+    }
+
+    @Test
+    void singleCoordinatorDiscardsATornEntry() throws IOException {
+        try (TestingCoordinators cluster = new TestingCoordinators(directory, 1, Map.of())) {
+            List<String> queryIds = runQueries(cluster, 0, 3);
+            cluster.stopNode(0);
+            byte[] tornEntry = new byte[100];
+            Arrays.fill(tornEntry, 0, 30, (byte) 50);
+            Files.write(findLogFiles(cluster, 0, "log_inprogress_.*").getFirst(), tornEntry, StandardOpenOption.APPEND);
+
+            cluster.startNode(0);
+
+            cluster.awaitHealthy(0);
+            assertAnswers(cluster, 0, queryIds);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"log_0-.*, 20000", "snapshot[^m]*, 10"})
+    void followerWithMissingOrEmptyFilesCopiesTheLogAgain(String namePattern, String snapshotEntries)
+            throws IOException {
+        try (TestingCoordinators cluster =
+                new TestingCoordinators(directory, 3, Map.of("raft.snapshot_entries", snapshotEntries))) {
+            int follower = (cluster.getLeaderIndex(0) + 1) % 3;
+            fillSegment(cluster, 0);
+            List<String> queryIds = runQueries(cluster, follower, 20);
+            cluster.stopNode(follower);
+            assertThat(findLogFiles(cluster, follower, namePattern)).isNotEmpty();
+            for (Path file : findLogFiles(cluster, follower, namePattern)) {
+                Files.delete(file);
+                if (namePattern.startsWith("snapshot")) {
+                    Files.createFile(file);
+                }
+            }
+
+            cluster.startNode(follower);
+
+            cluster.awaitHealthy(follower);
+            assertAnswers(cluster, follower, queryIds);
+        }
+    }
+
+    @Test
+    void leaderReplacesItsCorruptSnapshotForAFollower() throws IOException {
+        try (TestingCoordinators cluster =
+                new TestingCoordinators(directory, 3, Map.of("raft.snapshot_entries", "100"))) {
+            int leader = cluster.getLeaderIndex(0);
+            int follower = (leader + 1) % 3;
+            cluster.stopNode(follower);
+            FileUtils.deleteFully(cluster.getConfig(follower).dataDirectory());
+            List<String> queryIds = runQueries(cluster, leader, 3);
+            fillSegment(cluster, leader);
+            while (!findLogFiles(cluster, leader, "log_0-.*").isEmpty()) {
+                runQueries(cluster, leader, 1);
+            }
+            for (Path file : findLogFiles(cluster, leader, "snapshot[^m]*")) {
+                Files.write(file, new byte[] {1}, StandardOpenOption.APPEND);
+            }
+
+            cluster.startNode(follower);
+
+            cluster.awaitHealthy(follower);
+            assertAnswers(cluster, follower, queryIds);
+        }
+    }
+
+    @Test
+    void largeColumnListsAreRefusedWhileOrdinaryQueriesGoOn() throws IOException {
+        try (TestingCoordinators cluster =
+                new TestingCoordinators(directory, 1, Map.of("query.max_retained", "1000"))) {
+            int status = 202;
+            for (int round = 0; round < 100 && status == 202; round++) {
+                String prefix = "c".repeat(50) + round;
+                String sql = IntStream.range(0, 1000)
+                        .mapToObj(index -> "1 AS " + prefix + "_" + index)
+                        .collect(Collectors.joining(", ", "SELECT ", ""));
+                TestingCoordinators.Response response = cluster.post(0, "ann", Map.of("sql", sql));
+                status = response.status();
+                cluster.awaitQuery(0, response.body().path("query_id").asText("1"));
+            }
+
+            assertThat(status).isEqualTo(429);
+            runQueries(cluster, 0, 1);
+        }
+    }
+
+    @Test
+    void outcomeThatTheLogCannotHoldFailsItsQuery() throws IOException {
+        try (TestingCoordinators cluster = new TestingCoordinators(directory, 1, Map.of())) {
+            cluster.scheduler.isHolding = true;
+            String queryId = cluster.submitQuery(0, Map.of("sql", "SELECT 1"));
+            TestingCoordinators.waitUntil("the query runs", () -> !cluster.scheduler.heldExecutions.isEmpty());
+
+            cluster.scheduler
+                    .heldExecutions
+                    .getFirst()
+                    .completeExceptionally(new CarpoolException(ErrorCode.IO_ERROR, "unpaired \udc00"));
+
+            assertThat(cluster.awaitQuery(0, queryId).body().get("state").asText())
+                    .isEqualTo("failed");
+        }
+    }
+
+    /** The log is purged in whole segments, and these queries fill one. */
+    private static void fillSegment(TestingCoordinators cluster, int nodeIndex) {
+        for (int index = 0; index < 10; index++) {
+            cluster.awaitQuery(
+                    nodeIndex, cluster.submitQuery(nodeIndex, Map.of("sql", "SELECT 1 --" + "x".repeat(1_000_000))));
+        }
+    }
+
+    private static List<Path> findLogFiles(TestingCoordinators cluster, int nodeIndex, String namePattern) {
+        return listFiles(cluster.getConfig(nodeIndex)
+                        .dataDirectory()
+                        .resolve("query-log")
+                        .toFile())
+                .filter(file -> file.getName().matches(namePattern))
+                .map(File::toPath)
+                .toList();
+    }
+
+    /** Unlike Files.walk, it tolerates files that a running node deletes. */
+    private static Stream<File> listFiles(File file) {
+        File[] children = file.listFiles();
+        return children == null ? Stream.of(file) : Stream.of(children).flatMap(CoordinatorFailureTest::listFiles);
     }
 
     private static List<String> runQueries(TestingCoordinators cluster, int nodeIndex, int queryCount) {

@@ -13,6 +13,7 @@ import dev.carpool.core.config.Topology;
 import dev.carpool.core.config.User;
 import dev.carpool.core.config.User.UserRole;
 import dev.carpool.protocol.CommitMark;
+import dev.carpool.protocol.HubWitness;
 import dev.carpool.transport.security.CertificateAuthority;
 import dev.carpool.transport.security.Credentials;
 import java.io.IOException;
@@ -43,15 +44,21 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Real coordinators in this process, on loopback. A user's name is also its token and its password. */
 final class TestingCoordinators implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
+    private static final List<String> HUB_NAMES = List.of("hub-1", "hub-2");
+    /** A pause of a loaded machine must not depose the leader in the middle of a test. */
+    private static final Map<String, String> DEFAULT_SETTINGS = Map.of("raft.election_timeout_ms", "2000");
 
     final TestingScheduler scheduler = new TestingScheduler();
-    /** The node that reaches no hub, or -1. */
+    /** The node that is cut off from cutHubNames, or -1. */
     volatile int indexWithoutHubs = -1;
+
+    volatile List<String> cutHubNames = HUB_NAMES;
     /** The mark that the hubs hold. */
     final AtomicReference<CommitMark> hubMark = new AtomicReference<>(CommitMark.NONE);
 
@@ -87,6 +94,8 @@ final class TestingCoordinators implements AutoCloseable {
                 .stream()
                 .map(user -> Credentials.createUser(user.getKey(), user.getValue(), 1, user.getKey(), user.getKey()))
                 .toList();
+        Map<String, String> allSettings = new HashMap<>(nodeCount > 1 ? DEFAULT_SETTINGS : Map.of());
+        allSettings.putAll(settings);
         for (NodeAddress address : addresses) {
             Path home = directory.resolve(address.name());
             configs.add(new NodeConfig(
@@ -103,7 +112,7 @@ final class TestingCoordinators implements AutoCloseable {
                     users,
                     TestingScheduler.CATALOG,
                     new Topology(addresses, List.of(), List.of(), 1000),
-                    new Settings(settings)));
+                    new Settings(allSettings)));
         }
         IntStream.range(0, nodeCount).forEach(this::startNode);
         IntStream.range(0, nodeCount).forEach(this::awaitHealthy);
@@ -147,14 +156,16 @@ final class TestingCoordinators implements AutoCloseable {
                         Gateway::start,
                         scheduler::startScheduler,
                         scheduler,
-                        (mark, _) -> List.of(exchangeMark(index, mark))));
+                        request -> HUB_NAMES.stream()
+                                .collect(Collectors.toMap(
+                                        name -> name, name -> exchangeMark(index, name, request.mark())))));
     }
 
-    private CompletableFuture<CommitMark> exchangeMark(int index, CommitMark mark) {
-        return index == indexWithoutHubs
+    private CompletableFuture<HubWitness.Reply> exchangeMark(int index, String hubName, CommitMark mark) {
+        return index == indexWithoutHubs && cutHubNames.contains(hubName)
                 ? CompletableFuture.failedFuture(new CarpoolException(ErrorCode.CONNECTION_FAILURE, "No hub"))
                 : CompletableFuture.completedFuture(
-                        hubMark.updateAndGet(current -> mark.equals(CommitMark.NONE) ? current : mark));
+                        new HubWitness.Reply(hubMark.accumulateAndGet(mark, CommitMark::max), null, null));
     }
 
     void stopNode(int index) {

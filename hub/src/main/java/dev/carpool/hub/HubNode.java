@@ -21,6 +21,7 @@ import dev.carpool.hub.memory.DatabaseMemory;
 import dev.carpool.hub.memory.MemoryPool;
 import dev.carpool.hub.store.HubStore;
 import dev.carpool.protocol.HubConnections;
+import dev.carpool.protocol.HubWitness;
 import dev.carpool.sql.function.PostgresFunctions;
 import dev.carpool.storage.Database;
 import dev.carpool.transport.http.HttpServer;
@@ -111,6 +112,7 @@ public final class HubNode implements Node {
         failureChecks.add(executor::findStorageFailure);
         LiveUsers users = new LiveUsers(config);
         UserRelay.register(handlers, topology, users);
+        components.push(new HubWitness(config, topology, handlers));
         components.push(RpcServer.start(config.listenHost(), address.rpcPort(), RpcOptions.of(config), handlers));
         links.prefetchReferences();
         components.push(HttpServer.start(

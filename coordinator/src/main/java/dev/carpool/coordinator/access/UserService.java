@@ -94,7 +94,8 @@ public final class UserService implements AutoCloseable {
 
     /** Returns whether a hub has reported its users, and the log has every change that a node has reported. */
     public boolean isReconciled() {
-        return Topology.getNames(topology.get().hubs()).stream().anyMatch(replies::containsKey)
+        Set<String> hubNames = Topology.getNames(topology.get().hubs());
+        return (hubNames.isEmpty() || hubNames.stream().anyMatch(replies::containsKey))
                 && users.get().version() <= log.getTable().getUsers().version();
     }
 

@@ -3,6 +3,7 @@ package dev.carpool.coordinator.audit;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.carpool.coordinator.CoordinatorPeers;
 import dev.carpool.coordinator.log.Outcome;
+import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.coordinator.log.QueryRecord;
 import dev.carpool.coordinator.log.Submission;
 import dev.carpool.coordinator.schedule.QueryScheduler;
@@ -20,7 +21,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Every acknowledged query. Each coordinator records an outcome when it applies it from the query log. */
-public final class QueryHistory implements AutoCloseable {
+public final class QueryHistory implements QueryLog.OutcomeListener, AutoCloseable {
     private static final int MAX_TEXT_LENGTH = 8192;
 
     /** Covers clock skew, and the writes that a power loss can undo. */
@@ -63,11 +64,16 @@ public final class QueryHistory implements AutoCloseable {
         recordedUntilMs = Math.min(records.getLastWriteMs(), System.currentTimeMillis()) - REPLAY_OVERLAP.toMillis();
     }
 
-    /** Does not block. */
+    @Override
     public void recordOutcome(QueryRecord.Active query, Outcome outcome) {
         if (outcome.completedAtMs() >= recordedUntilMs) {
             records.addRecord(createEntry(query, outcome, outcome.completedAtMs()));
         }
+    }
+
+    @Override
+    public void synchronizeOutcomes() {
+        records.synchronizeFiles();
     }
 
     /** Returns the matching queries. Those of {@code activeQueries} that still have no outcome count as running at nowMs. */

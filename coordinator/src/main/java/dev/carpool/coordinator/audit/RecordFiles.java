@@ -2,6 +2,7 @@ package dev.carpool.coordinator.audit;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.carpool.core.DurableFiles;
 import dev.carpool.core.Json;
 import java.io.BufferedReader;
 import java.io.File;
@@ -9,6 +10,7 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -61,7 +63,7 @@ final class RecordFiles {
 
     /** Only one thread may append and compress. */
     void append(List<JsonNode> records, boolean isDurable) throws IOException {
-        Files.createDirectories(directory);
+        DurableFiles.createDirectories(directory);
         for (var batch : records.stream()
                 .collect(Collectors.groupingBy(record -> getFile(getTimeMs(record))))
                 .entrySet()) {
@@ -77,6 +79,18 @@ final class RecordFiles {
                     StandardOpenOption.APPEND,
                     isDurable ? StandardOpenOption.DSYNC : StandardOpenOption.WRITE);
             terminatedFiles.add(file);
+        }
+    }
+
+    /** Makes the appended records durable. Only the thread that appends may call it. */
+    void synchronizeFiles() throws IOException {
+        for (File file : listFiles()) {
+            if (!file.getName().endsWith(COMPRESSED_SUFFIX)) {
+                try (FileChannel channel = FileChannel.open(file.toPath(), StandardOpenOption.WRITE)) {
+                    channel.force(false);
+                }
+                DurableFiles.syncParentDirectory(file.toPath());
+            }
         }
     }
 
@@ -135,6 +149,7 @@ final class RecordFiles {
         compressionLock.writeLock().lock();
         try {
             Files.move(temporary, compressed, StandardCopyOption.ATOMIC_MOVE);
+            DurableFiles.syncParentDirectory(compressed);
             Files.delete(file);
         } finally {
             compressionLock.writeLock().unlock();

@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -71,6 +72,23 @@ public final class RecordLog implements AutoCloseable {
     void addRecord(Object record) {
         if (!queue.offer(record)) {
             countDropped(1);
+        }
+    }
+
+    /** Blocks until the records that were added before the call are durable, or have been dropped. */
+    void synchronizeFiles() {
+        Runnable task = () -> {
+            writeQueued();
+            try {
+                files.synchronizeFiles();
+            } catch (IOException e) {
+                LOG.error("Cannot synchronize the {} log: {}", name, e.toString());
+            }
+        };
+        try {
+            CompletableFuture.runAsync(task, writer).join();
+        } catch (RejectedExecutionException e) {
+            LOG.debug("The {} log is closed", name, e);
         }
     }
 

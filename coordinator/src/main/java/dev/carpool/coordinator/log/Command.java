@@ -52,7 +52,7 @@ public sealed interface Command {
             implements Command {}
 
     /**
-     * Sets the first catalog, or the direct successor of the current one. A successor also advances the membership's
+     * Sets the first catalog, or a descendant of the current one. A descendant also advances the membership's
      * version, which fences the attempts that were compiled with the old catalog.
      */
     record ChangeCatalog(CatalogSnapshot catalog) implements Command {}

@@ -2,6 +2,7 @@ package dev.carpool.coordinator.log;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,7 +46,15 @@ final class CommandBatcher implements AutoCloseable {
 
     /** Returns the log index at which the command committed. It is retried through leader changes until the timeout. */
     CompletableFuture<Long> append(Command command, Duration timeout) {
-        PendingCommand pending = new PendingCommand(LogFormat.encodeCommand(command));
+        PendingCommand pending;
+        try {
+            pending = new PendingCommand(LogFormat.encodeCommand(command));
+        } catch (UncheckedIOException e) {
+            return CompletableFuture.failedFuture(new CarpoolException(
+                    ErrorCode.INVALID_TEXT_REPRESENTATION,
+                    "The query log cannot hold a text with an unpaired surrogate",
+                    e));
+        }
         if (pending.bytes.length > MAX_COMMAND_BYTES) {
             return CompletableFuture.failedFuture(new CarpoolException(
                     ErrorCode.PROGRAM_LIMIT_EXCEEDED,

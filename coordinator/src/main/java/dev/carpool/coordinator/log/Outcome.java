@@ -40,7 +40,9 @@ public sealed interface Outcome {
         private static final int MAX_MESSAGE_LENGTH = 4096;
 
         public Failed {
-            message = message.substring(0, Math.min(message.length(), MAX_MESSAGE_LENGTH));
+            if (message.length() > MAX_MESSAGE_LENGTH) {
+                message = message.substring(0, message.offsetByCodePoints(MAX_MESSAGE_LENGTH + 1, -1));
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.carpool.coordinator.log;
 
+import dev.carpool.core.DurableFiles;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.charset.StandardCharsets;
@@ -27,13 +28,20 @@ final class ProgressMarker implements AutoCloseable {
         this.path = path;
     }
 
+    boolean exists() {
+        return Files.exists(path);
+    }
+
+    /** Returns the last index that this node is known to have applied, or -1. */
+    long readAppliedIndex() throws IOException {
+        Matcher matcher = CONTENT.matcher(exists() ? Files.readString(path, StandardCharsets.ISO_8859_1) : "");
+        return matcher.matches() ? Long.parseLong(matcher.group(1)) : -1;
+    }
+
     /** Returns whether a log that ends at lastIndex lacks entries that this node has applied before. */
     boolean isAheadOf(long lastIndex) throws IOException {
-        if (!Files.exists(path)) {
-            return false;
-        }
-        Matcher matcher = CONTENT.matcher(Files.readString(path, StandardCharsets.ISO_8859_1));
-        return !matcher.matches() || Long.parseLong(matcher.group(1)) > lastIndex;
+        long appliedIndex = readAppliedIndex();
+        return exists() && (appliedIndex < 0 || appliedIndex > lastIndex);
     }
 
     /** Writes the marker durably, and enables {@link #recordIndex}. Call it once the node has caught up. */
@@ -44,6 +52,7 @@ final class ProgressMarker implements AutoCloseable {
         recordIndex(appliedIndex);
         opened.setLength(opened.getFilePointer());
         opened.getFD().sync();
+        DurableFiles.syncParentDirectory(path);
     }
 
     /** Overwrites the index without fsync: a lost write leaves an older index, which is still a valid lower bound. */

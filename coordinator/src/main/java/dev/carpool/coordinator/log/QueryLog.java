@@ -14,6 +14,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -24,7 +25,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,20 +35,21 @@ public final class QueryLog implements AutoCloseable {
     public static final Duration APPEND_TIMEOUT = Duration.ofSeconds(8);
 
     private static final Logger LOG = LoggerFactory.getLogger(QueryLog.class);
-    /** How long a node whose disk looks intact waits for its peers' positions before it trusts that disk. */
-    private static final Duration RECOVERY_GRACE_PERIOD = Duration.ofSeconds(2);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
     private final QueryTable table = new QueryTable();
     private final Map<Long, Watch> watchesByQueryId = new ConcurrentHashMap<>();
     private final NavigableMap<Long, CompletableFuture<Boolean>> waitersByIndex = new TreeMap<>();
     private final Semaphore entrySignal = new Semaphore(0);
     private final String nodeName;
-    private final BiConsumer<QueryRecord.Active, Outcome> outcomeListener;
+    private final OutcomeListener outcomeListener;
     private final ProgressMarker marker;
     private final RaftNode raft;
     private final CommandBatcher batcher;
     private final Thread recoveryThread =
-            Thread.ofPlatform().daemon().name("query-log-recovery").unstarted(this::catchUp);
+            Thread.ofPlatform().daemon().name("query-log-monitor").unstarted(this::runMonitor);
+    private volatile @Nullable String waitReason = "Reading the query log";
+    private volatile @Nullable String startFailure;
     private volatile boolean hasCaughtUp;
     private long appliedIndex = -1;
 
@@ -72,34 +74,29 @@ public final class QueryLog implements AutoCloseable {
         }
     }
 
-    private QueryLog(NodeConfig config, LiveTopology topology, BiConsumer<QueryRecord.Active, Outcome> outcomeListener)
-            throws IOException {
+    /** Records outcomes outside the log. */
+    public interface OutcomeListener {
+        /** Runs on the thread that applies entries, and must not block. */
+        void recordOutcome(QueryRecord.Active query, Outcome outcome);
+
+        /** Makes the recorded outcomes durable. After a snapshot, a restart no longer repeats them. */
+        void synchronizeOutcomes();
+    }
+
+    private QueryLog(NodeConfig config, LiveTopology topology, OutcomeListener outcomeListener) throws IOException {
         long snapshotEntryCount = config.settings().get(ClusterSettings.RAFT_SNAPSHOT_ENTRIES);
         nodeName = config.name();
         this.outcomeListener = outcomeListener;
         marker = new ProgressMarker(config.bootstrapMarker());
         raft = new RaftNode(
-                config,
-                topology,
-                new RatisStateMachine(table, new ApplyListener(), snapshotEntryCount),
-                snapshotEntryCount);
+                config, topology, new RatisStateMachine(table, new ApplyListener(), snapshotEntryCount), marker);
         batcher = new CommandBatcher(raft);
     }
 
-    /**
-     * Opens the log in the node's data directory and starts catching up with the other coordinators.
-     * outcomeListener runs on the thread that applies entries, and must not block.
-     */
-    public static QueryLog start(
-            NodeConfig config, LiveTopology topology, BiConsumer<QueryRecord.Active, Outcome> outcomeListener) {
+    /** Opens the log in the node's data directory and starts catching up with the other coordinators. */
+    public static QueryLog start(NodeConfig config, LiveTopology topology, OutcomeListener outcomeListener) {
         try {
             QueryLog log = new QueryLog(config, topology, outcomeListener);
-            try {
-                log.raft.start(log.marker);
-            } catch (IOException | RuntimeException e) {
-                log.close();
-                throw e;
-            }
             log.recoveryThread.start();
             return log;
         } catch (IOException e) {
@@ -125,8 +122,10 @@ public final class QueryLog implements AutoCloseable {
                     if (error instanceof TimeoutException || error.getCause() instanceof TimeoutException) {
                         throw new CarpoolException(
                                 ErrorCode.CANNOT_CONNECT_NOW,
-                                "No majority of the coordinators confirmed the request within %d ms"
-                                        .formatted(APPEND_TIMEOUT.toMillis()));
+                                Objects.requireNonNullElse(
+                                        waitReason,
+                                        "No majority of the coordinators confirmed the request within %d ms"
+                                                .formatted(APPEND_TIMEOUT.toMillis())));
                     }
                     throw CarpoolException.from(error);
                 });
@@ -170,8 +169,26 @@ public final class QueryLog implements AutoCloseable {
     }
 
     /** Records an entry that a hub knows to be committed. Until it has caught up, this node elects no log without it. */
-    public void addCommitMark(CommitMark mark) {
-        raft.addCommitMark(mark);
+    public void addCommitMark(String hubName, int hubCount, CommitMark mark) {
+        raft.getWitnesses().addMark(hubName, hubCount, mark);
+    }
+
+    /** Records that a hub does not know this coordinator, which must therefore not found a log. */
+    public void addRefusal() {
+        raft.getWitnesses().addRefusal();
+    }
+
+    /** Starts the log without the entries that no coordinator has, or throws OBJECT_NOT_IN_PREREQUISITE_STATE. */
+    public void acceptLoss() {
+        if (waitReason == null) {
+            throw new CarpoolException(ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE, "The query log needs no recovery");
+        }
+        raft.getWitnesses().acceptLoss();
+    }
+
+    /** Returns the {@link Command.Submit#minQueryId} of this node's submissions. */
+    public long getMinQueryId() {
+        return raft.getMinQueryId();
     }
 
     /** Changes the Raft configuration. Only the leader can, and a new voter must be running. */
@@ -196,7 +213,7 @@ public final class QueryLog implements AutoCloseable {
     /** Returns the error after which this replica takes no part in the group until it is started again. */
     public Optional<String> findFailure() {
         return raft.isAlive() || isRemoved()
-                ? Optional.empty()
+                ? Optional.ofNullable(startFailure)
                 : Optional.of("The query log has stopped after an error; see this node's log");
     }
 
@@ -204,8 +221,13 @@ public final class QueryLog implements AutoCloseable {
         if (isRemoved()) {
             return Optional.of("This coordinator has been removed from the cluster");
         }
-        if (!raft.isAlive()) {
-            return findFailure();
+        Optional<String> reason = findFailure().or(() -> Optional.ofNullable(waitReason));
+        if (reason.isPresent()) {
+            return reason;
+        }
+        if (raft.isStalled()) {
+            return Optional.of("The disk has stalled: the query log has completed no write for %d s"
+                    .formatted(StallDetector.TIMEOUT.toSeconds()));
         }
         if (!hasCaughtUp) {
             return Optional.of(
@@ -218,13 +240,14 @@ public final class QueryLog implements AutoCloseable {
 
     @Override
     public void close() {
-        recoveryThread.interrupt();
         batcher.close();
         try (marker) {
             raft.close();
         } catch (IOException e) {
             LOG.warn("Cannot close the query log", e);
         }
+        // An earlier interrupt could close a file that Ratis is loading.
+        recoveryThread.interrupt();
     }
 
     /** Ratis closes a leader that has committed its own removal. */
@@ -236,28 +259,45 @@ public final class QueryLog implements AutoCloseable {
                 && !raft.getVoters().contains(nodeName);
     }
 
-    private void catchUp() {
-        long graceEndNanos = System.nanoTime() + RECOVERY_GRACE_PERIOD.toNanos();
-        CompletableFuture<?> barrier = append(new Command.Barrier());
+    private void runMonitor() {
         try {
-            while (!barrier.isDone() || barrier.isCompletedExceptionally()) {
-                if (barrier.isCompletedExceptionally()) {
-                    barrier = append(new Command.Barrier());
+            for (Optional<String> reason = raft.pollWitnesses(); reason.isPresent(); reason = raft.pollWitnesses()) {
+                if (!reason.get().equals(waitReason)) {
+                    LOG.info("{}", reason.get());
                 }
-                raft.pollPeerPositions();
-                if (!raft.isDiskOutdated() && System.nanoTime() - graceEndNanos > 0) {
-                    raft.trustDisk();
-                }
-                Thread.sleep(50);
+                waitReason = reason.get();
+                Thread.sleep(POLL_INTERVAL);
             }
-            marker.startRecording(0);
-            raft.openGate();
-            hasCaughtUp = true;
+            raft.start();
+            waitReason = null;
+            catchUp();
+            while (true) {
+                raft.observeProgress();
+                Thread.sleep(POLL_INTERVAL);
+            }
         } catch (InterruptedException e) {
-            LOG.debug("Stopped before catching up");
-        } catch (IOException e) {
-            LOG.error("Cannot write the bootstrap marker; this node stays unavailable", e);
+            LOG.debug("Stopped monitoring the query log");
+        } catch (IOException | RuntimeException e) {
+            if (raft.isAlive()) {
+                LOG.error("Cannot start the query log", e);
+                startFailure = "Cannot start the query log: " + e;
+            }
         }
+    }
+
+    private void catchUp() throws IOException, InterruptedException {
+        CompletableFuture<?> barrier = append(new Command.Barrier());
+        while (!barrier.isDone() || barrier.isCompletedExceptionally()) {
+            if (barrier.isCompletedExceptionally()) {
+                barrier = append(new Command.Barrier());
+            }
+            var _ = raft.pollWitnesses();
+            raft.observeProgress();
+            Thread.sleep(POLL_INTERVAL);
+        }
+        marker.startRecording(0);
+        raft.openGate();
+        hasCaughtUp = true;
     }
 
     private CompletableFuture<Boolean> awaitApplied(long index) {
@@ -294,7 +334,7 @@ public final class QueryLog implements AutoCloseable {
                 case QueryRecord.Active active -> getOrCreateWatch(active);
                 case QueryRecord.Finished finished -> {
                     Optional.ofNullable(watchesByQueryId.get(query.queryId()))
-                            .ifPresent(watch -> outcomeListener.accept(watch.query(), finished.outcome()));
+                            .ifPresent(watch -> outcomeListener.recordOutcome(watch.query(), finished.outcome()));
                     completeWatch(query.queryId());
                 }
             }
@@ -308,6 +348,16 @@ public final class QueryLog implements AutoCloseable {
                     completeWatch(queryId);
                 }
             }
+        }
+
+        @Override
+        public void beforeSnapshot() {
+            outcomeListener.synchronizeOutcomes();
+        }
+
+        @Override
+        public void onSnapshotCorrupt() {
+            var _ = append(new Command.Barrier());
         }
 
         @Override

@@ -27,6 +27,7 @@ public final class QueryTable {
 
     private final Map<UserKey, Long> queryIdsByKey = new HashMap<>();
     private final Map<String, Integer> activeSlotsByUser = new HashMap<>();
+    private final OutcomeMemory outcomeMemory = new OutcomeMemory();
     private long nextQueryId = 1;
     private UserState users = UserState.INITIAL;
     private ViewState views = ViewState.INITIAL;
@@ -129,6 +130,10 @@ public final class QueryTable {
         return views;
     }
 
+    public OutcomeMemory getOutcomeMemory() {
+        return outcomeMemory;
+    }
+
     public synchronized int getActiveCount() {
         return activeQueries.size();
     }
@@ -161,6 +166,7 @@ public final class QueryTable {
         finishedQueries.clear();
         queryIdsByKey.clear();
         activeSlotsByUser.clear();
+        outcomeMemory.clear();
         nextQueryId = snapshot.nextQueryId();
         users = Objects.requireNonNullElse(snapshot.users(), UserState.INITIAL);
         views = Objects.requireNonNullElse(snapshot.views(), ViewState.INITIAL);
@@ -171,6 +177,7 @@ public final class QueryTable {
         snapshot.active().forEach(this::addActive);
         for (Finished query : snapshot.finished()) {
             finishedQueries.put(query.queryId(), query);
+            outcomeMemory.addOutcome(query.outcome());
             queryIdsByKey.merge(new UserKey(query.userName(), query.idempotencyKey()), query.queryId(), Math::max);
         }
     }
@@ -227,9 +234,7 @@ public final class QueryTable {
     private void changeCatalog(CatalogSnapshot next) {
         if (catalog == null) {
             catalog = next;
-        } else if (membership != null
-                && next.version() == catalog.version() + 1
-                && next.descendsFrom(catalog.computeId())) {
+        } else if (membership != null && next.version() > catalog.version() && next.descendsFrom(catalog.computeId())) {
             catalog = next;
             changeMembership(new Command.ChangeMembership(
                     membership.version(),
@@ -262,6 +267,7 @@ public final class QueryTable {
         Finished finished = new Finished(
                 queryId, submission.userName(), submission.idempotencyKey(), query.requestDigest(), outcome);
         finishedQueries.put(queryId, finished);
+        outcomeMemory.addOutcome(outcome);
         return Optional.of(finished);
     }
 
@@ -277,6 +283,7 @@ public final class QueryTable {
             Finished query = iterator.next();
             queryIdsByKey.remove(new UserKey(query.userName(), query.idempotencyKey()), query.queryId());
             iterator.remove();
+            outcomeMemory.removeOutcome(query.outcome());
         }
     }
 }

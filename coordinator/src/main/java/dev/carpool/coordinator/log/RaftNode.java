@@ -17,8 +17,11 @@ import dev.carpool.transport.rpc.RpcMethod;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -44,8 +47,8 @@ import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
-import org.apache.ratis.statemachine.StateMachine;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
@@ -60,102 +63,190 @@ final class RaftNode implements AutoCloseable {
             RaftGroupId.valueOf(UUID.nameUUIDFromBytes("carpool-query-log".getBytes(StandardCharsets.UTF_8)));
     private static final RpcMethod<Payload, LogIndex> APPEND =
             new RpcMethod<>(MethodId.RAFT_FORWARD, Payload.class, LogIndex.class, Priority.DELTA);
-    private static final RpcMethod<Empty, PeerPosition> GET_POSITION =
-            new RpcMethod<>(MethodId.RAFT_GET_POSITION, Empty.class, PeerPosition.class, Priority.CONTROL);
+    private static final RpcMethod<Empty, LogWitnesses.Report> GET_POSITION =
+            new RpcMethod<>(MethodId.RAFT_GET_POSITION, Empty.class, LogWitnesses.Report.class, Priority.CONTROL);
     private static final Duration CANDIDACY_SUSPENSION = Duration.ofSeconds(5);
     private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
+    private static final Instant QUERY_ID_EPOCH = Instant.parse("2026-01-01T00:00:00Z");
+    /** Above the average rate of queries that any cluster sustains. */
+    private static final long QUERY_IDS_PER_MILLISECOND = 10;
 
     private final ClientId clientId = ClientId.randomId();
     private final AtomicLong nextCallId = new AtomicLong();
+    private final NodeConfig config;
+    private final LiveTopology topology;
+    private final RatisStateMachine stateMachine;
     private final CoordinatorPeers peers;
     private final RecoveryGate gate;
     private final RaftTransport transport;
-    private final RaftServer server;
-    private final RaftServer.Division division;
-    private final ElectionTimer electionTimer;
+    private final StoredLog stored;
+    private final LogWitnesses witnesses;
+    private final boolean isNew;
+    private final long restartMinQueryId = computeMinQueryId(Instant.now());
+    private volatile @Nullable Running running;
     private volatile boolean isDiskOutdated;
+    private volatile boolean hasCaughtUp;
+    private boolean isClosed;
 
     /** The index at which an entry committed. */
     record LogIndex(long index) {}
 
-    RaftNode(NodeConfig config, LiveTopology topology, StateMachine stateMachine, long snapshotEntryCount)
+    private record Running(RaftServer.Division division, ElectionTimer electionTimer, StallDetector stallDetector) {}
+
+    /** Reads the stored log and reports it to the peers. The node takes no part in the group before {@link #start}. */
+    RaftNode(NodeConfig config, LiveTopology topology, RatisStateMachine stateMachine, ProgressMarker marker)
             throws IOException {
+        this.config = config;
+        this.topology = topology;
+        this.stateMachine = stateMachine;
+        // Binding the port first keeps a second process of this node from changing the files.
         peers = new CoordinatorPeers(config, topology, NodeAddress::raftPort);
-        gate = new RecoveryGate(peers::getPeerNames);
-        transport = new RaftTransport(peers, gate, new InetSocketAddress(config.listenHost(), 0));
-        RaftProperties properties = createProperties(config, snapshotEntryCount);
-        List<RaftPeer> members = toRaftPeers(topology.get().coordinators());
         try {
-            server = RaftServer.newBuilder()
-                    .setServerId(RaftPeerId.valueOf(config.name()))
-                    .setGroup(RaftGroup.valueOf(GROUP_ID, members))
-                    .setParameters(transport.install(properties))
-                    .setProperties(properties)
-                    .setStateMachine(stateMachine)
-                    .setOption(RaftStorage.StartupOption.RECOVER)
-                    .build();
-            division = server.getDivision(GROUP_ID);
-            electionTimer = new ElectionTimer(division, peers, transport);
+            stored = StoredLog.recover(
+                    getDirectory(config).resolve(GROUP_ID.getUuid().toString()), marker.readAppliedIndex());
+            if (stored.damage() != null && peers.getPeerNames().isEmpty()) {
+                throw new CarpoolException(
+                        ErrorCode.DATA_CORRUPTED,
+                        "%s, and no other coordinator has a copy. Restore the node from a backup, or delete %s to give up its queries and views"
+                                .formatted(stored.damage(), getDirectory(config)));
+            }
+            isNew = stored.lastEntry().getIndex() < 0 && stored.damage() == null && !marker.exists();
+            isDiskOutdated = stored.lastEntry().getIndex() < 0
+                    || marker.isAheadOf(stored.lastEntry().getIndex());
         } catch (IOException | RuntimeException e) {
             peers.close();
             throw e;
         }
+        if (isDiskOutdated && !isNew) {
+            LOG.warn(
+                    "{}. This node does not vote or answer until it has caught up",
+                    Objects.requireNonNullElse(stored.damage(), "The query log on disk is empty or old"));
+        }
+        gate = new RecoveryGate(peers::getPeerNames);
+        transport = new RaftTransport(peers, gate, new InetSocketAddress(config.listenHost(), 0));
+        witnesses = new LogWitnesses(peers::getPeerNames, gate, getPosition(), isNew, System::nanoTime);
+        peers.getHandlers()
+                .register(
+                        GET_POSITION,
+                        (_, _) -> new LogWitnesses.Report(
+                                getPosition(),
+                                hasCaughtUp,
+                                witnesses.isLossAccepted() && !hasCaughtUp,
+                                getOwnMinQueryId()));
     }
 
     /** Loads the log and joins the group, with the recovery gate closed. */
-    void start(ProgressMarker marker) throws IOException {
-        server.start();
-        isDiskOutdated = marker.isAheadOf(getPosition().lastEntryIndex());
-        if (isDiskOutdated) {
-            LOG.warn("The query log on disk is empty or old. This node does not vote or answer until it has caught up");
+    synchronized void start() throws IOException {
+        if (isClosed) {
+            return;
         }
-        transport.registerHandlers(server);
-        peers.getHandlers().register(GET_POSITION, (request, call) -> getPosition());
+        // A sole voter would elect itself, although the cluster has grown since this log was copied.
+        if (stored.damage() != null
+                || (stored.voterSets().equals(List.of(Set.of(config.name()))) && witnesses.isAnyPeerAhead())) {
+            StoredLog.moveAside(getDirectory(config));
+            isDiskOutdated = true;
+        }
+        stateMachine.setMinTerm(witnesses.getMinTerm());
+        RaftProperties properties =
+                createProperties(config, config.settings().get(ClusterSettings.RAFT_SNAPSHOT_ENTRIES));
+        RaftServer server = RaftServer.newBuilder()
+                .setServerId(RaftPeerId.valueOf(config.name()))
+                .setGroup(RaftGroup.valueOf(GROUP_ID, toRaftPeers(topology.get().coordinators())))
+                .setParameters(transport.install(properties))
+                .setProperties(properties)
+                .setStateMachine(stateMachine)
+                .setOption(RaftStorage.StartupOption.RECOVER)
+                .build();
+        try {
+            RaftServer.Division division = server.getDivision(GROUP_ID);
+            server.start();
+            StallDetector stallDetector = new StallDetector(System::nanoTime);
+            running = new Running(division, new ElectionTimer(division, peers, transport), stallDetector);
+        } catch (IOException | RuntimeException e) {
+            server.close();
+            throw e;
+        }
+        transport.registerHandlers(server, stateMachine, this::isStalled);
         peers.getHandlers().registerAsync(APPEND, (request, call) -> appendLocally(request.bytes()));
     }
 
-    /** Asks the peers for their positions, if the recovery gate still needs them. */
-    void pollPeerPositions() {
-        if (gate.hasEnoughPositions()) {
-            return;
+    /** Asks the peers for their positions, if the node still needs them, and returns why it must not start yet. */
+    Optional<String> pollWitnesses() {
+        if (running == null || !gate.hasEnoughPositions()) {
+            for (String peerName : peers.getPeerNames()) {
+                var _ = peers.call(peerName, GET_POSITION, Empty.INSTANCE, Duration.ofSeconds(1))
+                        .whenComplete((report, error) -> {
+                            if (report != null) {
+                                witnesses.addReport(peerName, report);
+                                gate.addPosition(peerName, report.position());
+                            } else if (CarpoolException.from(error).getCode() == ErrorCode.INSUFFICIENT_PRIVILEGE) {
+                                witnesses.addRefusal();
+                            }
+                        });
+            }
         }
-        for (String peerName : peers.getPeerNames()) {
-            var _ = peers.call(peerName, GET_POSITION, Empty.INSTANCE, Duration.ofSeconds(1))
-                    .thenAccept(position -> gate.addPosition(peerName, position));
-        }
+        return witnesses.findWaitReason();
+    }
+
+    LogWitnesses getWitnesses() {
+        return witnesses;
+    }
+
+    /**
+     * Returns a lower bound of new query ids. Any restart may be a restore of the whole cluster, after which only the clock
+     * tells which ids have been used.
+     */
+    long getMinQueryId() {
+        return running == null ? restartMinQueryId : Math.max(getOwnMinQueryId(), witnesses.getPeersMinQueryId());
     }
 
     boolean isDiskOutdated() {
         return isDiskOutdated;
     }
 
-    /** Lets this node vote without its peers' positions, for a candidate that has the entries known to the hubs. */
-    void trustDisk() {
-        gate.trustDisk();
-    }
-
     /** Lets this node vote by Raft's ordinary rules. */
     void openGate() {
         gate.open();
-        electionTimer.start();
+        Objects.requireNonNull(running).electionTimer().start();
         isDiskOutdated = false;
+        hasCaughtUp = true;
     }
 
+    /** Call it several times a second. It may block while the disk does. */
+    void observeProgress() {
+        Running current = running;
+        if (current != null && isAlive()) {
+            RaftLog log = current.division().getRaftLog();
+            current.stallDetector()
+                    .observeProgress(log.getNextIndex() - 1, Math.max(log.getFlushIndex(), log.getSnapshotIndex()));
+        }
+    }
+
+    boolean isStalled() {
+        Running current = running;
+        return current != null && current.stallDetector().isStalled();
+    }
+
+    /** Returns false once the server has stopped. */
     boolean isAlive() {
-        return division.getInfo().isAlive();
+        return findDivision().map(division -> division.getInfo().isAlive()).orElse(true);
     }
 
     Optional<String> findLeader() {
-        DivisionInfo info = division.getInfo();
-        return Optional.ofNullable(info.getLeaderId())
-                .filter(_ -> info.isAlive())
+        return findDivision()
+                .map(RaftServer.Division::getInfo)
+                .filter(DivisionInfo::isAlive)
+                .map(DivisionInfo::getLeaderId)
                 .map(RaftPeerId::toString);
     }
 
     /** Returns the term if this node leads and has applied all entries of earlier terms. */
     OptionalLong findLeaderTerm() {
-        DivisionInfo info = division.getInfo();
+        DivisionInfo info = findDivision().map(RaftServer.Division::getInfo).orElse(null);
+        if (info == null) {
+            return OptionalLong.empty();
+        }
         long term = info.getCurrentTerm();
         return info.isAlive() && info.isLeaderReady() && info.getCurrentTerm() == term
                 ? OptionalLong.of(term)
@@ -168,8 +259,13 @@ final class RaftNode implements AutoCloseable {
 
     CompletableFuture<?> setVoters(List<NodeAddress> voters) {
         try {
-            return server.setConfigurationAsync(new SetConfigurationRequest(
-                            clientId, server.getId(), GROUP_ID, nextCallId.incrementAndGet(), toRaftPeers(voters)))
+            return getServer()
+                    .setConfigurationAsync(new SetConfigurationRequest(
+                            clientId,
+                            RaftPeerId.valueOf(config.name()),
+                            GROUP_ID,
+                            nextCallId.incrementAndGet(),
+                            toRaftPeers(voters)))
                     .thenAccept(RaftNode::checkReply);
         } catch (IOException e) {
             return CompletableFuture.failedFuture(e);
@@ -183,35 +279,58 @@ final class RaftNode implements AutoCloseable {
     }
 
     CommitMark getCommitMark() {
-        TermIndex applied = division.getStateMachine().getLastAppliedTermIndex();
+        TermIndex applied = stateMachine.getLastAppliedTermIndex();
         return new CommitMark(applied.getTerm(), applied.getIndex());
-    }
-
-    void addCommitMark(CommitMark mark) {
-        gate.addCommittedEntry(TermIndex.valueOf(mark.term(), mark.index()));
     }
 
     /** Sends an entry to the given leader. After a failure, the entry may or may not commit. */
     CompletableFuture<LogIndex> append(String leaderName, byte[] entry) {
-        return leaderName.equals(server.getId().toString())
+        return leaderName.equals(config.name())
                 ? appendLocally(entry)
                 : peers.call(leaderName, APPEND, new Payload(entry), CALL_TIMEOUT);
     }
 
     @Override
-    public void close() throws IOException {
+    public synchronized void close() throws IOException {
+        isClosed = true;
         try (peers) {
-            electionTimer.close();
-            transport.refuseRequests();
-            server.close();
+            Running current = running;
+            if (current != null) {
+                current.electionTimer().close();
+                transport.refuseRequests();
+                getServer().close();
+            }
         }
+    }
+
+    private Optional<RaftServer.Division> findDivision() {
+        return Optional.ofNullable(running).map(Running::division);
+    }
+
+    private RaftServer getServer() throws IOException {
+        return findDivision()
+                .orElseThrow(() -> new IOException("The query log has not started"))
+                .getRaftServer();
+    }
+
+    private long getOwnMinQueryId() {
+        return isNew && !witnesses.isLossAccepted() ? 1 : restartMinQueryId;
+    }
+
+    private static long computeMinQueryId(Instant now) {
+        return Math.max(1, QUERY_ID_EPOCH.until(now).toMillis() * QUERY_IDS_PER_MILLISECOND);
+    }
+
+    private static Path getDirectory(NodeConfig config) {
+        return config.dataDirectory().resolve("query-log");
     }
 
     private CompletableFuture<Void> requestTransfer(@Nullable RaftPeerId successor) {
         try {
-            return server.transferLeadershipAsync(new TransferLeadershipRequest(
+            return getServer()
+                    .transferLeadershipAsync(new TransferLeadershipRequest(
                             clientId,
-                            server.getId(),
+                            RaftPeerId.valueOf(config.name()),
                             GROUP_ID,
                             nextCallId.incrementAndGet(),
                             successor,
@@ -225,14 +344,14 @@ final class RaftNode implements AutoCloseable {
     private CompletableFuture<LogIndex> appendLocally(byte[] entry) {
         RaftClientRequest request = RaftClientRequest.newBuilder()
                 .setClientId(clientId)
-                .setServerId(server.getId())
+                .setServerId(RaftPeerId.valueOf(config.name()))
                 .setGroupId(GROUP_ID)
                 .setCallId(nextCallId.incrementAndGet())
                 .setMessage(Message.valueOf(ByteString.copyFrom(entry)))
                 .setType(RaftClientRequest.writeRequestType())
                 .build();
         try {
-            return server.submitClientRequestAsync(request).thenApply(reply -> {
+            return getServer().submitClientRequestAsync(request).thenApply(reply -> {
                 checkReply(reply);
                 transport.triggerHeartbeats();
                 return new LogIndex(reply.getLogIndex());
@@ -258,7 +377,11 @@ final class RaftNode implements AutoCloseable {
     }
 
     private List<Set<String>> getVoterSets() {
-        RaftConfiguration configuration = division.getRaftConf();
+        RaftConfiguration configuration =
+                findDivision().map(RaftServer.Division::getRaftConf).orElse(null);
+        if (configuration == null) {
+            return stored.voterSets();
+        }
         return Stream.of(configuration.getCurrentPeers(), configuration.getPreviousPeers())
                 .filter(voters -> !voters.isEmpty())
                 .map(voters ->
@@ -273,9 +396,10 @@ final class RaftNode implements AutoCloseable {
     }
 
     private PeerPosition getPosition() {
-        TermIndex lastEntry = getLastEntry(division);
+        Optional<RaftServer.Division> started = findDivision();
+        TermIndex lastEntry = started.map(RaftNode::getLastEntry).orElse(stored.lastEntry());
         return new PeerPosition(
-                division.getInfo().getCurrentTerm(),
+                started.map(division -> division.getInfo().getCurrentTerm()).orElse(stored.currentTerm()),
                 lastEntry.getTerm(),
                 lastEntry.getIndex(),
                 isDiskOutdated,
@@ -285,7 +409,7 @@ final class RaftNode implements AutoCloseable {
     private static RaftProperties createProperties(NodeConfig config, long snapshotEntryCount) {
         RaftProperties properties = new RaftProperties();
         RaftServerConfigKeys.setStorageDir(
-                properties, List.of(config.dataDirectory().resolve("query-log").toFile()));
+                properties, List.of(getDirectory(config).toFile()));
         long timeoutMs =
                 config.settings().get(ClusterSettings.RAFT_ELECTION_TIMEOUT).toMillis();
         RaftServerConfigKeys.Rpc.setTimeoutMin(properties, toDuration(timeoutMs));

@@ -19,6 +19,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
@@ -66,6 +68,8 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     private final InetSocketAddress address;
     private final Map<String, LogAppender> appendersByFollower = new ConcurrentHashMap<>();
     private final AtomicLong leaderMessageCount = new AtomicLong();
+    private volatile BooleanSupplier isStalled = () -> false;
+    private volatile BooleanSupplier isSnapshotIntact = () -> true;
     private volatile boolean isRefusing;
     private volatile long candidacyResumesAtNanos = System.nanoTime();
 
@@ -101,7 +105,9 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     }
 
     /** Starts passing the peers' messages to a running server. */
-    void registerHandlers(RaftServer server) {
+    void registerHandlers(RaftServer server, RatisStateMachine stateMachine, BooleanSupplier isLogStalled) {
+        isStalled = isLogStalled;
+        isSnapshotIntact = stateMachine::verifySnapshot;
         peers.getHandlers().register(PING, (request, call) -> {
             leaderMessageCount.incrementAndGet();
             return Empty.INSTANCE;
@@ -126,7 +132,14 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
         register(INSTALL_SNAPSHOT, bytes -> {
             InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(bytes);
             checkLeader(request.getLeaderTerm());
-            return server.installSnapshot(request);
+            if (request.getSnapshotChunk().getRequestIndex() == 0) {
+                stateMachine.deleteIncompleteSnapshots();
+            }
+            InstallSnapshotReplyProto reply = server.installSnapshot(request);
+            if (request.getSnapshotChunk().getDone()) {
+                stateMachine.synchronizeSnapshots();
+            }
+            return reply;
         });
     }
 
@@ -162,6 +175,11 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
 
     @Override
     public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
+        if (request.getSnapshotChunk().getRequestIndex() == 0 && !isSnapshotIntact.getAsBoolean()) {
+            // Ratis retries at once.
+            LockSupport.parkNanos(PING_INTERVAL.toNanos());
+            throw new IOException("The latest snapshot is corrupt, and is being replaced");
+        }
         return InstallSnapshotReplyProto.parseFrom(
                 send(INSTALL_SNAPSHOT, request.getServerRequest(), request, REPLICATION_TIMEOUT));
     }
@@ -269,6 +287,12 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     private byte[] send(
             RpcMethod<Payload, Payload> method, RaftRpcRequestProto header, MessageLite message, Duration timeout)
             throws IOException {
+        if (isStalled.getAsBoolean()) {
+            // Ratis commits only what the leader has written, but its heartbeats would keep the others from an
+            // election.
+            LockSupport.parkNanos(PING_INTERVAL.toNanos());
+            throw new IOException("This node's disk has stalled");
+        }
         String peerName = header.getReplyId().toStringUtf8();
         CompletableFuture<Payload> reply = peers.call(peerName, method, new Payload(message.toByteArray()), timeout);
         while (true) {

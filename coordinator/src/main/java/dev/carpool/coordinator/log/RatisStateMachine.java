@@ -1,16 +1,22 @@
 package dev.carpool.coordinator.log;
 
 import dev.carpool.core.CarpoolException;
+import dev.carpool.core.DurableFiles;
 import dev.carpool.core.ErrorCode;
 import java.io.BufferedInputStream;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.security.DigestOutputStream;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
@@ -20,15 +26,19 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.server.storage.RaftStorageDirectory;
+import org.apache.ratis.server.storage.RaftStorageMetadata;
 import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.util.AtomicFileOutputStream;
+import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.IOUtils;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MD5FileUtil;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,6 +52,9 @@ final class RatisStateMachine extends BaseStateMachine {
     private final QueryTable table;
     private final Listener listener;
     private final long snapshotEntryCount;
+    private volatile long minTerm;
+    private volatile long corruptSnapshotIndex = RaftLog.INVALID_LOG_INDEX;
+    private volatile @Nullable RaftStorageDirectory directory;
 
     /** Receives changes on the thread that applies entries. */
     interface Listener {
@@ -50,6 +63,12 @@ final class RatisStateMachine extends BaseStateMachine {
         void onSnapshotRestored();
 
         void onIndexApplied(long index);
+
+        /** Runs on the snapshot's thread. The entries before the snapshot are never applied again. */
+        void beforeSnapshot();
+
+        /** Runs on any thread. A replacement is written after the next entry, so one must be appended. */
+        void onSnapshotCorrupt();
     }
 
     RatisStateMachine(QueryTable table, Listener listener, long snapshotEntryCount) {
@@ -58,9 +77,54 @@ final class RatisStateMachine extends BaseStateMachine {
         this.snapshotEntryCount = snapshotEntryCount;
     }
 
+    /** Makes the server start in this term or a later one. */
+    void setMinTerm(long term) {
+        minTerm = term;
+    }
+
+    /** Returns whether the latest snapshot matches its digest. If not, it is replaced from the table. */
+    boolean verifySnapshot() {
+        SingleFileSnapshotInfo latest = storage.getLatestSnapshot();
+        if (latest == null || StoredLog.matchesDigest(latest.getFile().getPath())) {
+            return true;
+        }
+        LOG.warn(
+                "Snapshot {} does not match its digest; writing a new one",
+                latest.getFile().getPath());
+        corruptSnapshotIndex = latest.getIndex();
+        listener.onSnapshotCorrupt();
+        return false;
+    }
+
+    /** Ratis leaves the files of each failed installation behind. */
+    void deleteIncompleteSnapshots() throws IOException {
+        FileUtils.deleteFully(Objects.requireNonNull(directory).getTmpDir());
+    }
+
+    /** Ratis does not synchronize a snapshot that it has received, although that replaces the log. */
+    void synchronizeSnapshots() throws IOException {
+        Path snapshotDirectory =
+                Objects.requireNonNull(directory).getStateMachineDir().toPath();
+        try (Stream<Path> files = Files.walk(snapshotDirectory)) {
+            for (Path file : files.toList()) {
+                try (FileChannel channel = FileChannel.open(file)) {
+                    channel.force(true);
+                } catch (NoSuchFileException e) {
+                    LOG.debug("{} has been deleted meanwhile", file, e);
+                }
+            }
+        }
+        DurableFiles.syncParentDirectory(snapshotDirectory);
+    }
+
     @Override
     public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage raftStorage) throws IOException {
         super.initialize(server, groupId, raftStorage);
+        directory = raftStorage.getStorageDir();
+        // Ratis reads its term after this call.
+        if (raftStorage.getMetadataFile().getMetadata().getTerm() < minTerm) {
+            raftStorage.getMetadataFile().persist(RaftStorageMetadata.valueOf(minTerm, null));
+        }
         storage.init(raftStorage);
         reinitialize();
     }
@@ -102,6 +166,10 @@ final class RatisStateMachine extends BaseStateMachine {
     public void notifyTermIndexUpdated(long term, long index) {
         super.notifyTermIndexUpdated(term, index);
         listener.onIndexApplied(index);
+        if (corruptSnapshotIndex != RaftLog.INVALID_LOG_INDEX && index > corruptSnapshotIndex) {
+            corruptSnapshotIndex = RaftLog.INVALID_LOG_INDEX;
+            startSnapshot(TermIndex.valueOf(term, index));
+        }
     }
 
     /** Ratis keeps leading after a failed write, although it can commit nothing more. Closing lets another node lead. */
@@ -128,25 +196,37 @@ final class RatisStateMachine extends BaseStateMachine {
         if (applied.getIndex() - latestIndex < snapshotEntryCount) {
             return latestIndex <= applied.getIndex() ? latestIndex : RaftLog.INVALID_LOG_INDEX;
         }
+        startSnapshot(applied);
+        return RaftLog.INVALID_LOG_INDEX;
+    }
+
+    private void startSnapshot(TermIndex applied) {
         if (isWritingSnapshot.compareAndSet(false, true)) {
             QueryTable.Snapshot snapshot = table.createSnapshot();
             Thread.ofPlatform().daemon().name("query-log-snapshot").start(() -> writeSnapshot(snapshot, applied));
         }
-        return RaftLog.INVALID_LOG_INDEX;
     }
 
     private void writeSnapshot(QueryTable.Snapshot snapshot, TermIndex position) {
         File file = storage.getSnapshotFile(position.getTerm(), position.getIndex());
         try {
+            listener.beforeSnapshot();
             AtomicFileOutputStream output = new AtomicFileOutputStream(file);
+            MD5Hash digest;
             try {
-                LogFormat.writeSnapshot(snapshot, output);
+                DigestOutputStream digested = new DigestOutputStream(output, MD5FileUtil.newMD5());
+                LogFormat.writeSnapshot(snapshot, digested);
+                digest = MD5Hash.newInstance(digested.getMessageDigest().digest());
+                // Ratis may cache the snapshot as soon as it is renamed, and without a digest would send any content.
+                MD5FileUtil.saveMD5File(file, digest);
             } catch (IOException e) {
                 output.abort();
                 throw e;
             }
             output.close();
-            MD5Hash digest = MD5FileUtil.computeAndSaveMd5ForFile(file);
+            // Ratis's cleanup deletes a digest file while it has no snapshot.
+            MD5FileUtil.saveMD5File(file, digest);
+            synchronizeSnapshots();
             storage.updateLatestSnapshot(new SingleFileSnapshotInfo(new FileInfo(file.toPath(), digest), position));
         } catch (IOException e) {
             LOG.error("Cannot write the query log snapshot {}", file, e);
@@ -161,13 +241,9 @@ final class RatisStateMachine extends BaseStateMachine {
             return;
         }
         Path path = snapshot.getFile().getPath();
-        if (snapshot.hasMd5()
-                && !MD5FileUtil.computeMd5ForFile(path.toFile())
-                        .equals(snapshot.getFile().getFileDigest())) {
+        if (!StoredLog.matchesDigest(path)) {
             throw new CarpoolException(
-                    ErrorCode.DATA_CORRUPTED,
-                    "Snapshot %s does not match its digest. Delete the data directory to recover from the other coordinators"
-                            .formatted(path));
+                    ErrorCode.DATA_CORRUPTED, "Snapshot %s does not match its digest".formatted(path));
         }
         try (InputStream input = new BufferedInputStream(Files.newInputStream(path))) {
             table.restoreSnapshot(LogFormat.readSnapshot(input));

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * shares every majority that this node once belonged to. It then passes only what a node at the highest reported
  * position would accept. The gate opens when the node has caught up.
  *
- * <p>A disk that looks intact is trusted after a grace period, since two nodes of three must be able to restart without
+ * <p>A disk that looks intact is trusted once a hub has replied, since two nodes of three must be able to restart without
  * the third. It may still have been rolled back together with its marker, so the gate then passes only the candidates
  * and leaders that reach the latest entry that a hub knows to be committed.
  */
@@ -49,9 +49,10 @@ final class RecoveryGate {
         this.peerNames = peerNames;
     }
 
-    /** Records a peer's first report since this node started. Later reports could only raise the bound needlessly. */
+    /** Keeps a peer's first report, unless it has lost or regained its state since. Later ones only raise the bound. */
     synchronized void addPosition(String peerName, PeerPosition position) {
-        positionsByPeer.putIfAbsent(peerName, position);
+        positionsByPeer.merge(
+                peerName, position, (first, next) -> first.hasLostState() == next.hasLostState() ? first : next);
     }
 
     synchronized void addCommittedEntry(TermIndex entry) {

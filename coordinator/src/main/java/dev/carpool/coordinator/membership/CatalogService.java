@@ -11,12 +11,15 @@ import dev.carpool.core.catalog.TableSchema;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /** Records the catalog in the query log, and keeps this coordinator's catalog equal to the logged one. */
 public final class CatalogService {
     private final LiveCatalog catalog;
     private final QueryLog log;
-    private CompletableFuture<?> initialCommit = CompletableFuture.completedFuture(true);
+    private final AtomicReference<@Nullable CatalogSnapshot> newestHubCatalog = new AtomicReference<>();
+    private CompletableFuture<?> pendingCommit = CompletableFuture.completedFuture(true);
 
     CatalogService(LiveCatalog catalog, QueryLog log) {
         this.catalog = catalog;
@@ -56,10 +59,30 @@ public final class CatalogService {
         return result;
     }
 
+    long getNewestVersion() {
+        CatalogSnapshot hubCatalog = newestHubCatalog.get();
+        return Math.max(catalog.getSnapshot().version(), hubCatalog == null ? 0 : hubCatalog.version());
+    }
+
+    void addHubCatalog(CatalogSnapshot received) {
+        newestHubCatalog.updateAndGet(
+                newest -> newest == null || received.version() > newest.version() ? received : newest);
+    }
+
+    /** Returns a hub's catalog that descends from the logged one. The sites may have applied it, so it must be logged. */
+    Optional<CatalogSnapshot> findLostCatalog() {
+        CatalogSnapshot logged = log.getTable().findCatalog().orElse(catalog.getSnapshot());
+        return Optional.ofNullable(newestHubCatalog.get())
+                .filter(newest -> newest.version() > logged.version() && newest.descendsFrom(logged.computeId()));
+    }
+
     /** The first leader of a log without a catalog commits its own. One thread calls this, once the log has caught up. */
     void runStep(boolean isLeader) {
-        if (applyLoggedCatalog().isEmpty() && isLeader && initialCommit.isDone()) {
-            initialCommit = log.append(new Command.ChangeCatalog(catalog.getSnapshot()));
+        boolean isMissing = applyLoggedCatalog().isEmpty();
+        if (isLeader && pendingCommit.isDone()) {
+            findLostCatalog()
+                    .or(() -> isMissing ? Optional.of(catalog.getSnapshot()) : Optional.empty())
+                    .ifPresent(next -> pendingCommit = log.append(new Command.ChangeCatalog(next)));
         }
     }
 

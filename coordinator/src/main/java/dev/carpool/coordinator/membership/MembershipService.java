@@ -12,7 +12,9 @@ import dev.carpool.core.config.Membership;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.Topology;
+import dev.carpool.protocol.CommitMark;
 import dev.carpool.protocol.HubCaller;
+import dev.carpool.protocol.HubWitness;
 import dev.carpool.protocol.PublishTopology;
 import java.time.Duration;
 import java.time.Instant;
@@ -45,6 +47,7 @@ public final class MembershipService implements AutoCloseable {
     private final InstantSource clock;
     private final Thread thread =
             Thread.ofPlatform().daemon().name("membership").unstarted(this::runSteps);
+    private volatile boolean hasHubReplied;
     private CompletableFuture<?> pendingChange = CompletableFuture.completedFuture(true);
     private CompletableFuture<?> pendingVoterChange = CompletableFuture.completedFuture(true);
 
@@ -67,6 +70,28 @@ public final class MembershipService implements AutoCloseable {
 
     public CatalogService getCatalogService() {
         return catalog;
+    }
+
+    public HubWitness.Request createHubRequest(CommitMark mark) {
+        return new HubWitness.Request(mark, topology.getVersioned().version(), catalog.getNewestVersion());
+    }
+
+    /** Records a hub's newer topology and catalog. If the log lacks them, it was lost or restored, and the leader adds them. */
+    public void addHubReply(HubWitness.Reply reply) {
+        Optional.ofNullable(reply.newerTopology()).ifPresent(topology::update);
+        Optional.ofNullable(reply.newerCatalog()).ifPresent(catalog::addHubCatalog);
+        hasHubReplied = true;
+    }
+
+    /** Returns whether a hub has replied, and the log has every topology and catalog that the hubs have reported. */
+    public boolean isReconciled() {
+        return hasHubReplied
+                && catalog.findLostCatalog().isEmpty()
+                && log.getTable()
+                        .findMembership()
+                        .filter(logged ->
+                                logged.version() >= topology.getVersioned().version())
+                        .isPresent();
     }
 
     /** Returns a status that includes every change acknowledged before the call. */
@@ -163,11 +188,16 @@ public final class MembershipService implements AutoCloseable {
     private void runStep() {
         boolean isLeader = log.findLeaderTerm().isPresent();
         Membership current = log.getTable().findMembership().orElse(null);
-        if (current == null) {
-            if (isLeader && pendingChange.isDone()) {
-                Topology initial = config.topology();
-                pendingChange = log.append(
-                        new Command.ChangeMembership(0, getNowMicros(), initial, List.of(), initial.getSiteIds()));
+        LiveTopology.Versioned newest = topology.getVersioned();
+        if (current == null || newest.version() > current.version()) {
+            // The first version follows the clock, and would replace a topology that only the hubs have.
+            if (isLeader && pendingChange.isDone() && hasHubReplied) {
+                pendingChange = log.append(new Command.ChangeMembership(
+                        current == null ? 0 : current.version(),
+                        Math.max(getNowMicros(), newest.version() + 1),
+                        newest.topology(),
+                        List.of(),
+                        newest.topology().getSiteIds()));
             }
             return;
         }

@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +38,8 @@ final class LeaderTerm implements AutoCloseable {
     private final QueryLog log;
     private final CompilerPool compiler;
     private final InstantSource clock;
+    private final BooleanSupplier isReconciled;
+    private final RetentionLimit retentionLimit;
     private long lastStartedQueryId;
     private volatile boolean isClosed;
 
@@ -46,7 +49,11 @@ final class LeaderTerm implements AutoCloseable {
             QueryScheduler scheduler,
             QueryLog log,
             CompilerPool compiler,
-            InstantSource clock) {
+            InstantSource clock,
+            BooleanSupplier isReconciled,
+            RetentionLimit retentionLimit) {
+        this.retentionLimit = retentionLimit;
+        this.isReconciled = isReconciled;
         this.term = term;
         this.membershipVersion = membershipVersion;
         this.scheduler = scheduler;
@@ -89,7 +96,6 @@ final class LeaderTerm implements AutoCloseable {
     }
 
     private void startQuery(QueryRecord.Active query, QueryLog.Watch watch) {
-        long timeoutMs = query.submission().timeoutMs();
         var _ = compiler.compile(query.submission())
                 .thenCompose(compiled -> executeQuery(query, compiled, watch))
                 .exceptionallyCompose(error -> CarpoolException.from(error).getCode() == ErrorCode.DATE_KEY_OUT_OF_RANGE
@@ -103,19 +109,26 @@ final class LeaderTerm implements AutoCloseable {
                         TimeUnit.NANOSECONDS)
                 .exceptionally(error -> {
                     CarpoolException failure = error instanceof TimeoutException
-                            ? new CarpoolException(
-                                    ErrorCode.QUERY_CANCELED,
-                                    "canceling statement due to statement timeout: timeout_ms=" + timeoutMs)
+                            ? createTimeoutError(query)
                             : CarpoolException.from(error);
                     if (failure.getCode() == ErrorCode.INTERNAL_ERROR && isRunning(watch)) {
                         LOG.warn("Query {} failed", query.queryId(), failure);
                     }
-                    return createFinish(
-                            query,
-                            membershipVersion,
-                            new Outcome.Failed(clock.millis(), failure.getCode(), failure.getMessage()));
+                    return createFailure(query, failure);
                 })
                 .thenAccept(finish -> commitOutcome(query, finish, watch));
+    }
+
+    private static CarpoolException createTimeoutError(QueryRecord.Active query) {
+        return new CarpoolException(
+                ErrorCode.QUERY_CANCELED,
+                "canceling statement due to statement timeout: timeout_ms="
+                        + query.submission().timeoutMs());
+    }
+
+    private Command.Finish createFailure(QueryRecord.Active query, CarpoolException error) {
+        return createFinish(
+                query, membershipVersion, new Outcome.Failed(clock.millis(), error.getCode(), error.getMessage()));
     }
 
     private Command.Finish createFinish(QueryRecord.Active query, long validMembershipVersion, Outcome outcome) {
@@ -139,10 +152,13 @@ final class LeaderTerm implements AutoCloseable {
                 getRemainingTime(query, watch)));
         var _ = watch.completion().thenRun(() -> execution.cancel(false));
         List<ResultColumn> columns = ExplainPrefix.getResultColumns(submission.explainMode(), compiled.columns());
-        return execution.thenApply(completion -> createFinish(
-                query,
-                completion.membershipVersion(),
-                new Outcome.Succeeded(completion.completedAtMs(), columns, completion.answer())));
+        return execution.thenApply(completion -> {
+            retentionLimit.checkOutcome(columns);
+            return createFinish(
+                    query,
+                    completion.membershipVersion(),
+                    new Outcome.Succeeded(completion.completedAtMs(), columns, completion.answer()));
+        });
     }
 
     /** The log ignores an outcome from before a membership change. The query then runs again, and reuses its result if that is still right. */
@@ -150,10 +166,20 @@ final class LeaderTerm implements AutoCloseable {
         if (!isRunning(watch)) {
             return;
         }
+        if (command.outcome() instanceof Outcome.Succeeded && !isReconciled.getAsBoolean()) {
+            Command.Finish next =
+                    getRemainingTime(query, watch).isZero() ? createFailure(query, createTimeoutError(query)) : command;
+            RETRY_EXECUTOR.execute(() -> commitOutcome(query, next, watch));
+            return;
+        }
         Duration duration = Duration.ofNanos(System.nanoTime() - watch.appliedAtNanos());
         var _ = log.append(command).whenComplete((_, error) -> {
             if (error != null) {
-                RETRY_EXECUTOR.execute(() -> commitOutcome(query, command, watch));
+                // Any other error means that the log can never hold this outcome.
+                CarpoolException cause = CarpoolException.from(error);
+                Command.Finish next =
+                        cause.getCode() == ErrorCode.CANNOT_CONNECT_NOW ? command : createFailure(query, cause);
+                RETRY_EXECUTOR.execute(() -> commitOutcome(query, next, watch));
             } else if (log.getTable().findQuery(query.queryId()).orElse(null) instanceof QueryRecord.Active) {
                 RETRY_EXECUTOR.execute(() -> startQuery(query, watch));
             } else {

@@ -24,6 +24,8 @@ final class QueryRunner implements AutoCloseable {
     private final Precompiler precompiler;
     private final QueryScheduler.Factory schedulerFactory;
     private final InstantSource clock;
+    private final BooleanSupplier isReconciled;
+    private final RetentionLimit retentionLimit;
     private final ExpirySchedule expiry;
     private final Thread thread;
     private volatile @Nullable LeaderTerm leaderTerm;
@@ -35,7 +37,11 @@ final class QueryRunner implements AutoCloseable {
             QueryScheduler.Factory schedulerFactory,
             InstantSource clock,
             Duration retention,
-            BooleanSupplier isOverloaded) {
+            BooleanSupplier isOverloaded,
+            BooleanSupplier isReconciled,
+            RetentionLimit retentionLimit) {
+        this.retentionLimit = retentionLimit;
+        this.isReconciled = isReconciled;
         this.log = log;
         this.compiler = compiler;
         this.precompiler = new Precompiler(log, compiler, isOverloaded);
@@ -102,7 +108,9 @@ final class QueryRunner implements AutoCloseable {
                     schedulerFactory.startScheduler(term.getAsLong(), membership),
                     log,
                     compiler,
-                    clock);
+                    clock,
+                    isReconciled,
+                    retentionLimit);
             leaderTerm = current;
         }
         current.updateMembership(membership);

@@ -20,6 +20,7 @@ import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.Settings;
 import dev.carpool.core.config.User;
 import dev.carpool.core.config.User.UserRole;
+import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.core.query.Namespace;
 import dev.carpool.core.query.QueryContext;
 import dev.carpool.sql.QueryDescription;
@@ -34,6 +35,7 @@ import java.util.UUID;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -59,15 +61,19 @@ public final class QueryService implements AutoCloseable {
     private final SchedulerReports reports;
     private final AdmissionController admission;
     private final Duration maxClockSkew;
-    private final long maxRetainedCount;
+    private final RetentionLimit retentionLimit;
     private int blockedCount;
     private final RawRowAdmission rawRowAdmission;
 
-    /** Starts running the log's queries whenever this node leads, on a scheduler from schedulerFactory for each term. */
+    /**
+     * Starts running the log's queries whenever this node leads, on a scheduler from schedulerFactory for each term. No
+     * query succeeds unless isReconciled: a restored log may lack sites, or the removal of a user.
+     */
     public QueryService(
             NodeConfig config,
             QueryLog log,
             CatalogService catalog,
+            BooleanSupplier isReconciled,
             CoordinatorPeers peers,
             QueryScheduler.Factory schedulerFactory,
             ResultReader resultReader,
@@ -79,11 +85,19 @@ public final class QueryService implements AutoCloseable {
         pageReader = new PageReader(resultReader);
         this.clock = clock;
         maxClockSkew = settings.get(ClusterSettings.QUERY_MAX_CLOCK_SKEW);
-        maxRetainedCount = settings.get(ClusterSettings.QUERY_MAX_RETAINED);
+        retentionLimit = new RetentionLimit(log.getTable(), settings.get(ClusterSettings.QUERY_MAX_RETAINED));
         admission = new AdmissionController(settings, log.getTable()::getActiveSlotsByUser, createLoad(log, 0));
         compiler = new CompilerPool(config.catalog());
         Duration retention = settings.get(ClusterSettings.QUERY_RETENTION);
-        runner = new QueryRunner(log, compiler, schedulerFactory, clock, retention, admission::isOverloaded);
+        runner = new QueryRunner(
+                log,
+                compiler,
+                schedulerFactory,
+                clock,
+                retention,
+                admission::isOverloaded,
+                isReconciled,
+                retentionLimit);
         rawRowAdmission = new RawRowAdmission(config.name(), log, runner, peers);
         reports = new SchedulerReports(config.name(), log, runner, peers, admission::getBacklog);
         Metrics.gauge(
@@ -302,10 +316,12 @@ public final class QueryService implements AutoCloseable {
                 clock.millis());
         reserveSlots(submission);
         try {
-            if (CarpoolException.joinOrThrow(compiler.compile(submission)).returnsEveryRow()) {
+            CompiledQuery compiled = CarpoolException.joinOrThrow(compiler.compile(submission));
+            retentionLimit.checkColumns(ExplainPrefix.getResultColumns(prefix.mode(), compiled.columns()));
+            if (compiled.returnsEveryRow()) {
                 rawRowAdmission.admitQuery(user.name());
             }
-            CarpoolException.joinOrThrow(log.append(new Command.Submit(submission, 1)));
+            CarpoolException.joinOrThrow(log.append(new Command.Submit(submission, log.getMinQueryId())));
         } finally {
             admission.release(user.name(), submission.getSlotCount());
         }
@@ -315,10 +331,7 @@ public final class QueryService implements AutoCloseable {
 
     private void reserveSlots(Submission submission) {
         try {
-            if (log.getTable().getRetainedCount() >= maxRetainedCount) {
-                throw new OverloadException(
-                        "The query log holds query.max_retained=%d finished queries".formatted(maxRetainedCount), 60);
-            }
+            retentionLimit.checkCount();
             admission.reserve(submission.userName(), submission.getSlotCount());
         } catch (OverloadException e) {
             Metrics.counter("carpool.queries.refused").increment();

@@ -28,7 +28,6 @@ import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -37,7 +36,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Sends a leader's requests to a real follower on loopback. */
 class RaftTransportTest {
-    private final BaseStateMachine stateMachine = new BaseStateMachine();
+    private final RatisStateMachine stateMachine =
+            new RatisStateMachine(new QueryTable(), new IgnoringListener(), 1000);
 
     @TempDir
     Path directory;
@@ -46,12 +46,33 @@ class RaftTransportTest {
     private CoordinatorPeers leaderPeers;
     private RaftTransport leader;
 
+    private static final class IgnoringListener implements RatisStateMachine.Listener {
+        @Override
+        public void onQueryChanged(QueryRecord query) {}
+
+        @Override
+        public void onSnapshotRestored() {}
+
+        @Override
+        public void onIndexApplied(long index) {}
+
+        @Override
+        public void beforeSnapshot() {}
+
+        @Override
+        public void onSnapshotCorrupt() {}
+    }
+
     @BeforeEach
     void startNodes() throws IOException, InterruptedException {
         Topology topology = createTopology();
         NodeConfig followerConfig = createConfig("follower", topology);
-        follower = new RaftNode(followerConfig, new LiveTopology(followerConfig), stateMachine, 1000);
-        follower.start(new ProgressMarker(followerConfig.bootstrapMarker()));
+        follower = new RaftNode(
+                followerConfig,
+                new LiveTopology(followerConfig),
+                stateMachine,
+                new ProgressMarker(followerConfig.bootstrapMarker()));
+        follower.start();
         follower.openGate();
         NodeConfig leaderConfig = createConfig("leader", topology);
         leaderPeers = new CoordinatorPeers(leaderConfig, new LiveTopology(leaderConfig), NodeAddress::raftPort);

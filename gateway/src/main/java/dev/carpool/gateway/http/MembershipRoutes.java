@@ -1,5 +1,6 @@
 package dev.carpool.gateway.http;
 
+import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.coordinator.membership.CatalogService;
 import dev.carpool.coordinator.membership.MembershipService;
 import dev.carpool.core.CarpoolException;
@@ -13,7 +14,7 @@ import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The {@code /v1/membership} and {@code /v1/catalog} resources. */
+/** The {@code /v1/membership}, {@code /v1/catalog} and {@code /v1/recovery} resources. */
 public final class MembershipRoutes {
     private MembershipRoutes() {}
 
@@ -24,7 +25,22 @@ public final class MembershipRoutes {
     public record CatalogChange(
             long expectedVersion, @Nullable List<TableSchema> tables) {}
 
-    public static void addTo(Routes routes, MembershipService service) {
+    /** The body of {@code POST /v1/recovery}. */
+    record Recovery(@Nullable String mode) {}
+
+    public static void addTo(Routes routes, MembershipService service, QueryLog log) {
+        routes.add(
+                "POST",
+                "/v1/recovery",
+                Access.OPERATOR,
+                request -> applyChange(request.readJson(Recovery.class).mode(), "mode", mode -> {
+                    if (!mode.equals("accept")) {
+                        throw new CarpoolException(
+                                ErrorCode.INVALID_PARAMETER_VALUE, "mode=%s is not accept".formatted(mode));
+                    }
+                    log.acceptLoss();
+                    return new Recovery(mode);
+                }));
         CatalogService catalog = service.getCatalogService();
         routes.add("GET", "/v1/catalog", Access.OPERATOR, _ -> HttpResponse.json(200, catalog.getCatalog()));
         routes.add("PUT", "/v1/catalog", Access.OPERATOR, request -> {

@@ -16,7 +16,6 @@ import dev.carpool.hub.result.ResultRepairer;
 import dev.carpool.hub.result.ResultReplicator;
 import dev.carpool.hub.store.AggregateStore;
 import dev.carpool.protocol.AwaitRun;
-import dev.carpool.protocol.CommitMark;
 import dev.carpool.protocol.Heartbeat;
 import dev.carpool.protocol.HubCaller;
 import dev.carpool.protocol.HubMethods;
@@ -162,7 +161,6 @@ public final class HubExecutor implements AutoCloseable {
         handlers.addListener(traffic);
         RpcHandlers forCoordinators = handlers.restrictTo(topology::isCoordinator);
         PublishCatalog.register(forCoordinators, catalog);
-        CommitMark.register(handlers, topology);
         PublishTopology.register(handlers, topology, gateway::getConnectedSites);
         forCoordinators.register(HubMethods.HEARTBEAT, this::handleHeartbeat);
         forCoordinators.register(HubMethods.GET_INVENTORY, (request, _) -> inventory.getInventory(request));

@@ -1,0 +1,186 @@
+package dev.carpool.coordinator.log;
+
+import dev.carpool.coordinator.log.RecoveryGate.PeerPosition;
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.protocol.CommitMark;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.apache.ratis.server.protocol.TermIndex;
+
+/**
+ * Decides when a starting coordinator joins the Raft group. A log that was restored together with its marker looks
+ * intact, so the node needs a witness that some reachable log has every committed entry: enough of the other logs, or the
+ * hubs' commit mark. Time alone proves nothing; it only gives slower witnesses the chance to reply.
+ */
+final class LogWitnesses {
+    static final Duration GRACE_PERIOD = Duration.ofSeconds(2);
+
+    /** Exceeds the terms that the lost log can have reached after its last mark. */
+    private static final long TERM_INCREMENT = 100;
+
+    private final Supplier<Set<String>> peerNames;
+    private final LongSupplier nanoClock;
+    private final RecoveryGate gate;
+    private final PeerPosition own;
+    private final boolean isNew;
+    private final long startNanos;
+    private final Map<String, Report> reportsByPeer = new HashMap<>();
+    private final Map<String, CommitMark> marksByHub = new HashMap<>();
+    private int hubCount;
+    private long firstMarkNanos;
+    private boolean isRefused;
+    private boolean isLossAccepted;
+
+    /**
+     * A coordinator's reply.
+     *
+     * @param isLossAccepted whether an operator has told it to go on without the entries that no log has
+     * @param minQueryId the lower bound of the ids that it assigns
+     */
+    record Report(PeerPosition position, boolean hasCaughtUp, boolean isLossAccepted, long minQueryId) {}
+
+    /** {@code isNew} is set for a node with neither a log nor a marker. */
+    LogWitnesses(
+            Supplier<Set<String>> peerNames,
+            RecoveryGate gate,
+            PeerPosition own,
+            boolean isNew,
+            LongSupplier nanoClock) {
+        this.peerNames = peerNames;
+        this.gate = gate;
+        this.own = own;
+        this.isNew = isNew;
+        this.nanoClock = nanoClock;
+        startNanos = nanoClock.getAsLong();
+    }
+
+    synchronized void addReport(String peerName, Report report) {
+        reportsByPeer.put(peerName, report);
+        isLossAccepted |= report.isLossAccepted() && isLost();
+    }
+
+    /** Records a hub's first mark. Later ones could only raise the bound needlessly. */
+    synchronized void addMark(String hubName, int currentHubCount, CommitMark mark) {
+        firstMarkNanos = marksByHub.isEmpty() ? nanoClock.getAsLong() : firstMarkNanos;
+        hubCount = currentHubCount;
+        marksByHub.putIfAbsent(hubName, mark);
+    }
+
+    /** Records that a running node does not know this coordinator, which shows that a cluster exists without it. */
+    synchronized void addRefusal() {
+        isRefused = true;
+    }
+
+    /** Returns why the node must not join the group yet. It also tells the gate whether the disk can be trusted. */
+    synchronized Optional<String> findWaitReason() {
+        // A peer that has not replied may be able to tell, so the gate prefers its position for the grace period.
+        boolean isTrusted = isTrusted() && hasElapsed(startNanos);
+        if (isTrusted) {
+            gate.addCommittedEntry(getMark());
+            gate.trustDisk();
+        }
+        boolean hasEnoughPeers = !peerNames.get().isEmpty() && gate.hasEnoughPositions();
+        if (hasEnoughPeers && reportsByPeer.values().stream().anyMatch(Report::hasCaughtUp)) {
+            return Optional.empty();
+        }
+        boolean isFounding = isNew && !isRefused && peerNames.get().isEmpty();
+        boolean needsNoHub = marksByHub.isEmpty() && hasElapsed(startNanos) && (hasEnoughPeers || isFounding);
+        if (!haveHubsReplied() && !needsNoHub) {
+            return Optional.of(
+                    isRefused && marksByHub.isEmpty()
+                            ? "The running nodes do not know this coordinator; add it with cluster apply"
+                            : "Waiting for a hub to confirm that the query log on disk is current");
+        }
+        if (isLost()) {
+            return isLossAccepted
+                    ? Optional.empty()
+                    : Optional.of(
+                            "No coordinator's query log reaches index %d of term %d, which the hubs have seen. Start the coordinators on their latest data, or give up the later queries and views: POST /v1/recovery with {\"mode\": \"accept\"} to a coordinator"
+                                    .formatted(getMark().getIndex(), getMark().getTerm()));
+        }
+        return reachesMark() && (gate.hasEnoughPositions() || isTrusted)
+                ? Optional.empty()
+                : Optional.of(
+                        "The query log on disk may be empty or old; waiting for the other coordinators %s. Start them, with an empty data directory if theirs is lost"
+                                .formatted(getMissingPeers()));
+    }
+
+    /** Goes on without the entries that no log has, or throws OBJECT_NOT_IN_PREREQUISITE_STATE if some log may have them. */
+    synchronized void acceptLoss() {
+        if (!isLost()) {
+            throw new CarpoolException(
+                    ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    findWaitReason().orElse("The query log needs no recovery"));
+        }
+        isLossAccepted = true;
+    }
+
+    synchronized boolean isLossAccepted() {
+        return isLossAccepted;
+    }
+
+    /** Returns the lowest term in which to go on. After a loss, the new entries must rank above the lost ones. */
+    synchronized long getMinTerm() {
+        return isLossAccepted ? getMark().getTerm() + TERM_INCREMENT : 0;
+    }
+
+    synchronized boolean isAnyPeerAhead() {
+        return getNewestEntry().compareTo(own.getLastEntry()) > 0;
+    }
+
+    synchronized long getPeersMinQueryId() {
+        return reportsByPeer.values().stream()
+                .mapToLong(Report::minQueryId)
+                .max()
+                .orElse(1);
+    }
+
+    /** An empty log is trusted only to found a cluster, of which no witness has seen an entry. */
+    private boolean isTrusted() {
+        boolean isFounding = isNew && !isRefused && getMark().getIndex() < 0 && !isAnyPeerAhead();
+        return haveHubsReplied() && (!own.hasLostState() || isFounding);
+    }
+
+    private boolean isLost() {
+        return haveHubsReplied() && !reachesMark() && getMissingPeers().isEmpty();
+    }
+
+    private boolean reachesMark() {
+        return getNewestEntry().compareTo(getMark()) >= 0;
+    }
+
+    private boolean haveHubsReplied() {
+        return !marksByHub.isEmpty() && (marksByHub.size() >= hubCount || hasElapsed(firstMarkNanos));
+    }
+
+    private boolean hasElapsed(long sinceNanos) {
+        return nanoClock.getAsLong() - sinceNanos >= GRACE_PERIOD.toNanos();
+    }
+
+    private Set<String> getMissingPeers() {
+        Set<String> names = new TreeSet<>(peerNames.get());
+        names.removeAll(reportsByPeer.keySet());
+        return names;
+    }
+
+    private TermIndex getMark() {
+        CommitMark mark = marksByHub.values().stream().reduce(CommitMark.NONE, CommitMark::max);
+        return TermIndex.valueOf(mark.term(), mark.index());
+    }
+
+    private TermIndex getNewestEntry() {
+        return Stream.concat(Stream.of(own), reportsByPeer.values().stream().map(Report::position))
+                .map(PeerPosition::getLastEntry)
+                .max(Comparator.naturalOrder())
+                .orElseThrow();
+    }
+}

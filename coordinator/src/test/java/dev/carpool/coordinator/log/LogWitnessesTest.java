@@ -1,0 +1,91 @@
+package dev.carpool.coordinator.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.carpool.coordinator.log.RecoveryGate.PeerPosition;
+import dev.carpool.protocol.CommitMark;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class LogWitnessesTest {
+    private static final PeerPosition EMPTY = new PeerPosition(0, 0, -1, true, List.of());
+    private static final PeerPosition OLD = new PeerPosition(1, 1, 5, false, List.of());
+    private static final PeerPosition CURRENT = new PeerPosition(1, 1, 9, false, List.of());
+    private static final CommitMark MARK = new CommitMark(1, 9);
+
+    private long nowNanos;
+    private RecoveryGate gate;
+    private LogWitnesses witnesses;
+
+    @Test
+    void twoIntactNodesOfThreeStartOnceAHubHasReplied() {
+        createNode(OLD, "a", "b");
+        addPeer("a", CURRENT);
+        assertThat(canStartAfterAnHour()).isFalse();
+
+        witnesses.addMark("hub-1", 2, MARK);
+
+        assertThat(canStartAfterAnHour()).isTrue();
+    }
+
+    @Test
+    void restoredNodeWaitsForTheLogThatReachesTheMark() {
+        createNode(OLD, "a", "b");
+        addPeer("a", OLD);
+        witnesses.addMark("hub-1", 2, CommitMark.NONE);
+        witnesses.addMark("hub-2", 2, MARK);
+        assertThat(canStartAfterAnHour()).isFalse();
+        assertThatThrownBy(witnesses::acceptLoss).hasMessageContaining("[b]");
+
+        addPeer("b", CURRENT);
+
+        assertThat(canStartAfterAnHour()).isTrue();
+        assertThat(witnesses.isAnyPeerAhead()).isTrue();
+    }
+
+    @Test
+    void allNodesStartWithoutAHub() {
+        createNode(OLD, "a", "b");
+        addPeer("a", OLD);
+        addPeer("b", CURRENT);
+
+        assertThat(canStartAfterAnHour()).isTrue();
+    }
+
+    @Test
+    void addedNodesDoNotFoundALogWhileARunningNodeRefusesThem() {
+        createNode(EMPTY, "added", "running");
+        addPeer("added", EMPTY);
+        witnesses.addMark("added-hub", 1, CommitMark.NONE);
+        witnesses.addRefusal();
+
+        assertThat(canStartAfterAnHour()).isFalse();
+    }
+
+    @Test
+    void majorityOfNewNodesFoundsALog() {
+        createNode(EMPTY, "a", "b");
+        addPeer("a", EMPTY);
+        witnesses.addMark("hub-1", 1, CommitMark.NONE);
+
+        assertThat(canStartAfterAnHour()).isTrue();
+    }
+
+    private void createNode(PeerPosition own, String... peerNames) {
+        gate = new RecoveryGate(() -> Set.of(peerNames));
+        witnesses = new LogWitnesses(() -> Set.of(peerNames), gate, own, own.equals(EMPTY), () -> nowNanos);
+    }
+
+    private void addPeer(String name, PeerPosition position) {
+        gate.addPosition(name, position);
+        witnesses.addReport(name, new LogWitnesses.Report(position, false, false, 1));
+    }
+
+    private boolean canStartAfterAnHour() {
+        nowNanos += Duration.ofHours(1).toNanos();
+        return witnesses.findWaitReason().isEmpty();
+    }
+}

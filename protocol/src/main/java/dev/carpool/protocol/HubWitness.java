@@ -1,0 +1,89 @@
+package dev.carpool.protocol;
+
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.CatalogSnapshot;
+import dev.carpool.core.config.LiveTopology;
+import dev.carpool.core.config.NodeConfig;
+import dev.carpool.core.config.NodeStateFile;
+import dev.carpool.transport.rpc.MethodId;
+import dev.carpool.transport.rpc.Priority;
+import dev.carpool.transport.rpc.RpcHandlers;
+import dev.carpool.transport.rpc.RpcMethod;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What a hub knows of the query log: evidence for coordinators whose log may have been lost or restored. */
+public final class HubWitness implements AutoCloseable {
+    public static final RpcMethod<Request, Reply> EXCHANGE =
+            new RpcMethod<>(MethodId.EXCHANGE_COMMIT_MARK, Request.class, Reply.class, Priority.CONTROL);
+
+    private static final Logger LOG = LoggerFactory.getLogger(HubWitness.class);
+    private static final long WRITE_INTERVAL_MS = 100;
+
+    private final ScheduledExecutorService writer = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().daemon().name("commit-mark-writer").factory());
+    private final NodeStateFile<CommitMark> file;
+    private final LiveTopology topology;
+    private final Catalog catalog;
+    private final AtomicReference<CommitMark> highestMark;
+    private CommitMark storedMark;
+    private boolean hasWriteFailed;
+
+    /** The leader's mark, or {@link CommitMark#NONE} from another coordinator, and the versions that the caller has. */
+    public record Request(CommitMark mark, long topologyVersion, long catalogVersion) {}
+
+    /** The hub's mark, and its topology and catalog if they are newer than the caller's. */
+    public record Reply(
+            CommitMark mark,
+            LiveTopology.@Nullable Versioned newerTopology,
+            @Nullable CatalogSnapshot newerCatalog) {}
+
+    public HubWitness(NodeConfig config, LiveTopology topology, RpcHandlers handlers) {
+        this.topology = topology;
+        catalog = config.catalog();
+        file = new NodeStateFile<>(config, "commit-mark", CommitMark.class);
+        storedMark = file.readIfIntact().orElse(CommitMark.NONE);
+        highestMark = new AtomicReference<>(storedMark);
+        handlers.restrictTo(topology::isCoordinator).register(EXCHANGE, (request, _) -> exchangeMark(request));
+        var _ = writer.scheduleWithFixedDelay(this::storeMark, 0, WRITE_INTERVAL_MS, TimeUnit.MILLISECONDS);
+    }
+
+    /** Never lowers the mark: the caller may be a deposed leader. The reply does not wait for the disk. */
+    Reply exchangeMark(Request request) {
+        LiveTopology.Versioned ownTopology = topology.getVersioned();
+        CatalogSnapshot ownCatalog = catalog.getSnapshot();
+        return new Reply(
+                highestMark.accumulateAndGet(request.mark(), CommitMark::max),
+                ownTopology.version() > request.topologyVersion() ? ownTopology : null,
+                ownCatalog.version() > request.catalogVersion() ? ownCatalog : null);
+    }
+
+    @Override
+    public void close() {
+        writer.execute(this::storeMark);
+        writer.close();
+    }
+
+    private void storeMark() {
+        CommitMark mark = Objects.requireNonNull(highestMark.get());
+        try {
+            if (!mark.equals(storedMark)) {
+                file.write(mark);
+                storedMark = mark;
+                hasWriteFailed = false;
+            }
+        } catch (IOException e) {
+            if (!hasWriteFailed) {
+                LOG.warn("Cannot write {}; retrying: {}", file, e.toString());
+            }
+            hasWriteFailed = true;
+        }
+    }
+}
