@@ -137,6 +137,7 @@ public final class CoordinatorNode implements Node {
                 peers,
                 schedulerFactory,
                 resultReader,
+                history.getSubmissions(),
                 InstantSource.system()));
 
         failureCheck = log::findFailure;

@@ -30,7 +30,7 @@ public final class CoordinatorPeers implements AutoCloseable {
                 .orElseThrow(() -> new CarpoolException(
                         ErrorCode.CONFIG_FILE_ERROR,
                         "The topology does not list this coordinator: name=" + config.name()));
-        RpcOptions options = RpcOptions.of(config);
+        RpcOptions options = RpcOptions.of(config).withRevocations(topology::isRevoked);
         RpcHandlers unrestricted = new RpcHandlers();
         handlers = unrestricted.restrictTo(topology::isCoordinator);
         server = RpcServer.start(config.listenHost(), port.applyAsInt(self), options, unrestricted);

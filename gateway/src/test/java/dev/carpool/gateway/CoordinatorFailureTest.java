@@ -98,7 +98,8 @@ class CoordinatorFailureTest {
     @ParameterizedTest
     @CsvSource({"true, true", "false, true", "false, false"})
     void nodeWithEmptyOrOldDiskDoesNotElectLaggingNode(boolean isEmpty, boolean keepsMarker) throws Exception {
-        try (TestingCoordinators cluster = new TestingCoordinators(directory, 3, Map.of())) {
+        try (TestingCoordinators cluster =
+                new TestingCoordinators(directory, 3, Map.of("raft.election_timeout_ms", "600"))) {
             int leader = cluster.getLeaderIndex(0);
             int restored = (leader + 1) % 3;
             int lagging = (leader + 2) % 3;
@@ -109,9 +110,7 @@ class CoordinatorFailureTest {
             copyDirectory(dataDirectory, backup);
             cluster.stopNode(lagging);
             List<String> queryIds = runQueries(cluster, restored, 3);
-            cluster.hubMark.set(CommitMark.NONE);
-            TestingCoordinators.waitUntil(
-                    "the leader reports its mark", () -> !cluster.hubMark.get().equals(CommitMark.NONE));
+            awaitCurrentMark(cluster);
             cluster.stopNode(leader);
             cluster.stopNode(restored);
             FileUtils.deleteFully(dataDirectory);
@@ -168,15 +167,12 @@ class CoordinatorFailureTest {
     @ParameterizedTest
     @CsvSource({"1, true", "3, false"})
     void restoredCoordinatorsServeOnceTheLossIsAcceptedAndReuseNoId(int nodeCount, boolean isEmpty) throws IOException {
-        try (TestingCoordinators cluster =
-                new TestingCoordinators(directory, nodeCount, Map.of("raft.election_timeout_ms", "600"))) {
+        try (TestingCoordinators cluster = new TestingCoordinators(directory, nodeCount, Map.of())) {
             for (int index = 0; index < nodeCount; index++) {
                 copyDirectory(directory.resolve("coordinator-" + index), directory.resolve("backup-" + index));
             }
-            CommitMark backupMark = cluster.hubMark.get();
-            List<String> lostIds = runQueries(cluster, 0, 20);
-            TestingCoordinators.waitUntil(
-                    "the hubs have a later mark", () -> cluster.hubMark.get().index() > backupMark.index() + 30);
+            List<String> lostIds = runQueries(cluster, 0, 10);
+            awaitCurrentMark(cluster);
             IntStream.range(0, nodeCount).forEach(cluster::stopNode);
             for (int index = 0; index < nodeCount; index++) {
                 FileUtils.deleteFully(directory.resolve("coordinator-" + index));
@@ -307,7 +303,28 @@ class CoordinatorFailureTest {
         }
     }
 
+    private static void awaitCurrentMark(TestingCoordinators cluster) {
+        cluster.hubMark.set(CommitMark.NONE);
+        TestingCoordinators.waitUntil(
+                "the leader reports its mark", () -> !cluster.hubMark.get().equals(CommitMark.NONE));
+    }
+
     /** The log is purged in whole segments, and these queries fill one. */
+    @Test
+    void lostRowsAreComputedAgainOnlyIfTheyAreTheSame() throws IOException {
+        try (TestingCoordinators cluster = new TestingCoordinators(directory, 1, Map.of())) {
+            String stableId = cluster.submitQuery(0, Map.of("sql", "SELECT count(*), now() FROM items"));
+            String randomId = cluster.submitQuery(0, Map.of("sql", "SELECT random()"));
+            JsonNode answer = cluster.awaitQuery(0, stableId).body();
+            cluster.awaitQuery(0, randomId);
+
+            cluster.scheduler.pageReadFailures.add(ErrorCode.UNDEFINED_OBJECT);
+            assertThat(cluster.awaitQuery(0, stableId).body()).isEqualTo(answer);
+            cluster.scheduler.pageReadFailures.add(ErrorCode.UNDEFINED_OBJECT);
+            assertThat(cluster.awaitQuery(0, randomId).status()).isEqualTo(410);
+        }
+    }
+
     private static void fillSegment(TestingCoordinators cluster, int nodeIndex) {
         for (int index = 0; index < 10; index++) {
             cluster.awaitQuery(

@@ -131,7 +131,8 @@ class HttpApiTest {
         assertThat(cluster.awaitQuery(0, queryId).body().at("/rows/0/0").asText())
                 .isEqualTo("1");
 
-        cluster.scheduler.pageReadFailures.add(ErrorCode.UNDEFINED_OBJECT);
+        // The second failure is that of the recomputed result.
+        cluster.scheduler.pageReadFailures.addAll(List.of(ErrorCode.UNDEFINED_OBJECT, ErrorCode.UNDEFINED_OBJECT));
         assertThat(cluster.awaitQuery(0, queryId))
                 .extracting(Response::status, Response::getErrorCode)
                 .containsExactly(410, "55000");

@@ -51,8 +51,8 @@ import java.util.stream.IntStream;
 final class TestingCoordinators implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
     private static final List<String> HUB_NAMES = List.of("hub-1", "hub-2");
-    /** A pause of a loaded machine must not depose the leader in the middle of a test. */
-    private static final Map<String, String> DEFAULT_SETTINGS = Map.of("raft.election_timeout_ms", "2000");
+    /** A pause of a loaded machine must neither depose the leader nor time out an append, whose timeout follows this one. */
+    private static final Map<String, String> DEFAULT_SETTINGS = Map.of("raft.election_timeout_ms", "2400");
 
     final TestingScheduler scheduler = new TestingScheduler();
     /** The node that is cut off from cutHubNames, or -1. */
@@ -94,7 +94,7 @@ final class TestingCoordinators implements AutoCloseable {
                 .stream()
                 .map(user -> Credentials.createUser(user.getKey(), user.getValue(), 1, user.getKey(), user.getKey()))
                 .toList();
-        Map<String, String> allSettings = new HashMap<>(nodeCount > 1 ? DEFAULT_SETTINGS : Map.of());
+        Map<String, String> allSettings = new HashMap<>(DEFAULT_SETTINGS);
         allSettings.putAll(settings);
         for (NodeAddress address : addresses) {
             Path home = directory.resolve(address.name());

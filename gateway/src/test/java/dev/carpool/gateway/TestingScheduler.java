@@ -165,7 +165,7 @@ final class TestingScheduler implements ResultReader, AutoCloseable {
                 snapshotVersion,
                 stalenessMs,
                 IntRanges.of(7),
-                new ResultHandle(resultId, List.of(), rows.size(), pageCount, 0),
+                new ResultHandle(resultId, List.of(), rows.size(), pageCount, rows.hashCode()),
                 0);
     }
 }

@@ -113,7 +113,11 @@ public final class HubNode implements Node {
         LiveUsers users = new LiveUsers(config);
         UserRelay.register(handlers, topology, users);
         components.push(new HubWitness(config, topology, handlers));
-        components.push(RpcServer.start(config.listenHost(), address.rpcPort(), RpcOptions.of(config), handlers));
+        components.push(RpcServer.start(
+                config.listenHost(),
+                address.rpcPort(),
+                RpcOptions.of(config).withRevocations(topology::isRevoked),
+                handlers));
         links.prefetchReferences();
         components.push(HttpServer.start(
                 config,

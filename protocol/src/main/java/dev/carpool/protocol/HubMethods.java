@@ -35,6 +35,8 @@ public final class HubMethods {
     public static final RpcMethod<ResultPage.Key, ResultPage> READ_PAGE =
             new RpcMethod<>(MethodId.READ_PAGE, ResultPage.Key.class, ResultPage.class, Priority.BULK);
 
+    public static final RpcMethod<PageKeys, MissingPages> FIND_MISSING_PAGES =
+            new RpcMethod<>(MethodId.FIND_MISSING_PAGES, PageKeys.class, MissingPages.class, Priority.DELTA);
     public static final RpcMethod<ProbeSite, Empty> PROBE_SITE =
             new RpcMethod<>(MethodId.PROBE_SITE, ProbeSite.class, Empty.class, Priority.CONTROL);
 

@@ -26,6 +26,7 @@ public record PublishTopology(LiveTopology.@Nullable Versioned update) {
     public static void register(RpcHandlers handlers, LiveTopology topology, Supplier<IntRanges> connectedSites) {
         handlers.restrictTo(topology::isCoordinator).register(METHOD, (request, _) -> {
             Optional.ofNullable(request.update()).ifPresent(topology::update);
+            topology.retryWrite();
             return new Reply(topology.getVersioned().version(), connectedSites.get());
         });
     }

@@ -56,7 +56,8 @@ public final class ClusterUpdate {
         try (ClusterClient client = new ClusterClient(directory.readClusterFile())) {
             CatalogSnapshot catalog = client.getCatalog();
             Membership current = client.getMembership().membership();
-            Topology topology = TopologyBuilder.rebuild(spec, current.topology());
+            Topology topology = AddedCertificates.issueCertificates(
+                    directory, spec, current.topology(), TopologyBuilder.rebuild(spec, current.topology()));
             MembershipStatus status = client.changeTopology(current.version(), topology);
             for (String name : Topology.getNames(topology.coordinators())) {
                 Path marker = directory.getNodeDirectory(name).resolve(ClusterDirectory.BOOTSTRAP_MARKER);

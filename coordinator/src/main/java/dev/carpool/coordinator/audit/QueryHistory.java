@@ -28,6 +28,7 @@ public final class QueryHistory implements QueryLog.OutcomeListener, AutoCloseab
     private static final Duration REPLAY_OVERLAP = Duration.ofMinutes(10);
 
     private final RecordLog records;
+    private final SubmissionArchive submissions;
 
     /** A restarted coordinator applies its log again. It has recorded the outcomes before this time already. */
     private final long recordedUntilMs;
@@ -61,6 +62,7 @@ public final class QueryHistory implements QueryLog.OutcomeListener, AutoCloseab
                 false,
                 config,
                 peers);
+        submissions = new SubmissionArchive(config, peers);
         recordedUntilMs = Math.min(records.getLastWriteMs(), System.currentTimeMillis()) - REPLAY_OVERLAP.toMillis();
     }
 
@@ -68,6 +70,9 @@ public final class QueryHistory implements QueryLog.OutcomeListener, AutoCloseab
     public void recordOutcome(QueryRecord.Active query, Outcome outcome) {
         if (outcome.completedAtMs() >= recordedUntilMs) {
             records.addRecord(createEntry(query, outcome, outcome.completedAtMs()));
+            if (outcome instanceof Outcome.Succeeded success) {
+                submissions.recordSubmission(query, success);
+            }
         }
     }
 
@@ -91,6 +96,10 @@ public final class QueryHistory implements QueryLog.OutcomeListener, AutoCloseab
                 finished.unreachableCoordinators());
     }
 
+    public SubmissionArchive getSubmissions() {
+        return submissions;
+    }
+
     /** Cuts a text at the length that the logs keep. */
     static String abbreviate(String text) {
         return text.length() <= MAX_TEXT_LENGTH
@@ -100,6 +109,7 @@ public final class QueryHistory implements QueryLog.OutcomeListener, AutoCloseab
 
     @Override
     public void close() {
+        submissions.close();
         records.close();
     }
 

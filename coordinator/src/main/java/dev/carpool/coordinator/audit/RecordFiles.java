@@ -10,6 +10,7 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -23,26 +24,31 @@ import java.time.format.DateTimeFormatter;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
-import java.util.NavigableSet;
+import java.util.Locale;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * JSON records with a field {@code time_ms}, one on each line, in one file for each hour. The files of past hours are
- * compressed, and the oldest are deleted beyond a total size. A crash can repeat a record, or cut off the last line.
+ * JSON records with a field {@code time_ms}, one on each line, in one file for each hour. A file is compressed when
+ * its hour has passed or it has grown large, and the oldest are deleted beyond a total size. A crash can repeat a record, or cut off the last line.
  */
 final class RecordFiles {
+    private static final Logger LOG = LoggerFactory.getLogger(RecordFiles.class);
     private static final DateTimeFormatter FILE_NAME =
             DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH'.v1.jsonl'").withZone(ZoneOffset.UTC);
     private static final String COMPRESSED_SUFFIX = ".gz";
+    private static final long MIN_PART_BYTES = 16 << 10;
+    private static final long MAX_PART_BYTES = 16 << 20;
     private static final long HOUR_MS = Duration.ofHours(1).toMillis();
 
     /** Keeps a reader from missing the records that compression moves from one file to another. */
@@ -79,6 +85,10 @@ final class RecordFiles {
                     StandardOpenOption.APPEND,
                     isDurable ? StandardOpenOption.DSYNC : StandardOpenOption.WRITE);
             terminatedFiles.add(file);
+            if (Files.size(file) > Math.clamp(maxByteCount / 8, MIN_PART_BYTES, MAX_PART_BYTES)) {
+                compressFile(file);
+                deleteOldestFiles();
+            }
         }
     }
 
@@ -99,52 +109,65 @@ final class RecordFiles {
         return listFiles().stream().mapToLong(File::lastModified).max().orElse(0);
     }
 
-    /** Returns the newest records that match, newest first. */
-    List<JsonNode> findRecords(RecordFilter filter) throws IOException {
-        NavigableSet<JsonNode> found = new TreeSet<>(RecordFilter.NEWEST_FIRST);
+    /** Returns the newest records that match, newest first. It throws PROGRAM_LIMIT_EXCEEDED if they are too large. */
+    List<JsonNode> findRecords(RecordFilter filter) {
+        NewestRecords found = new NewestRecords(filter.limit());
         Predicate<String> lineFilter = filter.createLineFilter();
-        for (long hour = filter.toMs() / HOUR_MS;
-                hour >= filter.fromMs() / HOUR_MS && found.size() < filter.limit();
-                hour--) {
+        for (long hour = filter.toMs() / HOUR_MS; hour >= filter.fromMs() / HOUR_MS && !found.isFull(); hour--) {
             readLines(getFile(hour * HOUR_MS), line -> {
                 JsonNode record = lineFilter.test(line) ? parseLine(line) : Json.MAPPER.missingNode();
-                if (record.isObject() && filter.matches(record) && found.add(record) && found.size() > filter.limit()) {
-                    found.removeLast();
+                if (record.isObject() && filter.matches(record)) {
+                    found.addRecord(record);
                 }
             });
         }
-        return List.copyOf(found);
+        return found.toList();
     }
 
-    /** Compresses the files of the hours before that of {@code nowMs}, and deletes those beyond the size limit. */
+    /** Compresses the files of the hours before that of {@code nowMs}, and deletes the oldest beyond the size limit. */
     void compressAndExpire(long nowMs) throws IOException {
-        long byteCount = 0;
-        for (File file : listFiles().reversed()) {
-            Path path = file.toPath();
-            boolean isPast = path.compareTo(getFile(nowMs)) < 0;
-            if (isPast && byteCount > maxByteCount) {
-                Files.deleteIfExists(path);
-            } else {
-                byteCount +=
-                        Files.size(isPast && !file.getName().endsWith(COMPRESSED_SUFFIX) ? compressFile(path) : path);
+        for (File file : listFiles()) {
+            if (!file.getName().endsWith(COMPRESSED_SUFFIX) && file.toPath().compareTo(getFile(nowMs)) < 0) {
+                compressFile(file.toPath());
             }
+        }
+        deleteOldestFiles();
+    }
+
+    private void deleteOldestFiles() throws IOException {
+        long byteCount = 0;
+        compressionLock.writeLock().lock();
+        try {
+            for (File file : listFiles().reversed()) {
+                if (byteCount > maxByteCount && file.getName().endsWith(COMPRESSED_SUFFIX)) {
+                    Files.deleteIfExists(file.toPath());
+                } else {
+                    byteCount += file.length();
+                }
+            }
+        } finally {
+            compressionLock.writeLock().unlock();
         }
     }
 
-    /** A late record creates the file of a past hour again. It becomes another member of that hour's gzip file. */
-    private Path compressFile(Path file) throws IOException {
-        Path compressed = getCompressedFile(file);
+    /** Moves a file's records to the next numbered part of its hour. The parts sort before the uncompressed file. */
+    private void compressFile(Path file) throws IOException {
+        String prefix = getHourPrefix(file) + "-";
+        int partNumber = 1
+                + listFiles().stream()
+                        .map(File::getName)
+                        .filter(name -> name.matches(Pattern.quote(prefix) + "\\d{6}\\..*"))
+                        .mapToInt(name -> Integer.parseInt(name, prefix.length(), prefix.length() + 6, 10))
+                        .max()
+                        .orElse(0);
+        Path compressed =
+                directory.resolve(String.format(Locale.ROOT, "%s%06d.jsonl%s", prefix, partNumber, COMPRESSED_SUFFIX));
         Path temporary = directory.resolve("compressing.tmp");
-        try (FileOutputStream output = new FileOutputStream(temporary.toFile())) {
-            if (Files.exists(compressed)) {
-                Files.copy(compressed, output);
-            }
-            try (GZIPOutputStream member = new GZIPOutputStream(output, 1 << 16)) {
-                Files.copy(file, member);
-                member.write('\n');
-                member.finish();
-                output.getFD().sync();
-            }
+        try (FileOutputStream output = new FileOutputStream(temporary.toFile());
+                GZIPOutputStream member = new GZIPOutputStream(output, 1 << 16)) {
+            Files.copy(file, member);
+            member.finish();
+            output.getFD().sync();
         }
         compressionLock.writeLock().lock();
         try {
@@ -155,25 +178,32 @@ final class RecordFiles {
             compressionLock.writeLock().unlock();
         }
         terminatedFiles.remove(file);
-        return compressed;
     }
 
-    private void readLines(Path file, Consumer<String> consumer) throws IOException {
+    /** Reads every file of an hour. A damaged one yields the lines before the damage. */
+    private void readLines(Path hourFile, Consumer<String> consumer) {
+        String prefix = getHourPrefix(hourFile);
         compressionLock.readLock().lock();
         try {
-            for (Path path : Stream.of(file, getCompressedFile(file))
-                    .filter(Files::exists)
-                    .toList()) {
-                try (InputStream input = Files.newInputStream(path);
+            for (File file : listFiles(prefix)) {
+                try (InputStream input = Files.newInputStream(file.toPath());
                         BufferedReader reader = new BufferedReader(new InputStreamReader(
-                                path.equals(file) ? input : new GZIPInputStream(input, 1 << 16),
+                                file.getName().endsWith(COMPRESSED_SUFFIX)
+                                        ? new GZIPInputStream(input, 1 << 16)
+                                        : input,
                                 StandardCharsets.UTF_8))) {
                     reader.lines().forEach(consumer);
+                } catch (IOException | UncheckedIOException e) {
+                    LOG.warn("Skipping the rest of {}: {}", file, e.toString());
                 }
             }
         } finally {
             compressionLock.readLock().unlock();
         }
+    }
+
+    private static String getHourPrefix(Path hourFile) {
+        return hourFile.getFileName().toString().replace(".jsonl", "");
     }
 
     private static JsonNode parseLine(String line) {
@@ -185,7 +215,12 @@ final class RecordFiles {
     }
 
     private List<File> listFiles() {
-        return Stream.ofNullable(directory.toFile().listFiles((_, name) -> name.contains(".jsonl")))
+        return listFiles("");
+    }
+
+    private List<File> listFiles(String prefix) {
+        return Stream.ofNullable(
+                        directory.toFile().listFiles((_, name) -> name.startsWith(prefix) && name.contains(".jsonl")))
                 .flatMap(Arrays::stream)
                 .sorted()
                 .toList();
@@ -193,9 +228,5 @@ final class RecordFiles {
 
     private Path getFile(long timeMs) {
         return directory.resolve(FILE_NAME.format(Instant.ofEpochMilli(timeMs)));
-    }
-
-    private static Path getCompressedFile(Path file) {
-        return file.resolveSibling(file.getFileName() + COMPRESSED_SUFFIX);
     }
 }

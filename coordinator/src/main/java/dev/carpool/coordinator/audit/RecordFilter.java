@@ -8,9 +8,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeSet;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -59,12 +57,9 @@ public record RecordFilter(
     }
 
     List<JsonNode> selectNewest(Stream<JsonNode> records) {
-        return records
-                .filter(this::matches)
-                .collect(Collectors.toCollection(() -> new TreeSet<>(NEWEST_FIRST)))
-                .stream()
-                .limit(limit)
-                .toList();
+        NewestRecords newest = new NewestRecords(limit);
+        records.filter(this::matches).forEach(newest::addRecord);
+        return newest.toList();
     }
 
     private static long getQueryId(JsonNode record) {

@@ -35,6 +35,7 @@ import org.slf4j.LoggerFactory;
 public final class RecordLog implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RecordLog.class);
     private static final int MAX_QUEUED_COUNT = 50_000;
+    private static final int MAX_SMALL_LIMIT = 100;
     private static final long WRITE_INTERVAL_MS = 200;
     private static final Duration SEARCH_TIMEOUT = Duration.ofSeconds(30);
 
@@ -43,6 +44,9 @@ public final class RecordLog implements AutoCloseable {
 
     private final BlockingQueue<Object> queue = new LinkedBlockingQueue<>(MAX_QUEUED_COUNT);
     private final Semaphore searchPermits = new Semaphore(2, true);
+    /** A large search holds the records of every coordinator. */
+    private final Semaphore mergePermits = new Semaphore(1, true);
+
     private final ScheduledExecutorService writer;
     private final String name;
     private final RecordFiles files;
@@ -97,6 +101,18 @@ public final class RecordLog implements AutoCloseable {
     }
 
     Page findRecords(RecordFilter filter) throws IOException, InterruptedException {
+        if (filter.limit() <= MAX_SMALL_LIMIT) {
+            return mergeRecords(filter);
+        }
+        acquirePermit(mergePermits);
+        try {
+            return mergeRecords(filter);
+        } finally {
+            mergePermits.release();
+        }
+    }
+
+    private Page mergeRecords(RecordFilter filter) throws InterruptedException {
         Map<String, CompletableFuture<Page>> calls = new TreeMap<>();
         peers.getPeerNames().forEach(peer -> calls.put(peer, peers.call(peer, searchMethod, filter, SEARCH_TIMEOUT)));
         List<JsonNode> records = new ArrayList<>(findLocalRecords(filter));
@@ -106,6 +122,10 @@ public final class RecordLog implements AutoCloseable {
             try {
                 records.addAll(call.join().records());
             } catch (CompletionException e) {
+                CarpoolException error = CarpoolException.from(e);
+                if (error.getCode() == ErrorCode.PROGRAM_LIMIT_EXCEEDED) {
+                    throw error;
+                }
                 unreachable.add(peer);
             }
         });
@@ -118,11 +138,15 @@ public final class RecordLog implements AutoCloseable {
         writer.close();
     }
 
-    private List<JsonNode> findLocalRecords(RecordFilter filter) throws IOException, InterruptedException {
-        if (!searchPermits.tryAcquire(SEARCH_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
+    private void acquirePermit(Semaphore permits) throws InterruptedException {
+        if (!permits.tryAcquire(SEARCH_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
             throw new CarpoolException(
                     ErrorCode.INSUFFICIENT_RESOURCES, "Too many searches of the " + name + " log are running");
         }
+    }
+
+    private List<JsonNode> findLocalRecords(RecordFilter filter) throws InterruptedException {
+        acquirePermit(searchPermits);
         try {
             CompletableFuture.runAsync(this::writeQueued, writer).join();
             return files.findRecords(filter);

@@ -11,6 +11,7 @@ import dev.carpool.protocol.CommitMark;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -31,9 +32,8 @@ import org.slf4j.LoggerFactory;
 
 /** The replicated log of submissions and outcomes, as one coordinator sees it. */
 public final class QueryLog implements AutoCloseable {
-    /** The time after which an append reports an unknown outcome. It spans several elections. */
-    public static final Duration APPEND_TIMEOUT = Duration.ofSeconds(8);
-
+    private static final Duration MIN_APPEND_TIMEOUT = Duration.ofSeconds(8);
+    private static final int ELECTION_TIMEOUTS_PER_APPEND = 13;
     private static final Logger LOG = LoggerFactory.getLogger(QueryLog.class);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
@@ -41,6 +41,9 @@ public final class QueryLog implements AutoCloseable {
     private final Map<Long, Watch> watchesByQueryId = new ConcurrentHashMap<>();
     private final NavigableMap<Long, CompletableFuture<Boolean>> waitersByIndex = new TreeMap<>();
     private final Semaphore entrySignal = new Semaphore(0);
+    /** The time after which an append reports an unknown outcome. It spans several elections. */
+    private final Duration appendTimeout;
+
     private final String nodeName;
     private final OutcomeListener outcomeListener;
     private final ProgressMarker marker;
@@ -85,6 +88,11 @@ public final class QueryLog implements AutoCloseable {
 
     private QueryLog(NodeConfig config, LiveTopology topology, OutcomeListener outcomeListener) throws IOException {
         long snapshotEntryCount = config.settings().get(ClusterSettings.RAFT_SNAPSHOT_ENTRIES);
+        appendTimeout = Collections.max(List.of(
+                MIN_APPEND_TIMEOUT,
+                config.settings()
+                        .get(ClusterSettings.RAFT_ELECTION_TIMEOUT)
+                        .multipliedBy(ELECTION_TIMEOUTS_PER_APPEND)));
         nodeName = config.name();
         this.outcomeListener = outcomeListener;
         marker = new ProgressMarker(config.bootstrapMarker());
@@ -115,9 +123,9 @@ public final class QueryLog implements AutoCloseable {
      * command may still commit.
      */
     public CompletableFuture<?> append(Command command) {
-        return batcher.append(command, APPEND_TIMEOUT)
+        return batcher.append(command, appendTimeout)
                 .thenCompose(this::awaitApplied)
-                .orTimeout(APPEND_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
+                .orTimeout(appendTimeout.toNanos(), TimeUnit.NANOSECONDS)
                 .exceptionally(error -> {
                     if (error instanceof TimeoutException || error.getCause() instanceof TimeoutException) {
                         throw new CarpoolException(
@@ -125,7 +133,7 @@ public final class QueryLog implements AutoCloseable {
                                 Objects.requireNonNullElse(
                                         waitReason,
                                         "No majority of the coordinators confirmed the request within %d ms"
-                                                .formatted(APPEND_TIMEOUT.toMillis())));
+                                                .formatted(appendTimeout.toMillis())));
                     }
                     throw CarpoolException.from(error);
                 });

@@ -2,6 +2,8 @@ package dev.carpool.coordinator.log;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,21 @@ public sealed interface QueryRecord {
     /** Returns the {@link Submission#computeDigest}; null for a finished query of a snapshot that predates it. */
     @Nullable
     UUID requestDigest();
+
+    /** Throws UNIQUE_VIOLATION unless a request with this query's key and the given digest is shown to be a retry. */
+    default void checkRetry(String idempotencyKey, UUID digest) {
+        if (!digest.equals(requestDigest())) {
+            throw new CarpoolException(
+                    ErrorCode.UNIQUE_VIOLATION,
+                    "idempotency_key \"%s\" belongs to query %d, %s"
+                            .formatted(
+                                    idempotencyKey,
+                                    queryId(),
+                                    requestDigest() == null
+                                            ? "which predates the upgrade and cannot be compared. Read that query if this is a retry, or use a new key"
+                                            : "which has another sql or min_version"));
+        }
+    }
 
     /** A query without an outcome. */
     record Active(long queryId, Submission submission) implements QueryRecord {

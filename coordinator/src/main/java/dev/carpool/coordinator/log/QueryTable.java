@@ -2,6 +2,7 @@ package dev.carpool.coordinator.log;
 
 import dev.carpool.coordinator.log.QueryRecord.Active;
 import dev.carpool.coordinator.log.QueryRecord.Finished;
+import dev.carpool.coordinator.schedule.ResultHandle;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.config.Membership;
 import dev.carpool.core.config.User;
@@ -16,7 +17,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The deterministic state machine of the query log. It reads no clock and does no I/O. */
@@ -83,12 +84,13 @@ public final class QueryTable {
         };
     }
 
-    /** Returns the number of unexpired results whose list of hubs matches. */
-    public synchronized long countResults(Predicate<List<String>> hubFilter) {
+    /** Returns the results of the queries that have succeeded and have not expired. */
+    public synchronized List<ResultHandle> getResults() {
         return finishedQueries.values().stream()
-                .filter(query -> query.outcome() instanceof Outcome.Succeeded succeeded
-                        && hubFilter.test(succeeded.answer().result().hubs()))
-                .count();
+                .flatMap(query -> query.outcome() instanceof Outcome.Succeeded succeeded
+                        ? Stream.of(succeeded.answer().result())
+                        : Stream.empty())
+                .toList();
     }
 
     /** Returns the membership, once the first leader has committed it. */

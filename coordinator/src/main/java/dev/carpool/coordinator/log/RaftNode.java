@@ -68,6 +68,7 @@ final class RaftNode implements AutoCloseable {
     private static final Duration CANDIDACY_SUSPENSION = Duration.ofSeconds(5);
     private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
+    private static final long MAX_FIRST_ELECTION_TIMEOUT_MS = 600;
     private static final Instant QUERY_ID_EPOCH = Instant.parse("2026-01-01T00:00:00Z");
     /** Above the average rate of queries that any cluster sustains. */
     private static final long QUERY_IDS_PER_MILLISECOND = 10;
@@ -414,6 +415,10 @@ final class RaftNode implements AutoCloseable {
                 config.settings().get(ClusterSettings.RAFT_ELECTION_TIMEOUT).toMillis();
         RaftServerConfigKeys.Rpc.setTimeoutMin(properties, toDuration(timeoutMs));
         RaftServerConfigKeys.Rpc.setTimeoutMax(properties, toDuration(timeoutMs * 3 / 2));
+        // A starting node has no leader to wait for, and its pre-vote does not disturb one.
+        long firstTimeoutMs = Math.min(timeoutMs, MAX_FIRST_ELECTION_TIMEOUT_MS);
+        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, toDuration(firstTimeoutMs));
+        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, toDuration(firstTimeoutMs * 3 / 2));
         // By default a deposed leader starts no election for 10 s, and a pause of 60 s closes the server for good.
         RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, toDuration(timeoutMs * 3));
         RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(3650, TimeUnit.DAYS));

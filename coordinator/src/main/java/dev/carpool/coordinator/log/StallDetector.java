@@ -5,7 +5,7 @@ import java.util.function.LongSupplier;
 
 /** Detects a log that has entries to write, but makes no progress. A disk that is only slow does make progress. */
 final class StallDetector {
-    /** Below {@link QueryLog#APPEND_TIMEOUT}, so that another leader can still commit the requests that wait. */
+    /** Below the timeout of an append, so that another leader can still commit the requests that wait. */
     static final Duration TIMEOUT = Duration.ofSeconds(5);
 
     private final LongSupplier nanoClock;

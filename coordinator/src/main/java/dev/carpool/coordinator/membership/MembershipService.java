@@ -20,7 +20,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -43,6 +42,7 @@ public final class MembershipService implements AutoCloseable {
     private final LiveTopology topology;
     private final QueryLog log;
     private final TopologyPublisher publisher;
+    private final ResultCopies resultCopies;
     private final CatalogService catalog;
     private final InstantSource clock;
     private final Thread thread =
@@ -63,6 +63,7 @@ public final class MembershipService implements AutoCloseable {
         this.log = log;
         this.clock = clock;
         catalog = new CatalogService(LiveCatalog.from(config.catalog()), log);
+        resultCopies = new ResultCopies(hubs);
         publisher = new TopologyPublisher(hubs, peers);
         PublishTopology.register(peers.getHandlers(), topology, () -> IntRanges.EMPTY);
         thread.start();
@@ -108,7 +109,10 @@ public final class MembershipService implements AutoCloseable {
         Membership current = getStatus().membership();
         if (current.version() == expectedVersion && !current.topology().equals(requested)) {
             TopologyChecks.checkChange(current.getConnectedTopology(), requested);
-            checkResultsRemain(Topology.getNames(requested.hubs()));
+            resultCopies.checkRemoval(
+                    log.getTable().getResults(),
+                    Topology.getNames(current.topology().hubs()),
+                    Topology.getNames(requested.hubs()));
             Set<String> names = Topology.getNames(requested.coordinators());
             List<NodeAddress> leaving = current.getConnectedTopology().coordinators().stream()
                     .filter(node -> !names.contains(node.name()))
@@ -129,20 +133,6 @@ public final class MembershipService implements AutoCloseable {
     @Override
     public void close() {
         thread.interrupt();
-    }
-
-    /** A result is not copied when its hub is removed. A hub that is down has none to lose. */
-    private void checkResultsRemain(Set<String> remainingHubs) {
-        Set<String> reachable = publisher.getCurrentNodes(0);
-        long resultCount = log.getTable()
-                .countResults(
-                        hubs -> Collections.disjoint(hubs, remainingHubs) && !Collections.disjoint(hubs, reachable));
-        if (resultCount > 0) {
-            throw new CarpoolException(
-                    ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                    "%d results have no copy on the remaining hubs %s. Retry once they have expired, after query.retention_ms, or stop the hub first to discard them"
-                            .formatted(resultCount, new TreeSet<>(remainingHubs)));
-        }
     }
 
     private Membership getMembership() {

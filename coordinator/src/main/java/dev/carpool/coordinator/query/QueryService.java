@@ -3,6 +3,7 @@ package dev.carpool.coordinator.query;
 import dev.carpool.coordinator.CoordinatorPeers;
 import dev.carpool.coordinator.access.Namespaces;
 import dev.carpool.coordinator.access.Requester;
+import dev.carpool.coordinator.audit.SubmissionArchive;
 import dev.carpool.coordinator.log.Command;
 import dev.carpool.coordinator.log.Outcome;
 import dev.carpool.coordinator.log.QueryLog;
@@ -55,6 +56,7 @@ public final class QueryService implements AutoCloseable {
     private final CatalogService catalog;
     private final Namespaces namespaces;
     private final PageReader pageReader;
+    private final ResultRecomputer recomputer;
     private final InstantSource clock;
     private final CompilerPool compiler;
     private final QueryRunner runner;
@@ -77,12 +79,14 @@ public final class QueryService implements AutoCloseable {
             CoordinatorPeers peers,
             QueryScheduler.Factory schedulerFactory,
             ResultReader resultReader,
+            SubmissionArchive archive,
             InstantSource clock) {
         Settings settings = config.settings();
         this.log = log;
         this.catalog = catalog;
         namespaces = new Namespaces(config.catalog(), catalog, log);
         pageReader = new PageReader(resultReader);
+        recomputer = new ResultRecomputer(log, archive, this::commitRecomputation, clock);
         this.clock = clock;
         maxClockSkew = settings.get(ClusterSettings.QUERY_MAX_CLOCK_SKEW);
         retentionLimit = new RetentionLimit(log.getTable(), settings.get(ClusterSettings.QUERY_MAX_RETAINED));
@@ -137,19 +141,7 @@ public final class QueryService implements AutoCloseable {
         ExplainPrefix prefix = ExplainPrefix.parse(request.sql());
         UUID digest = Submission.computeDigest(prefix.query(), prefix.mode(), request.minVersion());
         // The check follows the commit, because another coordinator may have admitted the same key meanwhile.
-        QueryRecord query = log.getTable().findQuery(queryId).orElse(null);
-        if (query != null && query.requestDigest() == null) {
-            throw new CarpoolException(
-                    ErrorCode.UNIQUE_VIOLATION,
-                    "idempotency_key \"%s\" belongs to query %d from before the upgrade, whose sql cannot be compared. Read that query if this is a retry, or use a new key"
-                            .formatted(key, queryId));
-        }
-        if (query != null && !digest.equals(query.requestDigest())) {
-            throw new CarpoolException(
-                    ErrorCode.UNIQUE_VIOLATION,
-                    "idempotency_key \"%s\" belongs to query %d, which has another sql or min_version"
-                            .formatted(key, queryId));
-        }
+        log.getTable().findQuery(queryId).ifPresent(query -> query.checkRetry(key, digest));
         return queryId;
     }
 
@@ -234,9 +226,17 @@ public final class QueryService implements AutoCloseable {
         return getQuery(user, queryId);
     }
 
-    /** Returns one page in PostgreSQL's text format, or throws OBJECT_NOT_IN_PREREQUISITE_STATE if it is gone. */
+    /** Returns one page in PostgreSQL's text format, or throws OBJECT_NOT_IN_PREREQUISITE_STATE if it is gone and cannot be computed again. */
     public List<List<@Nullable String>> readPage(Outcome.Succeeded outcome, int pageIndex) {
-        return pageReader.readPage(outcome.answer().result(), pageIndex);
+        try {
+            return pageReader.readPage(outcome.answer().result(), pageIndex);
+        } catch (CarpoolException e) {
+            if (e.getCode() != ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE && e.getCode() != ErrorCode.DATA_CORRUPTED) {
+                throw e;
+            }
+            Outcome.Succeeded replacement = recomputer.recomputeResult(outcome).orElseThrow(() -> e);
+            return pageReader.readPage(replacement.answer().result(), pageIndex);
+        }
     }
 
     /** Throws INSUFFICIENT_PRIVILEGE unless the user's role may run queries. */
@@ -327,6 +327,15 @@ public final class QueryService implements AutoCloseable {
         }
         Metrics.counter("carpool.queries.admitted").increment();
         return log.getTable().findQueryId(user.name(), key).orElseThrow(() -> explainIgnoredSubmission(submission));
+    }
+
+    private void commitRecomputation(Submission submission) {
+        reserveSlots(submission);
+        try {
+            log.commit(new Command.Submit(submission, log.getMinQueryId()));
+        } finally {
+            admission.release(submission.userName(), submission.getSlotCount());
+        }
     }
 
     private void reserveSlots(Submission submission) {

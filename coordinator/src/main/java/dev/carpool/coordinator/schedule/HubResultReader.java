@@ -35,8 +35,9 @@ final class HubResultReader implements ResultReader {
                     "Page does not exist: page_index=%d, page_count=%d".formatted(pageIndex, result.pageCount())));
         }
         ResultPage.Key key = new ResultPage.Key(result.resultId(), pageIndex);
+        List<String> currentHubs = hubNames.get();
         return HedgedCalls.callUntilSuccess(
-                Stream.concat(result.hubs().stream(), hubNames.get().stream())
+                Stream.concat(result.hubs().stream().filter(currentHubs::contains), currentHubs.stream())
                         .distinct()
                         .toList(),
                 HEDGE_DELAY,

@@ -1,16 +1,21 @@
 package dev.carpool.coordinator.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.carpool.core.Json;
+import java.io.File;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -32,7 +37,10 @@ class RecordFilesTest {
         restarted.compressAndExpire(HOUR_MS);
 
         assertThat(directory.toFile().list())
-                .containsExactlyInAnyOrder("1970-01-01T00.v1.jsonl.gz", "1970-01-01T01.v1.jsonl");
+                .containsExactlyInAnyOrder(
+                        "1970-01-01T00.v1-000001.jsonl.gz",
+                        "1970-01-01T00.v1-000002.jsonl.gz",
+                        "1970-01-01T01.v1.jsonl");
         assertThat(findTimes(restarted, 10)).containsExactly(HOUR_MS, 5L, 4L, 2L, 1L);
     }
 
@@ -43,6 +51,50 @@ class RecordFilesTest {
         files.compressAndExpire(2 * HOUR_MS);
 
         assertThat(findTimes(files, 10)).containsExactly(2 * HOUR_MS, HOUR_MS);
+    }
+
+    @Test
+    void sizeLimitAppliesWithinAnHour() throws IOException {
+        RecordFiles files = new RecordFiles(directory, 1 << 17);
+        Random random = new Random(1);
+        for (long timeMs = 0; timeMs < 200; timeMs++) {
+            String text = new BigInteger(40_000, random).toString(36);
+            files.append(
+                    List.of(Json.MAPPER
+                            .createObjectNode()
+                            .put("time_ms", timeMs)
+                            .put("sql", text)),
+                    false);
+        }
+
+        assertThat(Stream.of(directory.toFile().listFiles())
+                        .mapToLong(File::length)
+                        .sum())
+                .isBetween(1L << 17, 180_000L);
+        assertThat(findTimes(files, 10)).startsWith(199L).endsWith(190L);
+    }
+
+    @Test
+    void damagedFileDoesNotHideTheOthers() throws IOException {
+        RecordFiles files = new RecordFiles(directory, 1 << 20);
+        files.append(createRecords(1, 2 * HOUR_MS), false);
+        Files.write(directory.resolve("1970-01-01T01.v1.jsonl.gz"), new byte[] {0x1f, (byte) 0x8b, 8});
+
+        assertThat(findTimes(files, 10)).containsExactly(2 * HOUR_MS, 1L);
+    }
+
+    @Test
+    void searchIsRefusedOnlyIfItsOwnRecordsExceedTheBytes() {
+        NewestRecords two = new NewestRecords(2, 1000);
+        NewestRecords three = new NewestRecords(3, 1000);
+        JsonNode large = Json.MAPPER.createObjectNode().put("time_ms", 1).put("sql", "x".repeat(1000));
+        Stream.concat(Stream.of(large), createRecords(2, 3).stream()).forEach(record -> {
+            two.addRecord(record);
+            three.addRecord(record);
+        });
+
+        assertThat(two.toList()).hasSize(2);
+        assertThatThrownBy(three::toList).hasMessageContaining("limit=3");
     }
 
     private static List<JsonNode> createRecords(long... timesMs) {

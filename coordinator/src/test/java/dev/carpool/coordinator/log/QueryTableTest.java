@@ -182,6 +182,14 @@ class QueryTableTest {
         assertThat(table.apply(new Command.Submit(submission, 1), 1)).isPresent();
     }
 
+    @Test
+    void keyWithoutADigestIsNeverTakenForARetry() {
+        QueryRecord query = new QueryRecord.Finished(7, "ann", "key", null, SUCCESS);
+
+        assertThatThrownBy(() -> query.checkRetry("key", Submission.computeDigest("SELECT 1", ExplainMode.NONE, 0)))
+                .hasMessageContaining("query 7, which predates the upgrade");
+    }
+
     private static User createAnalyst(String name, Privileges privileges) {
         return new User(name, User.UserRole.ANALYST, 0, name, name, null, Map.of(), privileges);
     }

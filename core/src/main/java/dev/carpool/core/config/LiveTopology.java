@@ -1,11 +1,13 @@
 package dev.carpool.core.config;
 
 import java.io.IOException;
+import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * The newest topology that a node has received. It decides only whom the node dials and accepts, so an outdated one
@@ -18,6 +20,7 @@ public final class LiveTopology {
     private final Topology configured;
     private final List<Consumer<Topology>> listeners = new ArrayList<>();
     private volatile Versioned current;
+    private volatile boolean isStored = true;
 
     /** A topology and the {@link Membership#version} that it belongs to; 0 for a configured one. */
     public record Versioned(long version, Topology topology) {}
@@ -27,7 +30,7 @@ public final class LiveTopology {
     public LiveTopology(NodeConfig config) {
         file = new NodeStateFile<>(config, "topology", Content.class);
         configured = config.topology();
-        current = file.read().map(this::mergeSaved).orElseGet(() -> new Versioned(0, config.topology()));
+        current = file.readIfIntact().map(this::mergeSaved).orElseGet(() -> new Versioned(0, config.topology()));
     }
 
     public Topology get() {
@@ -44,6 +47,12 @@ public final class LiveTopology {
 
     public boolean isCoordinator(String name) {
         return get().coordinators().stream().anyMatch(node -> node.name().equals(name));
+    }
+
+    /** Returns whether a certificate is older than the one with which its node was added. */
+    public boolean isRevoked(String name, X509Certificate certificate) {
+        Long minNotBefore = get().minNotBeforeByName().get(name);
+        return minNotBefore != null && certificate.getNotBefore().toInstant().getEpochSecond() < minNotBefore;
     }
 
     /** Calls the listener now and after each change, one call at a time. It must not block. */
@@ -63,10 +72,24 @@ public final class LiveTopology {
             LOG.info("The topology has changed: membership_version={}", received.version());
             listeners.forEach(listener -> listener.accept(received.topology()));
         }
+        writeFile(Level.WARN);
+    }
+
+    /** Repeats a write of the current topology that has failed. */
+    public void retryWrite() {
+        if (!isStored) {
+            writeFile(Level.DEBUG);
+        }
+    }
+
+    private synchronized void writeFile(Level failureLevel) {
         try {
-            file.write(new Content(configured, received));
+            file.write(new Content(configured, current));
+            isStored = true;
         } catch (IOException e) {
-            LOG.warn("Cannot write {}, so a restart begins with an older topology: {}", file, e.toString());
+            isStored = false;
+            LOG.atLevel(failureLevel)
+                    .log("Cannot write {}, so a restart begins with an older topology: {}", file, e.toString());
         }
     }
 

@@ -1,6 +1,10 @@
 package dev.carpool.core.config;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.carpool.core.IntRanges;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,17 +18,41 @@ import java.util.stream.Stream;
  *
  * @param sites every site, including site 0
  * @param backboneMbit the bandwidth between two hubs
+ * @param minNotBeforeByName for each node that was added to a running cluster, the notBefore of its certificate in Unix
+ *     seconds. An earlier certificate is that of a removed machine with the same name.
  */
 public record Topology(
-        List<NodeAddress> coordinators, List<NodeAddress> hubs, List<SiteLink> sites, double backboneMbit) {
+        List<NodeAddress> coordinators,
+        List<NodeAddress> hubs,
+        List<SiteLink> sites,
+        double backboneMbit,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        Map<String, Long> minNotBeforeByName) {
     public Topology {
         coordinators = List.copyOf(coordinators);
         hubs = List.copyOf(hubs);
         sites = List.copyOf(sites);
+        minNotBeforeByName = Map.copyOf(minNotBeforeByName);
+    }
+
+    public Topology(List<NodeAddress> coordinators, List<NodeAddress> hubs, List<SiteLink> sites, double backboneMbit) {
+        this(coordinators, hubs, sites, backboneMbit, Map.of());
+    }
+
+    public Topology withMinNotBefore(Map<String, Long> secondsByName) {
+        return new Topology(coordinators, hubs, sites, backboneMbit, secondsByName);
     }
 
     public static Set<String> getNames(List<NodeAddress> nodes) {
         return nodes.stream().map(NodeAddress::name).collect(Collectors.toSet());
+    }
+
+    public Set<String> getNodeNames() {
+        return Stream.concat(
+                        Stream.concat(coordinators.stream(), hubs.stream()).map(NodeAddress::name),
+                        sites.stream().map(site -> SiteLink.getNodeName(site.siteId())))
+                .collect(Collectors.toSet());
     }
 
     public IntRanges getSiteIds() {
@@ -32,22 +60,28 @@ public record Topology(
     }
 
     public Topology withCoordinators(List<NodeAddress> newCoordinators) {
-        return new Topology(newCoordinators, hubs, sites, backboneMbit);
+        return new Topology(newCoordinators, hubs, sites, backboneMbit, minNotBeforeByName);
     }
 
     public Topology withSites(List<SiteLink> newSites) {
-        return new Topology(coordinators, hubs, newSites, backboneMbit);
+        return new Topology(coordinators, hubs, newSites, backboneMbit, minNotBeforeByName);
     }
 
     /** Returns this topology, and after its nodes those that only the other has. */
     public Topology union(Topology other) {
         List<NodeAddress> allHubs = mergeByKey(hubs, other.hubs, NodeAddress::name);
+        Map<String, Long> allMinNotBefore = new HashMap<>(minNotBeforeByName);
+        other.minNotBeforeByName.forEach((name, seconds) -> allMinNotBefore.merge(name, seconds, Math::max));
         List<SiteLink> allSites = mergeByKey(sites, other.sites, SiteLink::siteId).stream()
                 .map(site -> site.withHubs(mergeByKey(
                         site.hubs(), allHubs.stream().map(NodeAddress::name).toList(), name -> name)))
                 .toList();
         return new Topology(
-                mergeByKey(coordinators, other.coordinators, NodeAddress::name), allHubs, allSites, backboneMbit);
+                mergeByKey(coordinators, other.coordinators, NodeAddress::name),
+                allHubs,
+                allSites,
+                backboneMbit,
+                allMinNotBefore);
     }
 
     private static <T> List<T> mergeByKey(List<T> first, List<T> second, Function<T, Object> getKey) {

@@ -193,7 +193,8 @@ public final class HubExecutor implements AutoCloseable {
                 RunPartition.METHOD,
                 (request, _) -> services.partitions()
                         .runPartition(windows.getWindow(request.term(), request.windowId()), request));
-        forHubs.register(ResultRepairer.FIND_MISSING_PAGES, (keys, _) -> repairer.findMissingPages(keys));
+        handlers.restrictTo(name -> topology.isHub(name) || topology.isCoordinator(name))
+                .register(HubMethods.FIND_MISSING_PAGES, (keys, _) -> repairer.findMissingPages(keys));
     }
 
     public Optional<String> findDiskStall() {

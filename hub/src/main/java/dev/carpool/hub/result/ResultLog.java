@@ -4,15 +4,19 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.WriteTracker;
 import dev.carpool.protocol.ResultPage;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -23,6 +27,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +44,8 @@ public final class ResultLog implements AutoCloseable {
     private static final int MAX_WAITING_PAGES = 16_384;
     private static final long MAX_SEGMENT_BYTES = 64 << 20;
     private static final Duration MAX_SEGMENT_AGE = Duration.ofMinutes(5);
+    private static final long SCRUB_BYTES_PER_CALL = 8 << 20;
+    private static final long SCRUB_BYTES_PER_READ = 4096;
     private static final Duration IDLE_INTERVAL = Duration.ofMillis(100);
 
     private final Options options;
@@ -50,6 +57,8 @@ public final class ResultLog implements AutoCloseable {
     private final Thread writer =
             Thread.ofPlatform().daemon().name("result-log").unstarted(this::runWriter);
     private @Nullable FileChannel channel;
+    private final AtomicLong discardedCount = new AtomicLong();
+    private Iterator<ResultPage.Key> scrubbedKeys = Collections.emptyIterator();
     private long channelOpenedAtNanos;
     private long nextSegmentNumber;
     private long totalBytes;
@@ -65,6 +74,8 @@ public final class ResultLog implements AutoCloseable {
         final Path file;
         long byteCount;
         long writtenAtNanos;
+        /** Whether the wall clock said at the start that the segment has expired. That clock may be wrong. */
+        boolean looksExpired;
 
         Segment(Path file, long byteCount, long writtenAtNanos) {
             this.file = file;
@@ -133,8 +144,45 @@ public final class ResultLog implements AutoCloseable {
         }
         try {
             return ResultSegment.read(key, location);
+        } catch (CarpoolException e) {
+            discardPage(key, location, e);
+            throw e;
         } catch (IOException e) {
+            if (e instanceof EOFException || e instanceof NoSuchFileException) {
+                discardPage(key, location, e);
+            }
             throw new CarpoolException(ErrorCode.IO_ERROR, "Cannot read result: %s: %s".formatted(description, e), e);
+        }
+    }
+
+    /** Returns the number of pages that were found to be corrupt or missing. The log no longer lists them. */
+    long getDiscardedCount() {
+        return discardedCount.get();
+    }
+
+    /** Reads the next pages in turn, so that a corrupt copy is found while the other is intact. One thread calls it. */
+    void scrubPages() {
+        if (!scrubbedKeys.hasNext()) {
+            scrubbedKeys = index.keySet().iterator();
+        }
+        for (long byteCount = 0;
+                byteCount < SCRUB_BYTES_PER_CALL && scrubbedKeys.hasNext();
+                byteCount += SCRUB_BYTES_PER_READ) {
+            try {
+                byteCount += readPage(scrubbedKeys.next()).payload().length;
+            } catch (CarpoolException e) {
+                LOG.debug("Cannot scrub a result page", e);
+            }
+        }
+    }
+
+    private void discardPage(ResultPage.Key key, ResultSegment.Location location, Exception cause) {
+        if (index.remove(key, location)) {
+            LOG.warn(
+                    "Discarding a result page of {}; its other copy replaces it: {}",
+                    location.file(),
+                    cause.toString());
+            discardedCount.incrementAndGet();
         }
     }
 
@@ -153,11 +201,12 @@ public final class ResultLog implements AutoCloseable {
         }
     }
 
+    /** The retention starts again, because only monotonic time can be trusted to delete a result. */
     private void recoverSegment(Path file) throws IOException {
         long ageMs =
                 System.currentTimeMillis() - Files.getLastModifiedTime(file).toMillis();
-        Segment segment =
-                new Segment(file, Files.size(file), nanoClock.getAsLong() - TimeUnit.MILLISECONDS.toNanos(ageMs));
+        Segment segment = new Segment(file, Files.size(file), nanoClock.getAsLong());
+        segment.looksExpired = ageMs > options.retention.toMillis();
         index.putAll(ResultSegment.scan(file));
         segments.addLast(segment);
         totalBytes += segment.byteCount;
@@ -230,7 +279,8 @@ public final class ResultLog implements AutoCloseable {
             closeChannel();
         }
         while (segments.size() > (channel == null ? 0 : 1)
-                && now - segments.getFirst().writtenAtNanos > options.retention.toNanos()) {
+                && (now - segments.getFirst().writtenAtNanos > options.retention.toNanos()
+                        || (segments.getFirst().looksExpired && totalBytes > options.maxBytes * 3 / 4))) {
             Segment expired = segments.removeFirst();
             index.values().removeIf(location -> location.file().equals(expired.file));
             totalBytes -= expired.byteCount;

@@ -3,10 +3,9 @@ package dev.carpool.hub.result;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.protocol.HubCaller;
 import dev.carpool.protocol.HubMethods;
+import dev.carpool.protocol.MissingPages;
+import dev.carpool.protocol.PageKeys;
 import dev.carpool.protocol.ResultPage;
-import dev.carpool.transport.rpc.MethodId;
-import dev.carpool.transport.rpc.Priority;
-import dev.carpool.transport.rpc.RpcMethod;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -32,8 +31,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class ResultRepairer {
     public static final Duration PASS_INTERVAL = Duration.ofSeconds(5);
-    public static final RpcMethod<PageKeys, MissingPages> FIND_MISSING_PAGES =
-            new RpcMethod<>(MethodId.FIND_MISSING_PAGES, PageKeys.class, MissingPages.class, Priority.DELTA);
 
     /** A restart takes fewer passes than this, and usually keeps the disk. */
     static final int MAX_FAILED_PASS_COUNT = 6;
@@ -41,7 +38,6 @@ public final class ResultRepairer {
     private static final Logger LOG = LoggerFactory.getLogger(ResultRepairer.class);
     private static final Duration CHECK_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(60);
-    private static final int KEYS_PER_CALL = 1000;
 
     private final long epoch = ThreadLocalRandom.current().nextLong();
     private final String hubName;
@@ -62,12 +58,6 @@ public final class ResultRepairer {
     private final Map<String, Long> verifiedEpochs = new HashMap<>();
     private final Map<String, Integer> failedPassCounts = new HashMap<>();
 
-    /** The pages to look for. */
-    public record PageKeys(List<ResultPage.Key> keys) {}
-
-    /** The requested pages that a hub lacks. The epoch changes when the hub restarts. */
-    public record MissingPages(long epoch, List<ResultPage.Key> keys) {}
-
     public ResultRepairer(
             String hubName, ResultLog log, HubCaller peers, Supplier<List<String>> hubNames, InstantSource clock) {
         this.clock = clock;
@@ -85,11 +75,13 @@ public final class ResultRepairer {
 
     public MissingPages findMissingPages(PageKeys request) {
         return new MissingPages(
-                epoch, request.keys().stream().filter(key -> !log.hasPage(key)).toList());
+                epoch + log.getDiscardedCount(),
+                request.keys().stream().filter(key -> !log.hasPage(key)).toList());
     }
 
     /** Checks each hub that holds copies once, and blocks until the repairs end. One thread calls it. */
     public void runPass() {
+        log.scrubPages();
         locateCopies();
         keysByHub.forEach((hub, keys) -> {
             keys.removeIf(this::isExpired);
@@ -143,7 +135,9 @@ public final class ResultRepairer {
     }
 
     private static List<List<ResultPage.Key>> splitKeys(Collection<ResultPage.Key> keys) {
-        return keys.stream().gather(Gatherers.windowFixed(KEYS_PER_CALL)).toList();
+        return keys.stream()
+                .gather(Gatherers.windowFixed(PageKeys.MAX_KEY_COUNT))
+                .toList();
     }
 
     /** Returns whether the hub responds and holds the pages. They are compared only after its restart. */
@@ -199,7 +193,7 @@ public final class ResultRepairer {
     }
 
     private MissingPages requestMissingPages(String hub, List<ResultPage.Key> keys) {
-        return peers.call(hub, FIND_MISSING_PAGES, new PageKeys(keys), CHECK_TIMEOUT)
+        return peers.call(hub, HubMethods.FIND_MISSING_PAGES, new PageKeys(keys), CHECK_TIMEOUT)
                 .join();
     }
 

@@ -16,25 +16,27 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalInt;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The format of one file of result pages: a magic number and a format version, then records. A record is the header's
- * length and checksum, the header (page index, page checksum, payload length, result id), then the payload.
+ * length and checksum, the header (page index, page checksum, payload length, payload checksum, result id), then
+ * the payload. Only a coordinator can verify the page checksum. Version 1 has no payload checksum.
  */
 final class ResultSegment {
     private static final Logger LOG = LoggerFactory.getLogger(ResultSegment.class);
     private static final int MAGIC = 0x43505253;
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
     private static final int PREFIX_LENGTH = 2 * Integer.BYTES;
-    private static final int FIXED_HEADER_LENGTH = 3 * Integer.BYTES;
+    private static final int FIXED_HEADER_LENGTH = 4 * Integer.BYTES;
     private static final int MAX_HEADER_LENGTH = 1024;
 
     private ResultSegment() {}
 
     /** Where a page's payload is. */
-    record Location(Path file, long offset, int length, int checksum) {}
+    record Location(Path file, long offset, int length, int checksum, OptionalInt payloadChecksum) {}
 
     /** Creates an empty segment whose directory entry is durable. */
     static FileChannel create(Path file) throws IOException {
@@ -53,10 +55,12 @@ final class ResultSegment {
 
     static Location append(FileChannel channel, Path file, ResultPage page) throws IOException {
         byte[] resultId = page.key().resultId().getBytes(StandardCharsets.UTF_8);
+        int payloadChecksum = Checksums.computeCrc32c(page.payload());
         byte[] header = ByteBuffer.allocate(FIXED_HEADER_LENGTH + resultId.length)
                 .putInt(page.key().pageIndex())
                 .putInt(page.checksum())
                 .putInt(page.payload().length)
+                .putInt(payloadChecksum)
                 .put(resultId)
                 .array();
         ByteBuffer record = ByteBuffer.allocate(PREFIX_LENGTH + header.length + page.payload().length)
@@ -68,7 +72,12 @@ final class ResultSegment {
         while (record.hasRemaining()) {
             channel.write(record);
         }
-        return new Location(file, channel.position() - page.payload().length, page.payload().length, page.checksum());
+        return new Location(
+                file,
+                channel.position() - page.payload().length,
+                page.payload().length,
+                page.checksum(),
+                OptionalInt.of(payloadChecksum));
     }
 
     static ResultPage read(ResultPage.Key key, Location location) throws IOException {
@@ -79,6 +88,13 @@ final class ResultSegment {
                     throw new EOFException("File ends before offset=" + (location.offset + location.length));
                 }
             }
+        }
+        if (location.payloadChecksum.isPresent()
+                && location.payloadChecksum.getAsInt() != Checksums.computeCrc32c(payload.array())) {
+            throw new CarpoolException(
+                    ErrorCode.DATA_CORRUPTED,
+                    "Result page checksum mismatch: result_id=%s, page_index=%d"
+                            .formatted(key.resultId(), key.pageIndex()));
         }
         return new ResultPage(key, location.checksum, payload.array());
     }
@@ -91,22 +107,22 @@ final class ResultSegment {
                 throw new EOFException("Magic number mismatch");
             }
             int formatVersion = input.readInt();
-            if (formatVersion != FORMAT_VERSION) {
-                throw new CarpoolException(
-                        ErrorCode.FEATURE_NOT_SUPPORTED,
-                        "Result file has another format: file=%s, format_version=%d, expected=%d"
-                                .formatted(file, formatVersion, FORMAT_VERSION));
+            if (formatVersion != 1 && formatVersion != FORMAT_VERSION) {
+                throw new EOFException("Unknown format_version=" + formatVersion);
             }
             for (long offset = PREFIX_LENGTH, size = Files.size(file); offset < size; ) {
                 ByteBuffer header = readHeader(input);
                 int pageIndex = header.getInt();
                 int checksum = header.getInt();
                 int length = header.getInt();
+                OptionalInt payloadChecksum =
+                        formatVersion == 1 ? OptionalInt.empty() : OptionalInt.of(header.getInt());
                 String resultId = StandardCharsets.UTF_8.decode(header).toString();
                 input.skipNBytes(length);
                 offset += PREFIX_LENGTH + header.capacity() + length;
                 locations.put(
-                        new ResultPage.Key(resultId, pageIndex), new Location(file, offset - length, length, checksum));
+                        new ResultPage.Key(resultId, pageIndex),
+                        new Location(file, offset - length, length, checksum, payloadChecksum));
             }
         } catch (EOFException e) {
             LOG.warn("Result file is torn or corrupt: file={}, readable_page_count={}", file, locations.size());

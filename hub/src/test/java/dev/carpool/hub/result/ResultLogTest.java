@@ -9,6 +9,7 @@ import dev.carpool.protocol.ResultPage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -75,16 +76,18 @@ class ResultLogTest {
     }
 
     @Test
-    void refusesAnotherFormatVersion() throws IOException {
+    void startsWithoutAFileWhoseFormatVersionIsDamaged() throws IOException {
         try (ResultLog log = openLog(1 << 20)) {
             log.appendPage(createPage(0)).join();
         }
         Path file = listFiles().getFirst();
         byte[] content = Files.readAllBytes(file);
-        content[7] = 2;
+        content[7] = 66;
         Files.write(file, content);
 
-        assertErrorCode(() -> openLog(1 << 20), ErrorCode.FEATURE_NOT_SUPPORTED);
+        try (ResultLog log = openLog(1 << 20)) {
+            assertErrorCode(() -> readRows(log, 0), ErrorCode.UNDEFINED_OBJECT);
+        }
     }
 
     @Test
@@ -100,6 +103,19 @@ class ResultLogTest {
             assertErrorCode(() -> readRows(log, 0), ErrorCode.UNDEFINED_OBJECT);
             assertThat(readRows(log, 2)).isEqualTo(createRows(2));
             assertThat(listFiles()).hasSize(1);
+        }
+    }
+
+    @Test
+    void keepsPagesThatOnlyTheWallClockCallsExpired() throws IOException {
+        try (ResultLog log = openLog(1 << 20)) {
+            log.appendPage(createPage(0)).join();
+        }
+        Files.setLastModifiedTime(listFiles().getFirst(), FileTime.fromMillis(0));
+
+        try (ResultLog log = openLog(1 << 20)) {
+            log.appendPage(createPage(1)).join();
+            assertThat(readRows(log, 0)).isEqualTo(createRows(0));
         }
     }
 

@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.protocol.HubCaller;
+import dev.carpool.protocol.PageKeys;
 import dev.carpool.protocol.ResultPage;
 import dev.carpool.transport.rpc.Empty;
 import dev.carpool.transport.rpc.RpcMethod;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -127,6 +130,21 @@ class ResultRepairerTest {
         assertThat(countCopies()).isEqualTo(1);
     }
 
+    @Test
+    void replacesACorruptCopy() throws IOException {
+        storeSecondCopy();
+        Path file = Objects.requireNonNull(directoriesByHub.get("hub-2")).resolve("0".repeat(19) + ".pages");
+        byte[] content = Files.readAllBytes(file);
+        content[content.length - 1] ^= 1;
+        Files.write(file, content);
+
+        getHub("hub-2").repairer().runPass();
+        runPasses(1);
+
+        assertThat(getHub("hub-2").log().readPage(PAGE.key()).decodeRows(PAGE.key(), DIGEST))
+                .isEqualTo(ROWS);
+    }
+
     private long countCopies() {
         return liveHubs.values().stream()
                 .filter(hub -> hub.log().hasPage(PAGE.key()))
@@ -178,7 +196,7 @@ class ResultRepairerTest {
             if (hub == null) {
                 return CompletableFuture.failedFuture(new CarpoolException(ErrorCode.CONNECTION_FAILURE, name));
             }
-            CompletableFuture<?> reply = request instanceof ResultRepairer.PageKeys keys
+            CompletableFuture<?> reply = request instanceof PageKeys keys
                     ? CompletableFuture.completedFuture(hub.repairer().findMissingPages(keys))
                     : hub.log().appendPage((ResultPage) request).thenApply(_ -> Empty.INSTANCE);
             return reply.thenApply(method.responseType()::cast);

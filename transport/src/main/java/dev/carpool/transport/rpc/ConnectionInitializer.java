@@ -1,6 +1,7 @@
 package dev.carpool.transport.rpc;
 
 import dev.carpool.transport.security.TlsContexts;
+import dev.carpool.transport.security.TrustMonitor;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelHandlerContext;
@@ -12,9 +13,14 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.security.cert.X509Certificate;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import javax.naming.InvalidNameException;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -74,8 +80,15 @@ final class ConnectionInitializer extends ChannelInboundHandlerAdapter {
             exceptionCaught(context, handshake.cause());
             return;
         }
-        String peerName = TlsContexts.getPeerName(
-                context.pipeline().get(SslHandler.class).engine().getSession());
+        SSLSession session = context.pipeline().get(SslHandler.class).engine().getSession();
+        String peerName = TlsContexts.getPeerName(session);
+        List<X509Certificate> chain = Stream.of(session.getPeerCertificates())
+                .map(X509Certificate.class::cast)
+                .toList();
+        BooleanSupplier isRevoked = () -> options.isRevoked().test(peerName, chain.getFirst());
+        if (isRevoked.getAsBoolean()) {
+            throw new SSLPeerUnverifiedException("The certificate is that of an earlier machine named " + peerName);
+        }
         if (expectedPeerName != null && !expectedPeerName.equals(peerName)) {
             throw new SSLPeerUnverifiedException(
                     "Expected a certificate for %s, but got %s".formatted(expectedPeerName, peerName));
@@ -85,10 +98,15 @@ final class ConnectionInitializer extends ChannelInboundHandlerAdapter {
                 .setOption(
                         EpollChannelOption.TCP_NOTSENT_LOWAT,
                         options.isSiteLink(peerName) ? SITE_LINK_UNSENT_BYTES : BACKBONE_UNSENT_BYTES);
-        RpcConnection connection =
-                new RpcConnection(channel, peerName, expectedPeerName != null, options, handlers, socketMeter);
+        RpcConnection connection = new RpcConnection(
+                channel, peerName, expectedPeerName != null, options, handlers, socketMeter, isRevoked);
         established.complete(connection);
         connection.start();
+        TrustMonitor.Registration registration = TrustMonitor.register(
+                options.tls().caFile(),
+                chain,
+                () -> channel.eventLoop().execute(() -> connection.abort("its authority is no longer trusted")));
+        var _ = channel.closeFuture().addListener(_ -> registration.close());
     }
 
     @Override

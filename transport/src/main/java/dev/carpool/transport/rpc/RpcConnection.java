@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +41,7 @@ public final class RpcConnection implements RpcCaller, AutoCloseable {
     private final String peerName;
     private final RpcHandlers handlers;
     private final SocketMeter socketMeter;
+    private final BooleanSupplier isRevoked;
     private final BatchWriter writer;
     private final BatchReader reader;
     private final FailureDetector failureDetector;
@@ -55,7 +57,9 @@ public final class RpcConnection implements RpcCaller, AutoCloseable {
             boolean isClient,
             RpcOptions options,
             RpcHandlers handlers,
-            SocketMeter socketMeter) {
+            SocketMeter socketMeter,
+            BooleanSupplier isRevoked) {
+        this.isRevoked = isRevoked;
         this.channel = channel;
         this.peerName = peerName;
         this.handlers = handlers;
@@ -197,6 +201,10 @@ public final class RpcConnection implements RpcCaller, AutoCloseable {
 
     private void handleMessage(InboundMessage message, long key) {
         if (!open) {
+            return;
+        }
+        if (isRevoked.getAsBoolean()) {
+            abort("its certificate has been revoked");
             return;
         }
         long callId = Wire.getCallId(key);

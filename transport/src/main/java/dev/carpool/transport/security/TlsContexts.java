@@ -67,18 +67,25 @@ public final class TlsContexts {
 
     /** Throws CONFIG_FILE_ERROR if the certificate is another node's, since peers would take this node for that one. */
     public static void checkNodeName(TlsFiles files, String nodeName) {
-        try (InputStream input = Files.newInputStream(files.certificateFile())) {
-            String name = getCommonName(
-                    (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input));
+        try {
+            String name = getCommonName(readCertificate(files));
             if (!name.equals(nodeName)) {
                 throw new CarpoolException(
                         ErrorCode.CONFIG_FILE_ERROR,
                         "%s is the certificate of %s, but this node is %s"
                                 .formatted(files.certificateFile(), name, nodeName));
             }
-        } catch (IOException | CertificateException | InvalidNameException e) {
+        } catch (IOException | InvalidNameException e) {
             throw new CarpoolException(
                     ErrorCode.CONFIG_FILE_ERROR, "Cannot load %s: %s".formatted(files.certificateFile(), e), e);
+        }
+    }
+
+    public static X509Certificate readCertificate(TlsFiles files) throws IOException {
+        try (InputStream input = Files.newInputStream(files.certificateFile())) {
+            return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
+        } catch (CertificateException e) {
+            throw new IOException(e);
         }
     }
 

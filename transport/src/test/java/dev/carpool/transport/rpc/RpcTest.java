@@ -9,6 +9,7 @@ import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.TlsFiles;
 import dev.carpool.transport.security.CertificateAuthority;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -247,6 +248,26 @@ final class RpcTest {
         waitUntil(() -> uploadCount.get() == 1 && oneWayBytes.get() > 0);
         assertThat(oneWayBytes.get()).isBetween(100L, 160L);
         assertThat(proxy.serverBytes.get()).isEqualTo(serverBytes);
+    }
+
+    @Test
+    void connectionEndsWhenThePeersAuthorityIsNoLongerTrusted() throws IOException {
+        RpcOptions options = createOptions("site-7");
+        CompletableFuture<RpcConnection> closed = new CompletableFuture<>();
+        serverHandlers.addListener(new ConnectionListener() {
+            @Override
+            public void onDisconnected(RpcConnection connection) {
+                closed.complete(connection);
+            }
+        });
+        startClient("hub-1", options)
+                .call(ECHO, new Payload("", List.of()), TIMEOUT)
+                .join();
+
+        CertificateAuthority.loadOrCreate(directory.resolve("next"));
+        Files.write(options.tls().caFile(), Files.readAllBytes(directory.resolve("next/ca.pem")));
+
+        assertThat(closed.join().getPeerName()).isEqualTo("site-7");
     }
 
     private RpcOptions createOptions(String nodeName) {

@@ -1,0 +1,185 @@
+package dev.carpool.cli.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.carpool.cli.cluster.ClusterSpec.Account;
+import dev.carpool.core.config.Role;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.apache.ratis.util.FileUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Backups and restores of a cluster of real processes, as docs/recovery.md describes them. */
+@Timeout(300)
+class RestoreIT {
+    private static final String COORDINATOR = "coordinator-1";
+
+    @TempDir
+    Path directory;
+
+    private TestingCluster testing;
+
+    @BeforeEach
+    void startCluster() throws Exception {
+        testing = new TestingCluster(directory);
+        testing.start(1, 1, 1);
+    }
+
+    @AfterEach
+    void stopCluster() throws IOException {
+        testing.close();
+    }
+
+    @Test
+    void restoredCoordinatorKeepsTheAddedSiteAndTheRemovalOfAUser() throws Exception {
+        ClusterUsers users = new ClusterUsers(testing.clusterDirectory);
+        users.setUser(new Account("ana", "analyst", 0, Map.of(), null, null));
+        backUpNode(COORDINATOR);
+        testing.membership.addSite(2, testing.writeSite(2, 2), null);
+        users.removeUser("ana");
+        assertThat(testing.querySum()).isEqualTo(3);
+
+        testing.cluster.stopNode(getNode(COORDINATOR));
+        restoreNode(COORDINATOR);
+        Thread starter = Thread.ofVirtual().start(() -> startNode(COORDINATOR));
+        try (ClusterClient client = new ClusterClient(testing.cluster.readClusterFile())) {
+            while (!client.findUnhealthyReason(getNode(COORDINATOR))
+                    .orElseThrow()
+                    .contains("POST /v1/recovery")) {
+                Thread.sleep(100);
+            }
+            testing.send(getNode(COORDINATOR), "/v1/recovery", Map.of("mode", "accept"));
+            starter.join();
+
+            assertThat(testing.querySum()).isEqualTo(3);
+            assertThat(client.getUsers().userNames()).containsExactly("carpool");
+        }
+    }
+
+    @Test
+    void backupUnderWritesStartsByItselfAndReusesNoQueryId() throws Exception {
+        AtomicBoolean isStopped = new AtomicBoolean();
+        AtomicInteger commitCount = new AtomicInteger();
+        Thread writer = Thread.ofVirtual().start(() -> commitSales(isStopped, commitCount));
+        List<String> names = List.of("hub-1", COORDINATOR, "site-0", "site-1");
+        int backedUpCount = 0;
+        for (String name : names) {
+            backedUpCount = commitCount.get();
+            backUpNode(name);
+        }
+        String lostId = submitQuery();
+        isStopped.set(true);
+        writer.join();
+
+        testing.cluster.stop();
+        for (String name : names) {
+            restoreNode(name);
+        }
+        testing.cluster.start();
+
+        assertThat(backedUpCount).isPositive();
+        assertThat(Long.parseLong(submitQuery())).isGreaterThan(Long.parseLong(lostId));
+        assertThat(testing.querySum()).isBetween(1L + backedUpCount, 2L + commitCount.get());
+    }
+
+    @Test
+    void coordinatorFromBeforeTheGrowthWaitsForTheOthers() throws Exception {
+        backUpNode(COORDINATOR);
+        testing.membership.addMachine(Role.COORDINATOR);
+        testing.membership.addMachine(Role.COORDINATOR);
+        String queryId = submitQuery();
+        testing.cluster.stop();
+
+        restoreNode(COORDINATOR);
+        testing.cluster.start();
+
+        assertThat(testing.send(getNode(COORDINATOR), "/v1/queries/" + queryId + "?wait_ms=60000", null)
+                        .at("/rows/0/0")
+                        .asText())
+                .isEqualTo("1");
+    }
+
+    @Test
+    void removedSiteStaysRefusedWhenItsIdReturns() throws Exception {
+        Path tlsDirectory = testing.clusterDirectory.getNodeDirectory("site-1").resolve("tls");
+        copyDirectory(tlsDirectory, directory.resolve("old-tls"));
+        testing.membership.removeNode("site-1");
+        FileUtils.deleteFully(tlsDirectory);
+        testing.membership.addSite(1, null, null);
+        testing.cluster.stopNode(getNode("site-1"));
+
+        FileUtils.deleteFully(tlsDirectory);
+        Files.move(directory.resolve("old-tls"), tlsDirectory);
+        testing.cluster.startNode("site-1");
+
+        while (!Files.readString(testing.cluster.getLogFile(getNode("hub-1")))
+                .contains("earlier machine named site-1")) {
+            Thread.sleep(100);
+        }
+    }
+
+    private void commitSales(AtomicBoolean isStopped, AtomicInteger commitCount) {
+        while (!isStopped.get()) {
+            Map<String, ?> row = Map.of("site_id", 1, "sale_id", 2 + commitCount.get(), "amount", 1);
+            try {
+                Thread.sleep(20);
+                testing.send(
+                        getNode("site-1"),
+                        "/v1/transactions",
+                        Map.of("changes", List.of(Map.of("table", "sales", "operation", "upsert", "row", row))));
+                commitCount.incrementAndGet();
+            } catch (IOException _) {
+                // The site is being copied, and the same row is sent again.
+            } catch (InterruptedException _) {
+                return;
+            }
+        }
+    }
+
+    private String submitQuery() throws Exception {
+        return testing.send(getNode(COORDINATOR), "/v1/queries", Map.of("sql", "SELECT 1"))
+                .get("query_id")
+                .asText();
+    }
+
+    private ClusterFile.Node getNode(String name) throws IOException {
+        return testing.cluster.readClusterFile().getNode(name);
+    }
+
+    private void startNode(String name) {
+        try {
+            testing.cluster.startNodes(List.of(getNode(name)));
+        } catch (IOException | InterruptedException e) {
+            throw new AssertionError(e);
+        }
+    }
+
+    private void backUpNode(String name) throws Exception {
+        testing.cluster.stopNode(getNode(name));
+        copyDirectory(testing.clusterDirectory.getNodeDirectory(name), directory.resolve("backup-" + name));
+        startNode(name);
+    }
+
+    private void restoreNode(String name) throws IOException {
+        FileUtils.deleteFully(testing.clusterDirectory.getNodeDirectory(name));
+        Files.move(directory.resolve("backup-" + name), testing.clusterDirectory.getNodeDirectory(name));
+    }
+
+    private static void copyDirectory(Path source, Path target) throws IOException {
+        try (Stream<Path> paths = Files.walk(source)) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, target.resolve(source.relativize(path)));
+            }
+        }
+    }
+}

@@ -1,0 +1,74 @@
+package dev.carpool.coordinator.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.config.LiveTopology;
+import dev.carpool.core.config.NodeAddress;
+import dev.carpool.core.config.NodeConfig;
+import dev.carpool.core.config.Role;
+import dev.carpool.core.config.Settings;
+import dev.carpool.core.config.Topology;
+import dev.carpool.protocol.CommitMark;
+import dev.carpool.transport.security.CertificateAuthority;
+import java.io.File;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class QueryLogTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void outcomesAreSynchronizedBeforeTheFirstSnapshot() throws InterruptedException {
+        CompletableFuture<List<String>> snapshotFiles = new CompletableFuture<>();
+        QueryLog.OutcomeListener listener = new QueryLog.OutcomeListener() {
+            @Override
+            public void recordOutcome(QueryRecord.Active query, Outcome outcome) {}
+
+            @Override
+            public void synchronizeOutcomes() {
+                snapshotFiles.complete(
+                        Stream.of(directory.resolve("data/query-log").toFile().listFiles())
+                                .flatMap(group -> Stream.of(new File(group, "sm").list()))
+                                .toList());
+            }
+        };
+        NodeConfig config = createConfig();
+        try (QueryLog log = QueryLog.start(config, new LiveTopology(config), listener)) {
+            log.addCommitMark("hub-1", 1, CommitMark.NONE);
+            while (!snapshotFiles.isDone()) {
+                var _ = log.append(new Command.Barrier());
+                Thread.sleep(20);
+            }
+        }
+
+        assertThat(snapshotFiles.join()).isEmpty();
+    }
+
+    private NodeConfig createConfig() {
+        String name = "coordinator-1";
+        return new NodeConfig(
+                name,
+                Role.COORDINATOR,
+                0,
+                "127.0.0.1",
+                0,
+                0,
+                directory.resolve("data"),
+                null,
+                directory.resolve("marker"),
+                CertificateAuthority.loadOrCreate(directory).issue(name, List.of("127.0.0.1"), directory),
+                List.of(),
+                Catalog.of(List.of()),
+                new Topology(List.of(new NodeAddress(name, "127.0.0.1", 0, 0, "main")), List.of(), List.of(), 0),
+                new Settings(Map.of("raft.snapshot_entries", "5")));
+    }
+}

@@ -1,0 +1,15 @@
+# A restored coordinator admitted a removed user
+
+**Found by:** the follow-up tester.
+
+**Symptom:** The old token read data, and `pending_nodes` was empty.
+
+**Cause:** A node's newer version of the users counted as a confirmation of the log's.
+
+**Fix:** A node replies with its users if they are newer, and the leader logs them. A site's newer users can only remove users, since a store's machine must not grant anything.
+
+**What failed on the way:** nothing.
+
+**Cost:** The restore needs `POST /v1/recovery`.
+
+**Test:** `RestoreIT`.

@@ -1,0 +1,15 @@
+# Restored coordinators silently omitted an added site
+
+**Found by:** the follow-up tester.
+
+**Symptom:** Fresh answers lacked the rows of a running site.
+
+**Cause:** Nothing compared the log's membership with the hubs' newer topology.
+
+**Fix:** The hubs' commit mark stops the restored coordinators until an operator accepts the loss. Every coordinator learns the hubs' topology and catalog with the commit mark. The leader logs any that is newer than the log's, and commits no answer until it has.
+
+**What failed on the way:** nothing.
+
+**Cost:** The restore needs `POST /v1/recovery`.
+
+**Test:** `RestoreIT`.

@@ -1,0 +1,56 @@
+package dev.carpool.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.config.LiveTopology;
+import dev.carpool.core.config.NodeConfig;
+import dev.carpool.core.config.Role;
+import dev.carpool.core.config.Settings;
+import dev.carpool.core.config.TlsFiles;
+import dev.carpool.core.config.Topology;
+import dev.carpool.transport.rpc.RpcHandlers;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class HubWitnessTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void markSurvivesADeposedLeaderAndARestart() {
+        CommitMark highest = new CommitMark(2, 9);
+        try (HubWitness witness = startWitness()) {
+            witness.exchangeMark(new HubWitness.Request(highest, 0, 0));
+            witness.exchangeMark(new HubWitness.Request(new CommitMark(1, 12), 0, 0));
+        }
+
+        try (HubWitness witness = startWitness()) {
+            assertThat(witness.exchangeMark(new HubWitness.Request(CommitMark.NONE, 0, 0))
+                            .mark())
+                    .isEqualTo(highest);
+        }
+    }
+
+    private HubWitness startWitness() {
+        NodeConfig config = new NodeConfig(
+                "hub-1",
+                Role.HUB,
+                0,
+                "127.0.0.1",
+                0,
+                0,
+                directory,
+                null,
+                directory.resolve("marker"),
+                new TlsFiles(directory, directory, directory),
+                List.of(),
+                Catalog.of(List.of()),
+                new Topology(List.of(), List.of(), List.of(), 0),
+                new Settings(Map.of()));
+        return new HubWitness(config, new LiveTopology(config), new RpcHandlers());
+    }
+}
