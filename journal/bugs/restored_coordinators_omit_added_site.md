@@ -6,7 +6,7 @@
 
 **Cause:** Nothing compared the log's membership with the hubs' newer topology.
 
-**Fix:** The hubs' commit mark stops the restored coordinators until an operator accepts the loss. Every coordinator learns the hubs' topology and catalog with the commit mark. The leader logs any that is newer than the log's, and commits no answer until it has.
+**Fix:** The hubs' commit mark stops the restored coordinators until an operator accepts the loss. Every coordinator learns the hubs' topology and catalog with the commit mark. The leader logs any that is newer than the log's, and commits no answer until it has. If the hubs were restored too, a site with a later topology than theirs is added again when it connects.
 
 **What failed on the way:** nothing.
 

@@ -325,6 +325,17 @@ class CoordinatorFailureTest {
         }
     }
 
+    @Test
+    void runningLogOvertakesTheMarkOfAHubThatReturns() throws IOException {
+        try (TestingCoordinators cluster = new TestingCoordinators(directory, 1, Map.of())) {
+            cluster.hubMark.set(new CommitMark(7, 1000));
+
+            TestingCoordinators.waitUntil(
+                    "the hubs follow the log", () -> cluster.hubMark.get().term() > 7);
+            runQueries(cluster, 0, 1);
+        }
+    }
+
     private static void fillSegment(TestingCoordinators cluster, int nodeIndex) {
         for (int index = 0; index < 10; index++) {
             cluster.awaitQuery(

@@ -165,7 +165,7 @@ final class TestingCoordinators implements AutoCloseable {
         return index == indexWithoutHubs && cutHubNames.contains(hubName)
                 ? CompletableFuture.failedFuture(new CarpoolException(ErrorCode.CONNECTION_FAILURE, "No hub"))
                 : CompletableFuture.completedFuture(
-                        new HubWitness.Reply(hubMark.accumulateAndGet(mark, CommitMark::max), null, null));
+                        new HubWitness.Reply(hubMark.accumulateAndGet(mark, CommitMark::max), null, null, List.of()));
     }
 
     void stopNode(int index) {

@@ -86,6 +86,7 @@ public final class HubNode implements Node {
                 config.dataDirectory().resolve("parallel-spill"));
         LiveTopology topology = new LiveTopology(config);
         RpcHandlers handlers = new RpcHandlers();
+        components.push(new HubWitness(config, topology, handlers));
         HubConnections peers = components.push(new HubConnections(config, topology));
         MemoryPool memory = MemoryPool.create(settings);
         SiteLinks links =
@@ -112,7 +113,6 @@ public final class HubNode implements Node {
         failureChecks.add(executor::findStorageFailure);
         LiveUsers users = new LiveUsers(config);
         UserRelay.register(handlers, topology, users);
-        components.push(new HubWitness(config, topology, handlers));
         components.push(RpcServer.start(
                 config.listenHost(),
                 address.rpcPort(),

@@ -5,12 +5,21 @@ import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.NodeStateFile;
+import dev.carpool.core.config.SiteLink;
+import dev.carpool.transport.rpc.ConnectionListener;
+import dev.carpool.transport.rpc.Empty;
+import dev.carpool.transport.rpc.GetSiteTopology;
 import dev.carpool.transport.rpc.MethodId;
 import dev.carpool.transport.rpc.Priority;
+import dev.carpool.transport.rpc.RpcConnection;
 import dev.carpool.transport.rpc.RpcHandlers;
 import dev.carpool.transport.rpc.RpcMethod;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -20,11 +29,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** What a hub knows of the query log: evidence for coordinators whose log may have been lost or restored. */
-public final class HubWitness implements AutoCloseable {
+public final class HubWitness implements ConnectionListener, AutoCloseable {
     public static final RpcMethod<Request, Reply> EXCHANGE =
             new RpcMethod<>(MethodId.EXCHANGE_COMMIT_MARK, Request.class, Reply.class, Priority.CONTROL);
 
     private static final Logger LOG = LoggerFactory.getLogger(HubWitness.class);
+    private static final Duration SITE_TIMEOUT = Duration.ofSeconds(5);
     private static final long WRITE_INTERVAL_MS = 100;
 
     private final ScheduledExecutorService writer = Executors.newSingleThreadScheduledExecutor(
@@ -33,6 +43,7 @@ public final class HubWitness implements AutoCloseable {
     private final LiveTopology topology;
     private final Catalog catalog;
     private final AtomicReference<CommitMark> highestMark;
+    private final Map<Integer, UnlistedSite> unlistedSites = new ConcurrentHashMap<>();
     private CommitMark storedMark;
     private boolean hasWriteFailed;
 
@@ -43,15 +54,22 @@ public final class HubWitness implements AutoCloseable {
     public record Reply(
             CommitMark mark,
             LiveTopology.@Nullable Versioned newerTopology,
-            @Nullable CatalogSnapshot newerCatalog) {}
+            @Nullable CatalogSnapshot newerCatalog,
+            List<UnlistedSite> unlistedSites) {}
 
+    /** A running site that the hub does not list, although the site belongs to a later topology than the hub's. */
+    public record UnlistedSite(long topologyVersion, SiteLink link) {}
+
+    /** Create it before the listener that closes the connections of unlisted sites. */
     public HubWitness(NodeConfig config, LiveTopology topology, RpcHandlers handlers) {
         this.topology = topology;
         catalog = config.catalog();
         file = new NodeStateFile<>(config, "commit-mark", CommitMark.class);
         storedMark = file.readIfIntact().orElse(CommitMark.NONE);
         highestMark = new AtomicReference<>(storedMark);
-        handlers.restrictTo(topology::isCoordinator).register(EXCHANGE, (request, _) -> exchangeMark(request));
+        handlers.addListener(this)
+                .restrictTo(topology::isCoordinator)
+                .register(EXCHANGE, (request, _) -> exchangeMark(request));
         var _ = writer.scheduleWithFixedDelay(this::storeMark, 0, WRITE_INTERVAL_MS, TimeUnit.MILLISECONDS);
     }
 
@@ -62,7 +80,24 @@ public final class HubWitness implements AutoCloseable {
         return new Reply(
                 highestMark.accumulateAndGet(request.mark(), CommitMark::max),
                 ownTopology.version() > request.topologyVersion() ? ownTopology : null,
-                ownCatalog.version() > request.catalogVersion() ? ownCatalog : null);
+                ownCatalog.version() > request.catalogVersion() ? ownCatalog : null,
+                unlistedSites.values().stream()
+                        .filter(site -> site.topologyVersion() > request.topologyVersion())
+                        .toList());
+    }
+
+    /** A removed site has an older topology than the hub. One with a later topology was added after the hub's backup. */
+    @Override
+    public void onConnected(RpcConnection connection) {
+        SiteLink.findSiteId(connection.getPeerName()).stream()
+                .filter(siteId -> !topology.get().getSiteIds().contains(siteId))
+                .forEach(siteId -> connection
+                        .call(GetSiteTopology.METHOD, Empty.INSTANCE, SITE_TIMEOUT)
+                        .thenAccept(view -> view.topology().sites().stream()
+                                .filter(link -> link.siteId() == siteId)
+                                .forEach(link -> unlistedSites.put(siteId, new UnlistedSite(view.version(), link))))
+                        .exceptionally(_ -> null)
+                        .join());
     }
 
     @Override

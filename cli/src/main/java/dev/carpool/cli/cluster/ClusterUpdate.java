@@ -27,6 +27,7 @@ public final class ClusterUpdate {
     /** Checks the specification's schema against the cluster's, and returns the steps that {@link #apply} would make. */
     public List<String> planSchemaChange(ClusterSpec spec) throws IOException, InterruptedException {
         try (ClusterClient client = new ClusterClient(directory.readClusterFile())) {
+            new ClusterUsers(directory).checkAccounts(spec.users());
             return ClusterSchema.planChange(client, spec).steps();
         }
     }
@@ -53,6 +54,7 @@ public final class ClusterUpdate {
         ClusterSpec.require(
                 !new WanNamespace(directory).isConfigured(), "The nodes of a cluster with --wan cannot be changed");
         spec.checkSettings();
+        new ClusterUsers(directory).checkAccounts(spec.users());
         try (ClusterClient client = new ClusterClient(directory.readClusterFile())) {
             CatalogSnapshot catalog = client.getCatalog();
             Membership current = client.getMembership().membership();

@@ -8,6 +8,7 @@ import dev.carpool.gateway.http.UserRoutes;
 import dev.carpool.transport.security.Authenticator;
 import dev.carpool.transport.security.Credentials;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -72,11 +73,24 @@ public final class ClusterUsers {
 
     /** Publishes users.json to a cluster that has only the users of node.json, or was restored to before the file. */
     void publishUsers() throws IOException, InterruptedException {
+        if (!Files.exists(file)) {
+            return;
+        }
         UserList current = readClusterUsers();
         UserFile users = UserFile.read(file);
         if (current.version() == 0 || current.version() < users.usersVersion()) {
             commitUsers(current, users, users.listVerifiers());
         }
+    }
+
+    /** Throws what rewriting the directory for these accounts would, so that a command can check before it commits. */
+    void checkAccounts(List<Account> accounts) throws IOException {
+        var _ = UserFile.read(file).withAccounts(accounts);
+        Path caKey = directory.resolve("authority/ca.key");
+        ClusterSpec.require(
+                Files.exists(caKey) && Files.exists(caKey.resolveSibling("ca.pem")),
+                directory.resolve("authority")
+                        + " lacks ca.pem or ca.key, which sign this cluster's certificates; put them back first");
     }
 
     /** Makes the cluster's users the accounts of a topology file. A user that the cluster has removed gets new secrets. */

@@ -49,7 +49,11 @@ record UserFile(int formatVersion, long usersVersion, List<Entry> users) {
         }
     }
 
+    /** Only a directory without a cluster may lack the file: new secrets would lock the operator out. */
     static UserFile read(Path file) throws IOException {
+        ClusterSpec.require(
+                Files.exists(file) || !Files.exists(file.resolveSibling("cluster.json")),
+                file + " is missing. It holds the secrets of this cluster's users; put it back first");
         return Files.exists(file) ? JsonFiles.read(file, UserFile.class) : new UserFile(FORMAT_VERSION, 0, List.of());
     }
 

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Changes of users on a cluster of real processes. */
 class AccessIT {
@@ -187,6 +188,47 @@ class AccessIT {
         assertThat(getStatusCodes(getEntry("ana"))).containsOnly(200);
         users.removeUser("ana");
         users.removeUser("other");
+    }
+
+    @Test
+    @ExpectedToFail(value = "offline_site_accepts_removed_user", withExceptions = AssertionError.class)
+    void offlineSiteRefusesARemovedUser() throws Exception {
+        users.setUser(createAnalyst("gone"));
+        UserFile.Entry gone = getEntry("gone");
+        testing.cluster.stopNode(testing.cluster.readClusterFile().getNode("hub-1"));
+        try (HttpClient client = HttpClient.newHttpClient()) {
+            users.removeUser("gone");
+            HttpRequest request = HttpRequest.newBuilder(URI.create(
+                            testing.cluster.readClusterFile().getNode("site-1").httpUrl() + "/metrics"))
+                    .header("Authorization", "Bearer " + gone.token())
+                    .build();
+
+            assertThat(client.send(request, HttpResponse.BodyHandlers.discarding())
+                            .statusCode())
+                    .isEqualTo(401);
+        } finally {
+            testing.cluster.start();
+        }
+    }
+
+    @Test
+    void refusedApplyChangesNothing() throws Exception {
+        ClusterSpec spec = ClusterSpec.read(testing.clusterDirectory.getSpecFile());
+        ClusterSpec withoutSite =
+                spec.withNodes(spec.coordinators(), spec.hubs(), spec.sites().subList(0, 2));
+        ClusterUpdate update = new ClusterUpdate(testing.clusterDirectory);
+
+        assertThatThrownBy(() ->
+                        update.applyTopology(withoutSite.withUsers(List.of(createAnalyst("a"), createAnalyst("a")))))
+                .hasMessageContaining("occurs twice");
+        Path moved = Files.move(users.getFile(), users.getFile().resolveSibling("moved.json"));
+        try {
+            assertThatThrownBy(() -> update.applyTopology(withoutSite)).hasMessageContaining("users.json is missing");
+        } finally {
+            Files.move(moved, users.getFile());
+        }
+
+        assertThat(testing.querySum()).isEqualTo(3);
     }
 
     private static Account createAnalyst(String name) {

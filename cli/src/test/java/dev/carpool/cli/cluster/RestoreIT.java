@@ -128,6 +128,35 @@ class RestoreIT {
         }
     }
 
+    @Test
+    void sitesTellRestoredCoordinatorsAndHubsOfAnAddedSiteAndARemovedUser() throws Exception {
+        ClusterUsers users = new ClusterUsers(testing.clusterDirectory);
+        users.setUser(new Account("ana", "analyst", 0, Map.of(), null, null));
+        List<String> names = List.of("hub-1", COORDINATOR);
+        for (String name : names) {
+            backUpNode(name);
+        }
+        testing.membership.addSite(2, testing.writeSite(2, 2), null);
+        users.removeUser("ana");
+        while (!users.awaitNodes().isEmpty()) {
+            Thread.sleep(100);
+        }
+
+        for (String name : names) {
+            testing.cluster.stopNode(getNode(name));
+            restoreNode(name);
+        }
+        testing.cluster.startNodes(List.of(getNode("hub-1"), getNode(COORDINATOR)));
+
+        try (ClusterClient client = new ClusterClient(testing.cluster.readClusterFile())) {
+            while (client.getUsers().userNames().contains("ana")
+                    || !client.getMembership().membership().getSites().contains(2)) {
+                Thread.sleep(100);
+            }
+        }
+        assertThat(testing.querySum()).isEqualTo(3);
+    }
+
     private void commitSales(AtomicBoolean isStopped, AtomicInteger commitCount) {
         while (!isStopped.get()) {
             Map<String, ?> row = Map.of("site_id", 1, "sale_id", 2 + commitCount.get(), "amount", 1);

@@ -25,7 +25,7 @@ final class LogWitnesses {
     static final Duration GRACE_PERIOD = Duration.ofSeconds(2);
 
     /** Exceeds the terms that the lost log can have reached after its last mark. */
-    private static final long TERM_INCREMENT = 100;
+    static final long TERM_INCREMENT = 100;
 
     private final Supplier<Set<String>> peerNames;
     private final LongSupplier nanoClock;

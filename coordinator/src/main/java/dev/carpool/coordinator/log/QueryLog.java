@@ -26,6 +26,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +45,8 @@ public final class QueryLog implements AutoCloseable {
     /** The time after which an append reports an unknown outcome. It spans several elections. */
     private final Duration appendTimeout;
 
+    private final AtomicBoolean isCheckingMark = new AtomicBoolean();
+    private final LiveTopology topology;
     private final String nodeName;
     private final OutcomeListener outcomeListener;
     private final ProgressMarker marker;
@@ -94,6 +97,7 @@ public final class QueryLog implements AutoCloseable {
                         .get(ClusterSettings.RAFT_ELECTION_TIMEOUT)
                         .multipliedBy(ELECTION_TIMEOUTS_PER_APPEND)));
         nodeName = config.name();
+        this.topology = topology;
         this.outcomeListener = outcomeListener;
         marker = new ProgressMarker(config.bootstrapMarker());
         raft = new RaftNode(
@@ -176,9 +180,18 @@ public final class QueryLog implements AutoCloseable {
         return raft.getCommitMark();
     }
 
-    /** Records an entry that a hub knows to be committed. Until it has caught up, this node elects no log without it. */
+    /** Records an entry that a hub knows to be committed. Until it has caught up, this node elects no log without it. It may block. */
     public void addCommitMark(String hubName, int hubCount, CommitMark mark) {
         raft.getWitnesses().addMark(hubName, hubCount, mark);
+        if (findLeaderTerm().isPresent()
+                && mark.compareTo(getCommitMark()) > 0
+                && isCheckingMark.compareAndSet(false, true)) {
+            try {
+                supersedeLostEntries(mark);
+            } finally {
+                isCheckingMark.set(false);
+            }
+        }
     }
 
     /** Records that a hub does not know this coordinator, which must therefore not found a log. */
@@ -258,13 +271,32 @@ public final class QueryLog implements AutoCloseable {
         recoveryThread.interrupt();
     }
 
-    /** Ratis closes a leader that has committed its own removal. */
+    /** Ratis closes a leader that has committed its own removal. If a later topology lists it, it must start again. */
     private boolean isRemoved() {
         return table.findMembership()
+                        .filter(membership ->
+                                membership.version() >= topology.getVersioned().version()
+                                        || !topology.isCoordinator(nodeName))
                         .filter(membership -> Topology.getNames(membership.leavingCoordinators())
                                 .contains(nodeName))
                         .isPresent()
                 && !raft.getVoters().contains(nodeName);
+    }
+
+    /**
+     * A log that still lacks a committed entry after a barrier was restored while the hubs that knew the entry were away.
+     * Those hubs refuse its marks and its leaders until its term is the higher one.
+     */
+    private void supersedeLostEntries(CommitMark mark) {
+        try {
+            commit(new Command.Barrier());
+            if (mark.compareTo(getCommitMark()) > 0) {
+                LOG.error("A hub has seen {}, which the query log has lost. The log continues in a later term", mark);
+                raft.advanceTermBeyond(mark);
+            }
+        } catch (CarpoolException | IOException e) {
+            LOG.debug("Cannot compare the query log with {}", mark, e);
+        }
     }
 
     private void runMonitor() {

@@ -32,6 +32,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientReply;
@@ -188,6 +191,22 @@ final class RaftNode implements AutoCloseable {
             }
         }
         return witnesses.findWaitReason();
+    }
+
+    /**
+     * Moves the group to a term above a lost log's. Ratis has no call for this, so it gets a heartbeat of that term from a
+     * leader that does not exist, and holds an election when no second one follows.
+     */
+    void advanceTermBeyond(CommitMark lostMark) throws IOException {
+        getServer()
+                .appendEntries(AppendEntriesRequestProto.newBuilder()
+                        .setServerRequest(RaftRpcRequestProto.newBuilder()
+                                .setRequestorId(ByteString.copyFromUtf8("lost-log"))
+                                .setReplyId(ByteString.copyFromUtf8(config.name()))
+                                .setRaftGroupId(RaftGroupIdProto.newBuilder().setId(GROUP_ID.toByteString())))
+                        .setLeaderTerm(lostMark.term() + LogWitnesses.TERM_INCREMENT)
+                        .setLeaderCommit(RaftLog.INVALID_LOG_INDEX)
+                        .build());
     }
 
     LogWitnesses getWitnesses() {

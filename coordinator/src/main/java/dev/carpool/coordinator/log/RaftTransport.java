@@ -118,10 +118,11 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
             // Ratis ignores the vote of a node whose last entry shows an empty log. The gate has made that vote safe,
             // and the only intact node needs it to be elected.
             // Ratis also tells a candidate outside its configuration to shut down, which would stop a joining node.
-            return server.requestVote(request).toBuilder()
-                    .clearLastEntry()
-                    .clearShouldShutdown()
-                    .build();
+            RequestVoteReplyProto reply = server.requestVote(request);
+            if (!request.getPreVote()) {
+                stateMachine.synchronizeVote();
+            }
+            return reply.toBuilder().clearLastEntry().clearShouldShutdown().build();
         });
         register(APPEND_ENTRIES, bytes -> {
             AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(bytes);

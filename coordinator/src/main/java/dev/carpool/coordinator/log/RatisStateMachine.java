@@ -96,6 +96,12 @@ final class RatisStateMachine extends BaseStateMachine {
         return false;
     }
 
+    /** Ratis renames the file with its term and vote into place without synchronizing the directory. */
+    void synchronizeVote() throws IOException {
+        DurableFiles.syncParentDirectory(
+                Objects.requireNonNull(directory).getCurrentDir().toPath().resolve("raft-meta"));
+    }
+
     /** Ratis leaves the files of each failed installation behind. */
     void deleteIncompleteSnapshots() throws IOException {
         FileUtils.deleteFully(Objects.requireNonNull(directory).getTmpDir());

@@ -11,6 +11,7 @@ import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.Membership;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
+import dev.carpool.core.config.SiteLink;
 import dev.carpool.core.config.Topology;
 import dev.carpool.protocol.CommitMark;
 import dev.carpool.protocol.HubCaller;
@@ -20,12 +21,15 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,6 +51,7 @@ public final class MembershipService implements AutoCloseable {
     private final InstantSource clock;
     private final Thread thread =
             Thread.ofPlatform().daemon().name("membership").unstarted(this::runSteps);
+    private final Map<Integer, HubWitness.UnlistedSite> unlistedSites = new ConcurrentHashMap<>();
     private volatile boolean hasHubReplied;
     private CompletableFuture<?> pendingChange = CompletableFuture.completedFuture(true);
     private CompletableFuture<?> pendingVoterChange = CompletableFuture.completedFuture(true);
@@ -81,6 +86,7 @@ public final class MembershipService implements AutoCloseable {
     public void addHubReply(HubWitness.Reply reply) {
         Optional.ofNullable(reply.newerTopology()).ifPresent(topology::update);
         Optional.ofNullable(reply.newerCatalog()).ifPresent(catalog::addHubCatalog);
+        reply.unlistedSites().forEach(site -> unlistedSites.put(site.link().siteId(), site));
         hasHubReplied = true;
     }
 
@@ -92,6 +98,7 @@ public final class MembershipService implements AutoCloseable {
                         .findMembership()
                         .filter(logged ->
                                 logged.version() >= topology.getVersioned().version())
+                        .filter(logged -> findLostSites(logged).isEmpty())
                         .isPresent();
     }
 
@@ -202,11 +209,55 @@ public final class MembershipService implements AutoCloseable {
         topology.update(versioned);
         publisher.publish(versioned);
         if (isLeader && pendingChange.isDone()) {
+            addLostSites(current);
+        }
+        if (isLeader && pendingChange.isDone()) {
             completeChange(current);
         }
         if (isLeader && pendingVoterChange.isDone()) {
             findNextVoters(current.topology().coordinators(), log.getVoters(), getReachableNodes(current))
                     .ifPresent(voters -> changeVoters(current, voters));
+        }
+    }
+
+    /**
+     * Returns the running sites that were added after the log's and the hubs' backup. A site that the log has ever counted
+     * was removed on purpose, whatever it claims.
+     */
+    private List<SiteLink> findLostSites(Membership current) {
+        List<String> hubNames =
+                current.topology().hubs().stream().map(NodeAddress::name).toList();
+        return unlistedSites.values().stream()
+                .filter(site -> site.topologyVersion() > current.version())
+                .map(HubWitness.UnlistedSite::link)
+                .filter(link -> !current.topology().getSiteIds().contains(link.siteId())
+                        && current.siteSets().stream()
+                                .noneMatch(set -> set.sites().contains(link.siteId())))
+                .map(link ->
+                        link.withHubs(Stream.concat(link.hubs().stream().filter(hubNames::contains), hubNames.stream())
+                                .distinct()
+                                .toList()))
+                .toList();
+    }
+
+    /** The version advances by 1 only, so that it stays below that of the lost sites which have not connected yet. */
+    private void addLostSites(Membership current) {
+        List<SiteLink> lostSites = findLostSites(current);
+        if (!lostSites.isEmpty()) {
+            IntRanges siteIds = IntRanges.from(lostSites.stream().mapToInt(SiteLink::siteId));
+            LOG.warn(
+                    "Adding the running sites that the restored query log lacks: site_ids={}",
+                    siteIds.stream().boxed().toList());
+            Topology next = current.topology()
+                    .withSites(Stream.concat(current.topology().sites().stream(), lostSites.stream())
+                            .sorted(Comparator.comparingInt(SiteLink::siteId))
+                            .toList());
+            pendingChange = log.append(new Command.ChangeMembership(
+                    current.version(),
+                    0,
+                    next,
+                    current.leavingCoordinators(),
+                    current.getSites().union(siteIds)));
         }
     }
 

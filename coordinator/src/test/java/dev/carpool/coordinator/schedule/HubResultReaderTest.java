@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -53,7 +54,11 @@ class HubResultReaderTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"corrupt, corrupt, DATA_CORRUPTED", "wiped, wiped, UNDEFINED_OBJECT", "wiped, down, CONNECTION_FAILURE"
+    @CsvSource({
+        "corrupt, corrupt, DATA_CORRUPTED",
+        "wiped, wiped, UNDEFINED_OBJECT",
+        "removed, wiped, UNDEFINED_OBJECT",
+        "wiped, down, CONNECTION_FAILURE"
     })
     void failsWhenNoCopyIsReadable(String firstHub, String secondHub, ErrorCode expectedCode) {
         assertThatThrownBy(() -> readPage(firstHub, secondHub))
@@ -69,6 +74,7 @@ class HubResultReaderTest {
     }
 
     private List<List<String>> readPage(String... hubs) {
+        Stream.of(hubs).filter(hub -> !hub.equals("removed")).forEach(otherHubs::add);
         return reader.readPage(new ResultHandle("result", List.of(hubs), 1, 1, DIGEST), 0)
                 .join();
     }

@@ -1,6 +1,7 @@
 package dev.carpool.hub.result;
 
 import dev.carpool.core.CarpoolException;
+import dev.carpool.core.DurableFiles;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.WriteTracker;
 import dev.carpool.protocol.ResultPage;
@@ -93,7 +94,7 @@ public final class ResultLog implements AutoCloseable {
     /** Opens or creates a log, and indexes the pages that it holds. */
     public static ResultLog open(Options options, LongSupplier nanoClock) {
         ResultLog log = new ResultLog(options, nanoClock);
-        try (Stream<Path> files = Files.list(Files.createDirectories(options.directory))) {
+        try (Stream<Path> files = Files.list(DurableFiles.createDirectories(options.directory))) {
             for (Path file : files.filter(path -> path.toString().endsWith(SUFFIX))
                     .sorted()
                     .toList()) {

@@ -1,7 +1,10 @@
 package dev.carpool.transport.http;
 
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
 import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.NodeConfig;
+import dev.carpool.core.config.Role;
 import dev.carpool.transport.EventLoops;
 import dev.carpool.transport.TcpListener;
 import dev.carpool.transport.security.LiveUsers;
@@ -11,6 +14,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.Map;
 import java.util.function.Supplier;
 
 /** A node's HTTP/1.1 server. It uses TLS unless it listens on a loopback address. */
@@ -30,6 +34,9 @@ public final class HttpServer implements AutoCloseable {
     public static HttpServer start(NodeConfig config, LiveUsers users, Routes routes) {
         Supplier<SslContext> tls =
                 isEncrypted(config.listenHost()) ? TlsContexts.createServerContext(config.tls()) : null;
+        if (config.role() == Role.SITE) {
+            routes.add("DELETE", "/v1/users/{name}", Access.OPERATOR, request -> removeUser(users, request));
+        }
         int maxBodyBytes = config.settings().get(ClusterSettings.HTTP_MAX_BODY_BYTES);
         HttpConnection.Shared shared =
                 new HttpConnection.Shared(routes, users, config.siteId(), maxBodyBytes, new BodyBudget(maxBodyBytes));
@@ -43,6 +50,22 @@ public final class HttpServer implements AutoCloseable {
                             new HttpServerCodec(),
                             new HttpConnection(shared));
         }));
+    }
+
+    /** A site takes writes while it is offline, when the cluster's removal of a user cannot reach it. */
+    private static HttpResponse removeUser(LiveUsers users, HttpRequest request) {
+        String name = request.getPathParameter("name");
+        if (name.equals(request.getUser().name())) {
+            throw new CarpoolException(
+                    ErrorCode.INVALID_PARAMETER_VALUE, "User %s cannot remove itself".formatted(name));
+        }
+        boolean exists = users.getAuthenticator().findUser(name).isPresent();
+        // A repeated request also repeats a write that has failed.
+        users.removeUser(name);
+        return exists
+                ? HttpResponse.json(200, Map.of("removed", name))
+                : HttpResponse.error(
+                        404, new CarpoolException(ErrorCode.UNDEFINED_OBJECT, "This site has no user named " + name));
     }
 
     /** Returns whether a server that listens on listenHost uses HTTPS. */

@@ -1,7 +1,10 @@
 package dev.carpool.transport.security;
 
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.NodeStateFile;
+import dev.carpool.core.config.User;
 import dev.carpool.core.config.UserList;
 import java.io.IOException;
 import java.util.List;
@@ -60,9 +63,7 @@ public final class LiveUsers {
     public synchronized void update(UserList received) {
         boolean isNewer = received.version() > current.version();
         if (isNewer) {
-            authenticator = new Authenticator(received.users());
-            listeners.forEach(Runnable::run);
-            current = received;
+            switchUsers(received);
         }
         if (storedVersion < current.version()) {
             try {
@@ -73,5 +74,24 @@ public final class LiveUsers {
                         .log("Cannot write {}; retrying: {}", file, e.toString());
             }
         }
+    }
+
+    /** Removes a user from this node alone, until it receives the next version. Throws IO_ERROR if that is not durable. */
+    public synchronized void removeUser(String name) {
+        List<User> remaining = current.users().stream()
+                .filter(user -> !user.name().equals(name))
+                .toList();
+        switchUsers(new UserList(current.version(), remaining));
+        try {
+            file.write(new Content(current));
+        } catch (IOException e) {
+            throw new CarpoolException(ErrorCode.IO_ERROR, "Cannot write %s: %s".formatted(file, e), e);
+        }
+    }
+
+    private void switchUsers(UserList next) {
+        authenticator = new Authenticator(next.users());
+        listeners.forEach(Runnable::run);
+        current = next;
     }
 }

@@ -220,6 +220,24 @@ final class HttpServerTest {
     }
 
     /** Returns once the server has routed a request for 1,000 bytes, of which sentByteCount have been sent. */
+    @Test
+    void operatorRemovesAUserAtTheSiteItself() throws IOException {
+        try (HttpServer server = startServer("127.0.0.1")) {
+            users.update(new UserList(
+                    1,
+                    List.of(
+                            USERS.get(1),
+                            Credentials.createUser("root", User.UserRole.OPERATOR, 0, "root", "password"))));
+            assertThat(exchange(server, "DELETE /v1/users/root", "source-7", ""))
+                    .contains(" 403 ");
+            assertThat(exchange(server, "DELETE /v1/users/source-7", "root", ""))
+                    .contains(" 200 ");
+        }
+        try (HttpServer server = startServer("127.0.0.1")) {
+            assertThat(exchange(server, "POST /write", "source-7", "{}")).contains(" 401 ");
+        }
+    }
+
     private static Socket beginRequest(HttpServer server, String target, String token, int sentByteCount)
             throws IOException {
         Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort());
