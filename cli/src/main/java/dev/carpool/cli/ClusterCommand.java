@@ -27,6 +27,9 @@ import picocli.CommandLine.Parameters;
         description = "Creates, starts and stops a cluster.",
         subcommands = {UserCommands.SetUser.class, UserCommands.RemoveUser.class, UserCommands.RotateSecrets.class})
 final class ClusterCommand {
+    private static final String ALLOW_DROP_DESCRIPTION =
+            "Lets sites with the embedded source delete the tables and columns that the schema omits.";
+
     @Command(
             name = "up",
             description = "Starts every node on this machine and waits until queries can be answered. "
@@ -133,10 +136,11 @@ final class ClusterCommand {
                     @Nullable
                     Map<String, String> settings,
             @Option(names = "--dry-run", description = "Checks and lists the changes, and makes none.")
-                    boolean isDryRun)
+                    boolean isDryRun,
+            @Option(names = "--allow-drop", description = ALLOW_DROP_DESCRIPTION) boolean allowsDrop)
             throws IOException, InterruptedException {
         List<String> steps = new ClusterSchema(new ClusterDirectory(directory), System.err::println)
-                .setSchema(schemaFile, settings == null ? Map.of() : settings, isDryRun);
+                .setSchema(schemaFile, settings == null ? Map.of() : settings, isDryRun, allowsDrop);
         steps.forEach(System.out::println);
         System.out.println(
                 steps.isEmpty()
@@ -154,7 +158,8 @@ final class ClusterCommand {
             @Option(
                             names = "--dry-run",
                             description = "Checks and lists the changes of the schema, and changes nothing.")
-                    boolean isDryRun)
+                    boolean isDryRun,
+            @Option(names = "--allow-drop", description = ALLOW_DROP_DESCRIPTION) boolean allowsDrop)
             throws IOException, InterruptedException {
         ClusterUpdate update = new ClusterUpdate(new ClusterDirectory(directory));
         if (isDryRun) {
@@ -164,7 +169,7 @@ final class ClusterCommand {
             return;
         }
         ClusterUpdate.Difference difference =
-                update.apply(ClusterSpec.read(topologyFile), step -> System.out.println("Schema: " + step));
+                update.apply(ClusterSpec.read(topologyFile), allowsDrop, step -> System.out.println("Schema: " + step));
         difference
                 .added()
                 .forEach(name -> System.out.printf(
@@ -216,7 +221,9 @@ final class ClusterCommand {
             @Option(names = "--directory", required = true, paramLabel = "DIR") Path directory,
             @Option(names = "--topology", required = true, paramLabel = "FILE") Path topologyFile)
             throws IOException {
-        new ClusterDirectory(directory).write(ClusterSpec.read(topologyFile));
+        new ClusterDirectory(directory)
+                .write(ClusterSpec.read(topologyFile))
+                .forEach(step -> System.out.println("The nodes keep their schema. cluster apply will " + step));
         System.out.println(
                 "Copy each directory under " + directory.resolve("nodes")
                         + " to its machine. If the cluster has run before, first run cluster apply, which changes its nodes and users.");

@@ -5,6 +5,7 @@ import dev.carpool.core.ErrorCode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -44,6 +45,12 @@ public final class Main {
             } catch (Exception | Error e) {
                 System.exit(reportError(e));
             }
+        }
+        if (Arrays.stream(arguments).anyMatch(argument -> argument.indexOf('\uFFFD') >= 0)) {
+            System.err.println(
+                    "Error: an argument is not valid text in the locale's encoding, %s. Set LC_ALL to match the terminal, or pass SQL as UTF-8 on standard input."
+                            .formatted(System.getProperty("native.encoding")));
+            System.exit(1);
         }
         System.exit(new CommandLine(new Main())
                 .setCaseInsensitiveEnumValuesAllowed(true)

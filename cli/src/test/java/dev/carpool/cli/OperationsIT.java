@@ -35,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The console, the terminal commands and the metrics, against real node processes. */
 class OperationsIT {
@@ -232,6 +233,21 @@ class OperationsIT {
                             .build(),
                     HttpResponse.BodyHandlers.ofString());
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"C", "xx_XX.UTF-8"})
+    void queryArgumentIsUtf8WithoutAUsableLocale(String locale) throws Exception {
+        ProcessOutput result = runProcess(
+                Map.of("LC_ALL", locale),
+                List.of(
+                        "sh",
+                        "-c",
+                        "\"$0\" query --cluster \"$1\" --csv \"$(printf \"SELECT ascii('\\303\\251') AS code\")\"",
+                        System.getProperty("carpool.home") + "/bin/carpool",
+                        cluster.getClusterFile().toString()));
+
+        assertThat(result.output()).as(result.errors()).isEqualTo("code\n233\n");
     }
 
     private static ProcessOutput runCarpool(String... arguments) throws Exception {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +24,8 @@ public final class AotCaches {
     /** Throws if the installation is not writable. */
     public AotCaches(Path clusterDirectory) throws IOException {
         this.clusterDirectory = clusterDirectory;
-        Files.createDirectories(cacheDirectory);
+        Files.setPosixFilePermissions(
+                Files.createDirectories(cacheDirectory), PosixFilePermissions.fromString("rwxr-xr-x"));
     }
 
     public LocalCluster createRecordingCluster() {
@@ -51,11 +53,18 @@ public final class AotCaches {
                         "%s wrote no AOT cache. %s"
                                 .formatted(node.name(), Processes.readLogTail(cluster.getLogFile(node))));
             }
-            // A node that starts meanwhile must not see half a file.
-            Path copy = Files.move(getOutputFile(node), cacheDirectory.resolve(node.role() + ".tmp"));
-            Files.move(copy, cacheDirectory.resolve(node.role() + ".aot"), StandardCopyOption.ATOMIC_MOVE);
+
+            installCache(getOutputFile(node), cacheDirectory.resolve(node.role() + ".aot"));
         }
         return cacheDirectory;
+    }
+
+    /** Nodes write private files, but may run as another user than the installation's owner. */
+    static void installCache(Path recording, Path cache) throws IOException {
+        // A node that starts meanwhile must not see half a file.
+        Path copy = Files.move(recording, cache.resolveSibling(cache.getFileName() + ".tmp"));
+        Files.setPosixFilePermissions(copy, PosixFilePermissions.fromString("rw-r--r--"));
+        Files.move(copy, cache, StandardCopyOption.ATOMIC_MOVE);
     }
 
     private String getRecordingOptions(Node node) {

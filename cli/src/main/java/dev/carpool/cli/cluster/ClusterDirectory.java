@@ -3,6 +3,7 @@ package dev.carpool.cli.cluster;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.carpool.cli.cluster.ClusterSpec.Machine;
 import dev.carpool.cli.cluster.ClusterSpec.Site;
+import dev.carpool.core.DurableFiles;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.catalog.SchemaChange;
@@ -57,6 +58,11 @@ public final class ClusterDirectory {
         return resolve("topology.json");
     }
 
+    /** The specification names this file by an absolute path, which is outdated once the directory has moved. */
+    Path getSchemaFile() {
+        return resolve("schema.sql");
+    }
+
     ClusterFile readClusterFile() throws IOException {
         ClusterSpec.require(
                 Files.exists(getClusterFile()),
@@ -94,7 +100,7 @@ public final class ClusterDirectory {
         ClusterSpec spec = ClusterSpec.read(getSpecFile());
         Map<String, String> settings = new TreeMap<>(spec.settings());
         new Settings(settings).getUnknownKeys().forEach(settings::remove);
-        return spec.with(spec.schema(), settings);
+        return spec.with(getSchemaFile(), settings);
     }
 
     /** Checks the schema and the settings. */
@@ -139,35 +145,29 @@ public final class ClusterDirectory {
         return Optional.empty();
     }
 
-    /** Writes the directories without a running cluster, which alone can extend the history of a changed schema. */
-    public void write(ClusterSpec spec) throws IOException {
-        Catalog declared = parseCatalog(spec);
-        // The data directories depend on the date keys, so only a schema change replaces those.
-        Optional<CatalogSnapshot> changed = findWrittenCatalog()
-                .filter(catalog -> catalog.version() > 0
-                        || catalog.withoutDateKeys()
-                                .equals(declared.getSnapshot().withoutDateKeys()));
+    /**
+     * Writes the directories without a running cluster, which alone can extend the history of a changed schema. It returns
+     * the steps of the schema that are left to {@code cluster apply}.
+     */
+    public List<String> write(ClusterSpec spec) throws IOException {
+        CatalogSnapshot declared = parseCatalog(spec).getSnapshot();
+        // Nodes must agree on the catalog, and an earlier release may have read other date keys and defaults from the
+        // file.
+        CatalogSnapshot catalog = findWrittenCatalog()
+                .filter(written -> written.version() > 0 || hasSameColumns(written, declared))
+                .orElse(declared);
+        SchemaChange.Result change = SchemaChange.derive(catalog, declared.tables());
         ClusterSpec.require(
-                changed.isEmpty()
-                        || changed.get().version() == 0
-                        || SchemaChange.derive(changed.get(), declared.tables())
-                                .steps()
-                                .isEmpty(),
+                catalog.version() == 0 || hasSameColumns(catalog, change.catalog()),
                 spec.schema() + " differs from the cluster's schema; change that with cluster apply");
-        write(
-                spec,
-                changed.isPresent() ? changed.get() : keepDateKeys(declared),
-                TopologyBuilder.build(spec),
-                (_, hubHost) -> hubHost);
+        write(spec, catalog, TopologyBuilder.build(spec), (_, hubHost) -> hubHost);
+        return change.steps();
     }
 
-    /** Nodes must agree on the date keys, and a cluster from before their introduction has none. */
-    private Catalog keepDateKeys(Catalog declared) throws IOException {
-        CatalogSnapshot withoutKeys = Catalog.of(
-                declared.tables().stream().map(table -> table.withDateKey(null)).toList());
-        return findWrittenCatalog().map(CatalogSnapshot::computeId).equals(Optional.of(withoutKeys.computeId()))
-                ? withoutKeys
-                : declared;
+    private static boolean hasSameColumns(CatalogSnapshot left, CatalogSnapshot right) {
+        return Catalog.of(left.withoutDateKeys().tables())
+                .computeId()
+                .equals(Catalog.of(right.withoutDateKeys().tables()).computeId());
     }
 
     /** {@code getDialedHost} maps a site id and a hub's host to the address at which that site reaches the hub. */
@@ -175,8 +175,8 @@ public final class ClusterDirectory {
             throws IOException {
         Settings settings = new Settings(spec.settings());
         spec.checkSettings();
-        Files.setPosixFilePermissions(
-                Files.createDirectories(resolve("nodes")), PosixFilePermissions.fromString("rwx------"));
+        DurableFiles.createDirectories(resolve("nodes"));
+        Files.setPosixFilePermissions(resolve("nodes"), PosixFilePermissions.fromString("rwx------"));
         NodeWriter writer = new NodeWriter(catalog, settings, UserFile.update(resolve("users.json"), spec.users()));
         for (int index = 0; index < spec.coordinators().size(); index++) {
             Machine machine = spec.coordinators().get(index);
@@ -238,7 +238,7 @@ public final class ClusterDirectory {
             Path caCopy = nodeDirectory.resolve("tls/ca.pem");
             // A running node reads its TLS files again when it dials a new peer, so current ones are not rewritten.
             if (!Files.exists(caCopy) || Files.mismatch(caCopy, tls.caFile()) >= 0) {
-                Files.write(caCopy, Files.readAllBytes(tls.caFile()));
+                DurableFiles.replaceFile(caCopy, Files.readAllBytes(tls.caFile()));
             }
             boolean isLoopback = host.equals(LOOPBACK);
             int postgresPort = role == Role.COORDINATOR ? port + 3 : 0;

@@ -1,6 +1,9 @@
 package dev.carpool.cli.cluster;
 
 import dev.carpool.cli.cluster.ProgressWait.Pending;
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.DurableFiles;
+import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.SchemaChange;
@@ -8,10 +11,11 @@ import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.config.Role;
 import dev.carpool.core.config.SiteLink;
 import dev.carpool.site.source.SchemaStatus;
+import dev.carpool.storage.load.FileImporter;
+import dev.carpool.storage.version.StoreOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,8 +32,27 @@ public final class ClusterSchema {
     private final ClusterDirectory directory;
     private final Consumer<String> progress;
 
-    /** A checked change that has not been committed. */
-    record Plan(long expectedVersion, List<TableSchema> declaredTables, List<String> steps) {}
+    /**
+     * A checked change that has not been committed.
+     *
+     * @param deletions the tables and columns whose only values it deletes
+     * @param addedTables the declared names of the tables that it adds
+     */
+    record Plan(
+            long expectedVersion,
+            List<TableSchema> declaredTables,
+            List<String> steps,
+            List<String> deletions,
+            List<String> addedTables,
+            CatalogSnapshot catalog) {
+        void checkDeletions(boolean allowsDrop) {
+            ClusterSpec.require(
+                    allowsDrop || deletions.isEmpty(),
+                    "The schema change is refused, and nothing was altered. Sites with the embedded source would delete their only copy of:\n"
+                            + String.join("\n", deletions)
+                            + "\nA new name is a drop and an addition. To delete these values, repeat the command with --allow-drop.");
+        }
+    }
 
     public ClusterSchema(ClusterDirectory directory, Consumer<String> progress) {
         this.directory = directory;
@@ -41,7 +64,8 @@ public final class ClusterSchema {
      *
      * @param changedSettings settings that belong to the schema; an empty value removes one
      */
-    public List<String> setSchema(Path schemaFile, Map<String, String> changedSettings, boolean isDryRun)
+    public List<String> setSchema(
+            Path schemaFile, Map<String, String> changedSettings, boolean isDryRun, boolean allowsDrop)
             throws IOException, InterruptedException {
         directory.checkLocal();
         ClusterSpec.require(Files.isRegularFile(schemaFile), "--schema=" + schemaFile + " is not a file");
@@ -59,11 +83,14 @@ public final class ClusterSchema {
             settings.values().removeIf(String::isEmpty);
             ClusterSpec spec = LocalSpecBuilder.changeSchema(current.with(schemaFile, settings), client.getCatalog());
             Plan plan = planChange(client, spec);
+            checkImportDirectories(spec, plan);
             if (!isDryRun) {
+                plan.checkDeletions(allowsDrop);
                 CatalogSnapshot catalog = commitChange(client, plan);
-                Files.copy(schemaFile, current.schema(), StandardCopyOption.REPLACE_EXISTING);
+                DurableFiles.replaceFile(current.schema(), Files.readAllBytes(schemaFile));
                 JsonFiles.write(directory.getSpecFile(), spec.with(current.schema(), spec.settings()));
                 waitForSites(client, catalog.version());
+                checkImports(client, spec, plan);
             }
             return plan.steps();
         }
@@ -84,7 +111,81 @@ public final class ClusterSchema {
                 }
             }
         }
-        return new Plan(current.version(), declaredTables, change.steps());
+        List<String> addedTables = change.catalog().tables().stream()
+                .filter(table -> table.addedVersion() > current.version())
+                .map(TableSchema::declaredName)
+                .toList();
+        return new Plan(
+                current.version(),
+                declaredTables,
+                change.steps(),
+                findDeletions(spec, current, change.catalog()),
+                addedTables,
+                change.catalog());
+    }
+
+    /** Lists the dropped tables and columns that a site with the embedded source holds. */
+    static List<String> findDeletions(ClusterSpec spec, CatalogSnapshot current, CatalogSnapshot next) {
+        List<String> deletions = new ArrayList<>();
+        for (TableSchema table : current.tables()) {
+            if (findEmbeddedSites(spec, table).isEmpty()) {
+                continue;
+            }
+            next.tables().stream()
+                    .filter(table::isSameTable)
+                    .findFirst()
+                    .ifPresentOrElse(
+                            kept -> table.columns().stream()
+                                    .filter(column -> kept.columns().stream().noneMatch(column::isSameColumn))
+                                    .forEach(column -> deletions.add(
+                                            "column %s.%s".formatted(table.declaredName(), column.declaredName()))),
+                            () -> deletions.add("table " + table.declaredName()));
+        }
+        return deletions;
+    }
+
+    private static List<ClusterSpec.Site> findEmbeddedSites(ClusterSpec spec, TableSchema table) {
+        return spec.sites().stream()
+                .filter(site -> table.isReference() == (site.siteId() == SiteLink.REFERENCE_SITE_ID)
+                        && !spec.settings().containsKey("source." + site.siteId()))
+                .toList();
+    }
+
+    private static List<ClusterSpec.Site> findImportingSites(ClusterSpec spec, Plan plan) {
+        return plan.addedTables().stream()
+                .flatMap(name -> findEmbeddedSites(
+                        spec, plan.catalog().findDeclaredTable(name).orElseThrow())
+                        .stream())
+                .distinct()
+                .toList();
+    }
+
+    /** Refuses a misnamed file before the change is committed. The directories of a local cluster are on this machine. */
+    private static void checkImportDirectories(ClusterSpec spec, Plan plan) {
+        for (ClusterSpec.Site site : findImportingSites(spec, plan)) {
+            Path importDirectory = site.importDirectory();
+            if (importDirectory != null && Files.exists(importDirectory)) {
+                new FileImporter(importDirectory, StoreOptions.of(importDirectory, site.siteId(), plan.catalog()))
+                        .checkInputs();
+            }
+        }
+    }
+
+    /** Throws if a running site could not import an added table. */
+    private void checkImports(ClusterClient client, ClusterSpec spec, Plan plan)
+            throws IOException, InterruptedException {
+        List<String> failures = new ArrayList<>();
+        for (ClusterSpec.Site site : findImportingSites(spec, plan)) {
+            ClusterFile.Node node = directory.readClusterFile().getNode(SiteLink.getNodeName(site.siteId()));
+            client.findResource(node, "/v1/schema_status", SchemaStatus.class).stream()
+                    .flatMap(status -> status.missingColumns().stream())
+                    .filter(plan.addedTables()::contains)
+                    .forEach(table -> failures.add("%s could not import table %s".formatted(node.name(), table)));
+        }
+        ClusterSpec.require(
+                failures.isEmpty(),
+                "The schema is changed, but %s. carpool status shows the cause."
+                        .formatted(String.join(", and ", failures)));
     }
 
     /** Commits a change, and records the catalog in the node directories, from which a replaced machine starts. */
@@ -99,14 +200,13 @@ public final class ClusterSchema {
     }
 
     private static void checkNoEmbeddedSite(ClusterSpec spec, TableSchema table, ColumnSchema column) {
-        for (ClusterSpec.Site site : spec.sites()) {
-            ClusterSpec.require(
-                    table.isReference() != (site.siteId() == SiteLink.REFERENCE_SITE_ID)
-                            || spec.settings().containsKey("source." + site.siteId()),
+        findEmbeddedSites(spec, table).stream().findFirst().ifPresent(site -> {
+            throw new CarpoolException(
+                    ErrorCode.CONFIG_FILE_ERROR,
                     ("The schema change is refused, and nothing was altered:\ncolumn %s.%s is NOT NULL without a constant"
                                     + " default, so the rows of site %d, which has the embedded source, would have no value")
                             .formatted(table.declaredName(), column.declaredName(), site.siteId()));
-        }
+        });
     }
 
     /** The change is committed, so a site that is stopped or stalled is reported, and not awaited. */
@@ -146,7 +246,7 @@ public final class ClusterSchema {
             return Optional.of(new Pending(site.name(), "reading " + String.join(", ", status.pending()), true));
         }
         if (!status.missingColumns().isEmpty()) {
-            progress.accept("%s cannot read %s from its database."
+            progress.accept("%s cannot read %s from its source."
                     .formatted(site.name(), String.join(", ", status.missingColumns())));
         }
         return Optional.empty();

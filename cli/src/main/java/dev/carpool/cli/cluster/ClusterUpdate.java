@@ -1,6 +1,7 @@
 package dev.carpool.cli.cluster;
 
 import dev.carpool.coordinator.membership.MembershipStatus;
+import dev.carpool.core.DurableFiles;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.config.Membership;
 import dev.carpool.core.config.NodeAddress;
@@ -33,9 +34,11 @@ public final class ClusterUpdate {
     }
 
     /** Commits the specification's topology, users and schema. An impossible schema change is refused first. */
-    public Difference apply(ClusterSpec spec, Consumer<String> schemaSteps) throws IOException, InterruptedException {
+    public Difference apply(ClusterSpec spec, boolean allowsDrop, Consumer<String> schemaSteps)
+            throws IOException, InterruptedException {
         try (ClusterClient client = new ClusterClient(directory.readClusterFile())) {
             ClusterSchema.Plan plan = ClusterSchema.planChange(client, spec);
+            plan.checkDeletions(allowsDrop);
             Difference difference = applyTopology(spec);
             new ClusterUsers(directory).applyAccounts(spec.users());
             if (!plan.steps().isEmpty()) {
@@ -65,8 +68,7 @@ public final class ClusterUpdate {
                 Path marker = directory.getNodeDirectory(name).resolve(ClusterDirectory.BOOTSTRAP_MARKER);
                 if (!status.voters().contains(name) && !Files.exists(marker)) {
                     // With a marker, the node treats its empty log as lost, so it cannot found a second cluster.
-                    Files.createDirectories(directory.getNodeDirectory(name));
-                    Files.createFile(marker);
+                    DurableFiles.replaceFile(marker, new byte[0]);
                 }
             }
             directory.write(spec, catalog, topology, (_, hubHost) -> hubHost);

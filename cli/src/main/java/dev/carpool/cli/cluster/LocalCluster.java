@@ -4,6 +4,7 @@ import dev.carpool.cli.cluster.ClusterFile.Node;
 import dev.carpool.cli.cluster.ProgressWait.Pending;
 import dev.carpool.cli.wan.LinkProfile;
 import dev.carpool.core.CarpoolException;
+import dev.carpool.core.DurableFiles;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.config.Role;
@@ -13,7 +14,6 @@ import dev.carpool.site.preaggregate.PreaggregateMaintenance;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -33,6 +33,7 @@ import java.util.stream.Stream;
 public final class LocalCluster {
     private static final String STALL_ADVICE =
             "The nodes keep running, so that this can be repaired. cluster down stops them.";
+    private static final String FIXED_SETTINGS = "(source|site_column)\\..*|reference_tables|schema\\.exclude";
     private static final Duration START_NODE_TIMEOUT = Duration.ofSeconds(15);
 
     private final ClusterDirectory directory;
@@ -63,7 +64,7 @@ public final class LocalCluster {
     /** Creates the cluster's files, or applies changed settings to a stopped cluster. */
     public void configure(LocalClusterOptions options) throws IOException {
         Path specFile = directory.getSpecFile();
-        Path schemaCopy = directory.resolve("schema.sql");
+        Path schemaCopy = directory.getSchemaFile();
         Path schemaFile = options.schemaFile();
         ClusterSpec.require(
                 schemaFile == null || Files.isRegularFile(schemaFile), "--schema=" + schemaFile + " is not a file");
@@ -71,7 +72,10 @@ public final class LocalCluster {
         boolean hasStarted = Files.exists(specFile) && hasStarted();
         if (hasStarted || (Files.exists(specFile) && schemaFile == null)) {
             ClusterSpec existing = directory.readSpec();
-            checkUnchanged(existing, options);
+            ClusterSpec.require(
+                    isUnchanged(existing, options),
+                    directory.resolve("")
+                            + " holds a cluster with a different schema, data, sources or nodes. Restart it with --directory alone and then use cluster set-schema, or choose a new directory");
             Map<String, String> settings = new TreeMap<>(existing.settings());
             settings.putAll(options.settings());
             if (settings.equals(existing.settings())) {
@@ -80,15 +84,22 @@ public final class LocalCluster {
             ClusterSpec.require(
                     findProcesses().isEmpty(), "Stop the cluster with cluster down before changing its settings");
             spec = existing.with(schemaCopy, settings);
+        } else if (Files.exists(specFile) && isResumable(directory.readSpec(), options)) {
+            // The nodes of an unfinished start have stored each other's ports, and may have imported their files.
+            spec = directory.readSpec().with(schemaCopy, options.settings());
+            wan.configure(spec, options.wanProfile());
         } else {
             if (schemaFile == null) {
                 throw new CarpoolException(
                         ErrorCode.CONFIG_FILE_ERROR,
                         directory.resolve("") + " holds no cluster, so --schema and --data are required");
             }
-            spec = LocalSpecBuilder.build(
-                    options, schemaCopy, Files.createDirectories(directory.resolve("nodes")), progress);
-            Files.copy(schemaFile, schemaCopy, StandardCopyOption.REPLACE_EXISTING);
+            if (Files.exists(specFile)) {
+                archiveUnfinishedNodes();
+            }
+            DurableFiles.createDirectories(directory.resolve("nodes"));
+            spec = LocalSpecBuilder.build(options, schemaCopy, directory.resolve("nodes"), progress);
+            DurableFiles.replaceFile(schemaCopy, Files.readAllBytes(schemaFile));
             wan.configure(spec, options.wanProfile());
         }
         Catalog catalog =
@@ -101,7 +112,7 @@ public final class LocalCluster {
     public void start() throws IOException, InterruptedException {
         ClusterFile cluster = readClusterFile();
         startNodes(cluster.nodes());
-        Files.write(directory.resolve("started.marker"), new byte[0]);
+        DurableFiles.replaceFile(directory.resolve("started.marker"), new byte[0]);
         try (ClusterClient client = new ClusterClient(cluster)) {
             ProgressWait.waitUntilReady(
                     () -> client.findUnreadyReason().map(reason -> new Pending("the cluster", reason, false)).stream()
@@ -226,30 +237,42 @@ public final class LocalCluster {
                 || !findProcesses().isEmpty();
     }
 
-    private void checkUnchanged(ClusterSpec existing, LocalClusterOptions options) throws IOException {
+    /** Returns whether the stored state of a first start that did not finish is valid under {@code options}. */
+    private boolean isResumable(ClusterSpec existing, LocalClusterOptions options) throws IOException {
+        return isUnchanged(existing, options)
+                && existing.settings().keySet().stream()
+                        .filter(key -> key.matches(FIXED_SETTINGS))
+                        .allMatch(options.settings()::containsKey)
+                && LocalSpecBuilder.hasSameSites(existing, options);
+    }
+
+    /** A site may have acknowledged transactions, so the directories are not deleted. */
+    private void archiveUnfinishedNodes() throws IOException {
+        Path archive = Files.createTempDirectory(directory.resolve(""), "unfinished-");
+        Files.move(directory.resolve("nodes"), archive.resolve("nodes"));
+        Files.delete(directory.getSpecFile());
+        progress.accept("The unfinished start had another schema or other nodes. Its files are now in " + archive);
+    }
+
+    private boolean isUnchanged(ClusterSpec existing, LocalClusterOptions options) throws IOException {
         Path schemaFile = options.schemaFile();
         Path dataDirectory = options.dataDirectory();
-        ClusterSpec.require(
-                (schemaFile == null || Files.mismatch(schemaFile, existing.schema()) < 0)
-                        && (dataDirectory == null
-                                || existing.sites().stream()
-                                        .map(ClusterSpec.Site::importDirectory)
-                                        .allMatch(path ->
-                                                path == null || path.startsWith(dataDirectory.toAbsolutePath())))
-                        && Objects.requireNonNullElse(
-                                        options.coordinatorCount(),
-                                        existing.coordinators().size())
-                                == existing.coordinators().size()
-                        && Objects.requireNonNullElse(
-                                        options.hubCount(), existing.hubs().size())
-                                == existing.hubs().size()
-                        && (options.wanProfile() == null || wan.isConfigured())
-                        && options.settings().entrySet().stream()
-                                .filter(setting -> setting.getKey()
-                                        .matches("(source|site_column)\\..*|reference_tables|schema\\.exclude"))
-                                .allMatch(existing.settings().entrySet()::contains),
-                directory.resolve("")
-                        + " holds a cluster with a different schema, data, sources or nodes. Restart it with --directory alone and then use cluster set-schema, or choose a new directory");
+        return (schemaFile == null || Files.mismatch(schemaFile, existing.schema()) < 0)
+                && (dataDirectory == null
+                        || existing.sites().stream()
+                                .map(ClusterSpec.Site::importDirectory)
+                                .allMatch(path -> path == null || path.startsWith(dataDirectory.toAbsolutePath())))
+                && Objects.requireNonNullElse(
+                                options.coordinatorCount(),
+                                existing.coordinators().size())
+                        == existing.coordinators().size()
+                && Objects.requireNonNullElse(
+                                options.hubCount(), existing.hubs().size())
+                        == existing.hubs().size()
+                && (options.wanProfile() == null || wan.isConfigured())
+                && options.settings().entrySet().stream()
+                        .filter(setting -> setting.getKey().matches(FIXED_SETTINGS))
+                        .allMatch(existing.settings().entrySet()::contains);
     }
 
     private ProcessHandle launch(Node node, List<String> wrapper) throws IOException {

@@ -14,8 +14,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,12 +25,14 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Derives the specification of a cluster on this machine from a data directory. */
 final class LocalSpecBuilder {
     private static final Pattern SITE_DIRECTORY = Pattern.compile("site_(\\d{1,9})");
+    private static final Pattern VISIBLE_ENTRY = Pattern.compile("[^.].*");
+    private static final Pattern SITE_LIKE_ENTRY = Pattern.compile("(?i)\\s*site[\\W_]*\\d.*");
     private static final Pattern TABLE_FILE = Pattern.compile("(?i)([^.].*)\\.(parquet|csv)");
     private static final Pattern SOURCE_SETTING = Pattern.compile("source\\.(\\d{1,9})");
     private static final int SITES_PER_HUB = 32;
@@ -41,7 +41,7 @@ final class LocalSpecBuilder {
 
     static ClusterSpec build(LocalClusterOptions options, Path schemaFile, Path ownerFile, Consumer<String> progress)
             throws IOException {
-        Map<Integer, Path> importDirectories = findSiteDirectories(options.dataDirectory());
+        Map<Integer, Path> importDirectories = findSiteDirectories(options);
         SortedSet<Integer> siteIds = new TreeSet<>(importDirectories.keySet());
         siteIds.add(SiteLink.REFERENCE_SITE_ID);
         options.settings().keySet().stream()
@@ -100,7 +100,8 @@ final class LocalSpecBuilder {
     static ClusterSpec changeSchema(ClusterSpec spec, Catalog current) throws IOException {
         Settings settings = new Settings(spec.settings());
         Catalog declared = Catalog.of(SchemaParser.parseTables(Files.readString(spec.schema()), settings));
-        Map<String, Boolean> isReferenceByName = new HashMap<>();
+        // Like the importer, this ignores the case of file names.
+        Map<String, Boolean> isReferenceByName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
         for (Site site : spec.sites()) {
             Path directory = site.importDirectory();
             if (directory != null && Files.isDirectory(directory)) {
@@ -129,10 +130,59 @@ final class LocalSpecBuilder {
         return spec.with(spec.schema(), values).withReferenceTables(List.copyOf(referenceTables));
     }
 
-    private static Map<Integer, Path> findSiteDirectories(@Nullable Path dataDirectory) throws IOException {
+    /** Returns whether {@code options} give the sites, import directories and reference tables of {@code spec}. */
+    static boolean hasSameSites(ClusterSpec spec, LocalClusterOptions options) throws IOException {
+        Map<Integer, Path> directories = findSiteDirectories(options);
+        return directories.equals(spec.sites().stream()
+                        .filter(site -> site.importDirectory() != null)
+                        .collect(Collectors.toMap(Site::siteId, Site::importDirectory)))
+                && findReferenceTables(options, directories, _ -> {}).equals(spec.referenceTables());
+    }
+
+    /** Refuses each entry that looks like a site's, by its name or its files, since ignoring it would leave rows out. */
+    private static void checkSiteNames(Path dataDirectory, List<String> tableNames) throws IOException {
+        List<String> misnamed = new ArrayList<>();
+        for (Matcher entry : matchEntries(dataDirectory, VISIBLE_ENTRY)) {
+            Path path = dataDirectory.resolve(entry.group());
+            if (!SITE_DIRECTORY.matcher(entry.group()).matches()
+                    && (SITE_LIKE_ENTRY.matcher(entry.group()).matches()
+                            || (Files.isDirectory(path)
+                                    && Files.isReadable(path)
+                                    && findTableFiles(path, tableNames).stream().anyMatch(tableNames::contains)))) {
+                misnamed.add(entry.group());
+            }
+        }
+        ClusterSpec.require(
+                misnamed.isEmpty(),
+                "--data=%s has %s, which would be ignored: name each site's directory site_<id>, or move it elsewhere"
+                        .formatted(dataDirectory, new TreeSet<>(misnamed)));
+    }
+
+    /** Returns the names of a directory's table files, in the case of {@code tableNames} if one of those matches. */
+    private static List<String> findTableFiles(Path directory, List<String> tableNames) throws IOException {
+        return matchEntries(directory, TABLE_FILE).stream()
+                .map(match -> tableNames.stream()
+                        .filter(match.group(1)::equalsIgnoreCase)
+                        .findFirst()
+                        .orElse(match.group(1)))
+                .toList();
+    }
+
+    private static List<TableSchema> parseTables(LocalClusterOptions options) throws IOException {
+        return SchemaParser.parseTables(
+                Files.readString(Objects.requireNonNull(options.schemaFile())), new Settings(options.settings()));
+    }
+
+    private static List<String> parseTableNames(LocalClusterOptions options) throws IOException {
+        return parseTables(options).stream().map(TableSchema::name).toList();
+    }
+
+    private static Map<Integer, Path> findSiteDirectories(LocalClusterOptions options) throws IOException {
+        Path dataDirectory = options.dataDirectory();
         Map<Integer, Path> directories = new TreeMap<>();
         if (dataDirectory != null) {
             ClusterSpec.require(Files.isDirectory(dataDirectory), "--data=" + dataDirectory + " is not a directory");
+            checkSiteNames(dataDirectory, parseTableNames(options));
             for (Matcher match : matchEntries(dataDirectory, SITE_DIRECTORY)) {
                 Path previous = directories.put(
                         Integer.parseInt(match.group(1)),
@@ -150,7 +200,7 @@ final class LocalSpecBuilder {
         SortedSet<String> tables = new TreeSet<>();
         Path directory = importDirectories.get(SiteLink.REFERENCE_SITE_ID);
         if (directory != null) {
-            matchEntries(directory, TABLE_FILE).forEach(match -> tables.add(match.group(1)));
+            tables.addAll(findTableFiles(directory, parseTableNames(options)));
         }
         tables.addAll(new Settings(options.settings()).get(ClusterSettings.REFERENCE_TABLES));
         if (tables.isEmpty()) {
@@ -177,12 +227,11 @@ final class LocalSpecBuilder {
             // The table's rows may be in the sites' databases, which need no site column.
             return List.of();
         }
-        Set<String> importedTables = new HashSet<>();
+        Set<String> importedTables = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
         for (Path directory : importDirectories) {
             matchEntries(directory, TABLE_FILE).forEach(match -> importedTables.add(match.group(1)));
         }
-        List<TableSchema> tables =
-                SchemaParser.parseTables(Files.readString(Objects.requireNonNull(options.schemaFile())), settings);
+        List<TableSchema> tables = parseTables(options);
         List<String> names = tables.stream()
                 .filter(table -> {
                     String siteColumn = SchemaParser.getSiteColumnName(table.name(), settings);

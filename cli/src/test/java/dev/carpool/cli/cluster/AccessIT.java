@@ -48,7 +48,7 @@ class AccessIT {
     void applyAddsAndRemovesAUserOnEveryNode() throws Exception {
         ClusterSpec spec = ClusterSpec.read(testing.clusterDirectory.getSpecFile());
         ClusterUpdate update = new ClusterUpdate(testing.clusterDirectory);
-        update.apply(spec.withUsers(List.of(createAnalyst("maria"))), _ -> {});
+        update.apply(spec.withUsers(List.of(createAnalyst("maria"))), false, _ -> {});
         assertThat(users.awaitNodes()).isEmpty();
         UserFile.Entry maria = getEntry("maria");
         assertThat(getStatusCodes(maria)).hasSize(5).containsOnly(200);
@@ -57,7 +57,7 @@ class AccessIT {
 
         try (Connection connection = connect(maria)) {
             assertThat(TestingCluster.queryLong(connection, SUM)).isEqualTo(3);
-            update.apply(spec, _ -> {});
+            update.apply(spec, false, _ -> {});
             assertThatThrownBy(() -> TestingCluster.queryLong(connection, SUM)).isInstanceOf(SQLException.class);
             assertThat(connection.isValid(60)).isFalse();
         }

@@ -299,7 +299,7 @@ class SchemaChangeIT {
     private void changeSchema(String oldText, String newText) throws Exception {
         String changedSql = schemaSql.replace(oldText, newText);
         new ClusterSchema(new ClusterDirectory(directory.resolve("a cluster")), _ -> {})
-                .setSchema(writeSchema(changedSql), Map.of(), false);
+                .setSchema(writeSchema(changedSql), Map.of(), false, true);
         schemaSql = changedSql;
     }
 

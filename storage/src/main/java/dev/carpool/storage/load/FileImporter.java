@@ -52,16 +52,24 @@ public final class FileImporter implements TableLoader {
     /** Refuses every visible entry that belongs to no table, since ignoring it would silently leave rows out. */
     @Override
     public void checkInputs() {
-        List<TableSchema> tables = options.getTables();
+        checkFileNames(List.of());
+    }
+
+    private void checkFileNames(List<String> addedNames) {
+        List<String> names = Stream.concat(
+                        options.getTables().stream().map(TableSchema::declaredName), addedNames.stream())
+                .distinct()
+                .toList();
         for (Path file : listFiles()) {
-            if (Stream.concat(tables.stream(), options.catalog().getSnapshot().droppedTables().stream())
-                    .noneMatch(table -> isFileOf(file, table))) {
+            if (Stream.concat(
+                            names.stream(),
+                            options.catalog().getSnapshot().droppedTables().stream()
+                                    .map(TableSchema::declaredName))
+                    .noneMatch(name -> isFileOf(file, name))) {
                 throw createFileError(
                         file,
                         "its name is not <table>.parquet or <table>.csv for one of the site's tables %s; rename it, or move it out of the directory"
-                                .formatted(tables.stream()
-                                        .map(TableSchema::declaredName)
-                                        .toList()));
+                                .formatted(names));
             }
         }
     }
@@ -71,6 +79,13 @@ public final class FileImporter implements TableLoader {
     public void loadAddedTable(DuckDBConnection connection, VersionedTable table) throws SQLException {
         if (Files.exists(directory)
                 && table.getSchema().name().equals(table.getSchema().declaredName())) {
+            if (findFile(table.getSchema()).isEmpty()) {
+                // The store may have got other tables since this importer was created.
+                checkFileNames(Database.query(
+                        connection,
+                        "SELECT regexp_replace(table_name, '(#[0-9]+)+$', '') FROM duckdb_tables() WHERE schema_name = 'live'",
+                        row -> row.getString(1)));
+            }
             load(connection, table);
         }
     }
@@ -107,8 +122,9 @@ public final class FileImporter implements TableLoader {
 
     /** Returns the file named after a table. One with an unknown extension is an error, and not an empty table. */
     private Optional<Path> findFile(TableSchema table) {
-        List<Path> files =
-                listFiles().stream().filter(file -> isFileOf(file, table)).toList();
+        List<Path> files = listFiles().stream()
+                .filter(file -> isFileOf(file, table.declaredName()))
+                .toList();
         if (files.size() > 1) {
             throw createFileError(files.get(1), "%s holds the same table".formatted(files.getFirst()));
         }
@@ -129,8 +145,8 @@ public final class FileImporter implements TableLoader {
         }
     }
 
-    private static boolean isFileOf(Path file, TableSchema table) {
-        return getLowerCaseName(file).replaceFirst("\\.[^.]*$", "").equalsIgnoreCase(table.declaredName());
+    private static boolean isFileOf(Path file, String tableName) {
+        return getLowerCaseName(file).replaceFirst("\\.[^.]*$", "").equalsIgnoreCase(tableName);
     }
 
     private static String getLowerCaseName(Path file) {

@@ -268,4 +268,19 @@ class FileImporterTest {
                     row -> row.getString(1));
         }
     }
+
+    @Test
+    void refusesMisnamedFileOfAddedTable() throws IOException {
+        StoreOptions options = StoreOptions.of(directory, 7, CATALOG);
+        Files.writeString(importDirectory.resolve("items_2026.csv"), HEADER);
+
+        assertFails(
+                ErrorCode.CONFIG_FILE_ERROR,
+                "items_2026.csv",
+                () -> VersionedStore.open(
+                        database,
+                        options,
+                        (connection, table) ->
+                                new FileImporter(importDirectory, options).loadAddedTable(connection, table)));
+    }
 }
