@@ -28,6 +28,10 @@
       <version>1.14.1</version>
     </dependency>
     <dependency>
+      <groupId>org.apache.parquet</groupId>
+      <artifactId>parquet-format-structures</artifactId>
+    </dependency>
+    <dependency>
       <groupId>dev.carpool</groupId>
       <artifactId>carpool-core</artifactId>
       <version>${project.version}</version>

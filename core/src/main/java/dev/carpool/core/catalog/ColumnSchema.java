@@ -1,5 +1,6 @@
 package dev.carpool.core.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param defaultValue the value at a site whose source lacks the column; null if the schema declares none
  * @param addedVersion the catalog version that added the column to an existing table; otherwise 0
  * @param initialValue the default with which the column was added, which an embedded site gives to its earlier rows
+ * @param timePrecision the fractional digits that a new time, timestamp or interval may have, if the type declares under 6
  */
 public record ColumnSchema(
         String name,
@@ -19,7 +21,8 @@ public record ColumnSchema(
         String declaredName,
         @Nullable DefaultValue defaultValue,
         long addedVersion,
-        @Nullable DefaultValue initialValue) {
+        @Nullable DefaultValue initialValue,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer timePrecision) {
     /** A constant in PostgreSQL's text format; {@code text} is null for {@code DEFAULT NULL}. */
     public record DefaultValue(@Nullable String text) {}
 
@@ -29,11 +32,17 @@ public record ColumnSchema(
     }
 
     public ColumnSchema(String name, SqlType type, boolean isNullable) {
-        this(name, type, isNullable, name, null, 0, null);
+        this(name, type, isNullable, name, null, 0, null, null);
     }
 
     public ColumnSchema withDefault(@Nullable DefaultValue newDefault) {
-        return new ColumnSchema(name, type, isNullable, declaredName, newDefault, addedVersion, initialValue);
+        return new ColumnSchema(
+                name, type, isNullable, declaredName, newDefault, addedVersion, initialValue, timePrecision);
+    }
+
+    public ColumnSchema withTimePrecision(@Nullable Integer digitCount) {
+        return new ColumnSchema(
+                name, type, isNullable, declaredName, defaultValue, addedVersion, initialValue, digitCount);
     }
 
     /** Returns whether two versions of a table's column hold the same values: it was at most widened between them. */

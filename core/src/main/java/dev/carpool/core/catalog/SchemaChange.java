@@ -163,7 +163,8 @@ public final class SchemaChange {
                     declared.name(),
                     declared.defaultValue(),
                     version,
-                    declared.defaultValue());
+                    declared.defaultValue(),
+                    declared.timePrecision());
         }
         ColumnSchema old = existing.get();
         boolean keepsName = old.type().equals(declared.type()) && old.isNullable() == declared.isNullable();
@@ -176,6 +177,9 @@ public final class SchemaChange {
         if (!Objects.equals(old.defaultValue(), declared.defaultValue())) {
             steps.add("change the default of column " + label);
         }
+        if (!Objects.equals(old.timePrecision(), declared.timePrecision())) {
+            steps.add("change the precision of new values of column " + label);
+        }
         return new ColumnSchema(
                 keepsName ? old.name() : newName,
                 declared.type(),
@@ -183,7 +187,8 @@ public final class SchemaChange {
                 declared.name(),
                 declared.defaultValue(),
                 old.addedVersion(),
-                old.initialValue());
+                old.initialValue(),
+                declared.timePrecision());
     }
 
     /** DuckDB's names ignore case. The version makes a suffix unique, since each name changes once in a version. */

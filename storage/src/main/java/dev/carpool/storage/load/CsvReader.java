@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -40,15 +41,15 @@ final class CsvReader {
     private final RegionalDates dates;
     private final RegionalNumbers numbers;
     private boolean isScanned;
+    private @Nullable Boolean isAllQuoted;
 
     /**
      * The header, and the dialect that it reveals.
      *
      * @param line counts from 1
      * @param isPadded whether a space follows each separator
-     * @param isAllQuoted whether even numbers are quoted, so that quotes cannot tell empty text from NULL
      */
-    private record HeaderLine(Header header, int line, char separator, boolean isPadded, boolean isAllQuoted) {}
+    private record HeaderLine(Header header, int line, char separator, boolean isPadded) {}
 
     private interface RowConsumer {
         void accept(CSVRecord record, long line) throws SQLException;
@@ -149,13 +150,7 @@ final class CsvReader {
                         int separatorCount = header.names().size() - 1;
                         boolean isPadded = separatorCount > 0
                                 && countOccurrences(lines.get(index), separator + " ") == separatorCount;
-                        boolean isAllQuoted = separatorCount > 0
-                                && lines.stream()
-                                        .skip(index)
-                                        .limit(2)
-                                        .allMatch(text ->
-                                                countOccurrences(text, "\"" + separator + "\"") == separatorCount);
-                        best = new HeaderLine(header, index + 1, separator, isPadded, isAllQuoted);
+                        best = new HeaderLine(header, index + 1, separator, isPadded);
                         bestMatchCount = matchCount;
                     }
                 }
@@ -189,11 +184,36 @@ final class CsvReader {
         }
     }
 
-    /** Spreadsheets write empty rows as separators only. They are data only if they are valid as a row of NULLs. */
+    /** Spreadsheets write empty rows as separators only. Such a row is data only if it is complete, and no NULL makes it invalid. */
     private boolean isBlankRow(CSVRecord record) {
-        return record.stream().allMatch(field -> field == null || field.isBlank())
-                && (record.size() < table.columns().size() - omittedIndexes.size()
-                        || table.columns().stream().anyMatch(column -> !column.isNullable()));
+        if (!record.stream().allMatch(field -> field == null || field.isBlank())) {
+            return false;
+        }
+        return IntStream.range(0, fieldIndexes.size())
+                .filter(index -> fieldIndexes.get(index) != Header.OMITTED)
+                .anyMatch(index -> {
+                    ColumnSchema column = table.columns().get(index);
+                    return fieldIndexes.get(index) >= record.size()
+                            || (!column.isNullable()
+                                    && (getField(record, index) == null
+                                            || !column.type().isString()));
+                });
+    }
+
+    /** Returns whether the file quotes even numbers and missing values, so that quotes cannot tell empty text from NULL. */
+    private boolean isAllQuoted() {
+        if (isAllQuoted == null) {
+            try (BufferedReader reader = openReader()) {
+                for (int index = 1; index < headerLine.line(); index++) {
+                    reader.readLine();
+                }
+                isAllQuoted = headerLine.header().names().size() > 1
+                        && CsvQuoting.isAllQuoted(reader, headerLine.separator(), headerLine.header());
+            } catch (IOException e) {
+                throw new CarpoolException(ErrorCode.IO_ERROR, e.toString(), e);
+            }
+        }
+        return isAllQuoted;
     }
 
     private void checkFieldCount(CSVRecord record) {
@@ -221,7 +241,7 @@ final class CsvReader {
         for (int index = 0; index < fieldIndexes.size(); index++) {
             String field = getField(record, index);
             ColumnSchema column = table.columns().get(index);
-            boolean isQuotedNull = headerLine.isAllQuoted() && "".equals(field) && column.isNullable();
+            boolean isQuotedNull = "".equals(field) && column.isNullable() && isAllQuoted();
             values.add(field == null || isQuotedNull ? null : toPostgresText(field, column, line));
         }
         return values;

@@ -99,14 +99,15 @@ public final class FileImporter implements TableLoader {
         long startNanos = System.nanoTime();
         RowParser parser = new RowParser(table.getSchema(), options.siteId());
         boolean isCsv = file.toString().toLowerCase(Locale.ROOT).endsWith(".csv");
-        try {
+        try (ParquetFile parquet =
+                isCsv ? null : new ParquetFile(file, options.logDirectory().resolveSibling("import.parquet"))) {
             StagingTable staging = new StagingTable(
                     connection,
                     Stream.concat(table.getSchema().columns().stream(), Stream.of(LOCATION))
                             .toList());
-            String relationSql = isCsv
+            String relationSql = parquet == null
                     ? new CsvReader(file, parser, csvOptions).read(staging)
-                    : new ParquetReader(connection, file, parser, options.siteId()).read(staging);
+                    : new ParquetReader(connection, parquet, parser, options.siteId()).read(staging);
             table.insertInitialRows(connection, relationSql);
             checkUniqueKeys(connection, table, relationSql, isCsv ? "lines" : "rows");
             staging.drop();

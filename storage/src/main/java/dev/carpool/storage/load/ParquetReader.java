@@ -8,16 +8,22 @@ import dev.carpool.core.SqlText;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.storage.Database;
+import dev.carpool.storage.value.ArrayText;
 import dev.carpool.storage.value.RowParser;
+import dev.carpool.storage.value.ValueParser;
 import dev.carpool.storage.version.StagingTable;
-import java.nio.file.Path;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +36,8 @@ final class ParquetReader {
     private static final Pattern DATE_TYPE = Pattern.compile("DATE|TIMESTAMP(_S|_MS|_NS| WITH TIME ZONE)?");
     private static final Pattern NON_SCALAR_TYPE = Pattern.compile("BLOB|.*]|(STRUCT|MAP|UNION)\\(.*");
     private static final int ROWS_PER_TEXT_BATCH = 20_000;
+    private static final long MAX_TEXT_BATCH_BYTES = 16 << 20;
+    private static final int UNIX_EPOCH_JULIAN_DAY = 2_440_588;
 
     private final Connection connection;
     private final RowParser parser;
@@ -38,21 +46,28 @@ final class ParquetReader {
     private final List<Field> fields = new ArrayList<>();
 
     /** A column of the file, and the table's column that it fills. */
-    private record Field(String sql, String sourceType, ColumnSchema column) {}
+    private record Field(
+            String sql,
+            String sourceType,
+            ColumnSchema column,
+            @Nullable Integer wideDecimalScale) {
+        Field(String sql, String sourceType, ColumnSchema column) {
+            this(sql, sourceType, column, null);
+        }
+    }
 
     private record TextRow(long rowNumber, List<@Nullable String> texts) {}
 
-    ParquetReader(Connection connection, Path file, RowParser parser, int siteId) throws SQLException {
+    ParquetReader(Connection connection, ParquetFile file, RowParser parser, int siteId) throws SQLException {
         this.connection = connection;
         this.parser = parser;
         this.siteId = siteId;
-        // read_parquet takes a glob pattern.
-        String pattern = file.toAbsolutePath().toString().replaceAll("[\\[*?]", "[$0]");
-        this.scanSql = "read_parquet(%s, hive_partitioning = false)".formatted(SqlText.quoteLiteral(pattern));
+        this.scanSql = file.getScanSql();
         List<Map.Entry<String, String>> typesByName = Database.query(
                 connection, "DESCRIBE FROM " + scanSql, row -> Map.entry(row.getString(1), row.getString(2)));
-        List<Integer> indexes =
-                new Header(typesByName.stream().map(Map.Entry::getKey).toList()).getFieldIndexes(parser.getTable());
+        List<Integer> indexes = new Header(
+                        file.getColumns().stream().map(ParquetFile.Column::name).toList())
+                .getFieldIndexes(parser.getTable());
         for (ColumnSchema column : parser.getTable().columns()) {
             if (indexes.get(fields.size()) == Header.OMITTED) {
                 String value = parser.getOmittedValue(column);
@@ -63,24 +78,83 @@ final class ParquetReader {
                         column));
                 continue;
             }
-            Map.Entry<String, String> source = typesByName.get(indexes.get(fields.size()));
-            if (!isConvertible(source.getValue(), column.type())) {
-                throw new CarpoolException(
-                        ErrorCode.DATATYPE_MISMATCH,
-                        "column \"%s\" has type %s, but the table has %s"
-                                .formatted(
-                                        column.declaredName(),
-                                        source.getValue(),
-                                        column.type().getPostgresName()));
-            }
-            fields.add(new Field("f." + quoteIdentifier(source.getKey()), source.getValue(), column));
+            int index = indexes.get(fields.size());
+            fields.add(createField(
+                    "f." + quoteIdentifier(typesByName.get(index).getKey()),
+                    typesByName.get(index).getValue(),
+                    file.getColumns().get(index),
+                    column));
         }
+    }
+
+    private Field createField(String sql, String scannedType, ParquetFile.Column source, ColumnSchema column)
+            throws SQLException {
+        Integer scale = source.wideDecimalScale();
+        String sourceType = source.isInt96()
+                ? scannedType.replace("BLOB", "TIMESTAMP")
+                : scale == null ? scannedType : scannedType.replace("BLOB", "DECIMAL");
+        if (!isConvertible(sourceType, column.type())) {
+            throw new CarpoolException(
+                    ErrorCode.DATATYPE_MISMATCH,
+                    "column \"%s\" has type %s, but the table has %s"
+                            .formatted(
+                                    column.declaredName(),
+                                    sourceType,
+                                    column.type().getPostgresName()));
+        }
+        if (scale != null) {
+            return new Field(
+                    mapElementsSql(sql, scannedType, bytes -> "hex(" + bytes + ")"),
+                    scannedType.replace("BLOB", "VARCHAR"),
+                    column,
+                    scale);
+        }
+        if (!source.isInt96()) {
+            return new Field(sql, sourceType, column);
+        }
+        // INT96 has the nanoseconds of the day in 8 bytes, then the Julian day in 4.
+        String remainderSql = mapElementsSql(sql, scannedType, bytes -> getLittleEndianSql(bytes, 0, 8) + " % 1000");
+        List<Long> inexactRows = Database.query(
+                connection,
+                "SELECT file_row_number + 1 FROM %s f WHERE %s <> 0 LIMIT 1"
+                        .formatted(
+                                scanSql, scannedType.endsWith("[]") ? "list_max(" + remainderSql + ")" : remainderSql),
+                row -> row.getLong(1));
+        if (!inexactRows.isEmpty()) {
+            throw new CarpoolException(
+                    ErrorCode.DATA_EXCEPTION,
+                    "row %d: column \"%s\": the timestamp has nanoseconds, which no type can hold exactly"
+                            .formatted(inexactRows.getFirst(), column.declaredName()));
+        }
+        return new Field(
+                mapElementsSql(
+                        sql,
+                        scannedType,
+                        bytes -> "make_timestamp((%s - %d) * 86400000000 + %s // 1000)"
+                                .formatted(
+                                        getLittleEndianSql(bytes, 8, 4),
+                                        UNIX_EPOCH_JULIAN_DAY,
+                                        getLittleEndianSql(bytes, 0, 8))),
+                sourceType,
+                column);
+    }
+
+    private static String mapElementsSql(String valueSql, String type, UnaryOperator<String> toElementSql) {
+        return type.endsWith("[]")
+                ? "list_transform(%s, lambda item: %s)".formatted(valueSql, toElementSql.apply("item"))
+                : toElementSql.apply(valueSql);
+    }
+
+    private static String getLittleEndianSql(String bytesSql, int offset, int byteCount) {
+        return IntStream.range(0, byteCount)
+                .mapToObj(index -> "substr(hex(%s), %d, 2)".formatted(bytesSql, 2 * (offset + byteCount - index) - 1))
+                .collect(Collectors.joining(" || ", "CAST('0x' || ", " AS BIGINT)"));
     }
 
     /** Validates the rows, and returns their relation. */
     String read(StagingTable staging) throws SQLException {
         if (fields.stream().anyMatch(field -> field.sourceType().endsWith("TIME ZONE"))) {
-            Database.execute(connection, "SET TimeZone = 'UTC'");
+            Database.execute(connection, "SET TimeZone = 'UTC'; SET Calendar = 'gregorian'");
         }
         if (fields.stream().allMatch(ParquetReader::isDirect)) {
             staging.finish();
@@ -89,12 +163,34 @@ final class ParquetReader {
         long rowCount = Database.query(connection, "SELECT count(*) FROM " + scanSql, row -> row.getLong(1))
                 .getFirst();
         for (long start = 0; start < rowCount; start += ROWS_PER_TEXT_BATCH) {
-            for (TextRow row :
-                    readText("file_row_number BETWEEN %d AND %d".formatted(start, start + ROWS_PER_TEXT_BATCH - 1))) {
-                staging.append(parseRow(row), row.rowNumber());
+            long batchStart = start;
+            for (long batchEnd : findBatchEnds(start, Math.min(rowCount, start + ROWS_PER_TEXT_BATCH))) {
+                for (TextRow row : readText("file_row_number BETWEEN %d AND %d".formatted(batchStart, batchEnd - 1))) {
+                    staging.append(parseRow(row), row.rowNumber());
+                }
+                batchStart = batchEnd;
             }
         }
         return staging.finish();
+    }
+
+    /** Splits the rows from {@code start} up to {@code end} into batches whose text fits the heap. */
+    List<Long> findBatchEnds(long start, long end) throws SQLException {
+        String sizeSql = fields.stream()
+                .filter(field -> field.sourceType().matches("VARCHAR|JSON|BLOB|.*]"))
+                .map(field -> "coalesce(strlen(%s), 0)".formatted(toTextSql(field.sql(), field.sourceType())))
+                .collect(Collectors.joining(" + "));
+        if (sizeSql.isEmpty()) {
+            return List.of(end);
+        }
+        return Database.query(
+                connection,
+                """
+                SELECT max(number) + 1 FROM (
+                    SELECT file_row_number AS number, sum(%s) OVER (ORDER BY file_row_number) // %d AS batch
+                    FROM %s f WHERE file_row_number BETWEEN %d AND %d)
+                GROUP BY batch ORDER BY 1""".formatted(sizeSql, MAX_TEXT_BATCH_BYTES, scanSql, start, end - 1),
+                row -> row.getLong(1));
     }
 
     private String readDirectly() throws SQLException {
@@ -131,10 +227,27 @@ final class ParquetReader {
 
     private List<@Nullable String> parseRow(TextRow row) {
         try {
-            return parser.parseRow(row.texts());
+            List<@Nullable String> texts = new ArrayList<>(row.texts());
+            for (int index = 0; index < texts.size(); index++) {
+                Integer scale = fields.get(index).wideDecimalScale();
+                String text = texts.get(index);
+                if (scale != null && text != null) {
+                    texts.set(
+                            index,
+                            fields.get(index).sourceType().endsWith("[]")
+                                    ? ArrayText.format(
+                                            ArrayText.parse(text, hex -> formatDecimal(hex, scale)), Object::toString)
+                                    : formatDecimal(text, scale));
+                }
+            }
+            return parser.parseRow(texts);
         } catch (CarpoolException e) {
             throw new CarpoolException(e.getCode(), "row %d: %s".formatted(row.rowNumber(), e.getMessage()), e);
         }
+    }
+
+    private static String formatDecimal(String unscaledHex, int scale) {
+        return new BigDecimal(new BigInteger(HexFormat.of().parseHex(unscaledHex)), scale).toPlainString();
     }
 
     private static boolean isConvertible(String sourceType, SqlType type) {
@@ -162,7 +275,13 @@ final class ParquetReader {
 
     private static boolean isDirect(Field field) {
         SqlType type = field.column().type();
-        if (type.kind() == SqlType.Kind.TEXT && !type.isString()) {
+        // DuckDB scales a float to a decimal in floating point, which adds digits.
+        boolean isFloatToDecimal =
+                type.kind() == SqlType.Kind.NUMERIC && field.sourceType().matches("FLOAT|DOUBLE");
+        if ((type.kind() == SqlType.Kind.TEXT && !type.isString())
+                || isFloatToDecimal
+                || field.wideDecimalScale() != null
+                || (field.column().timePrecision() != null && !isDate(type))) {
             return false;
         }
         if (type.isExactNumber()) {
@@ -200,6 +319,10 @@ final class ParquetReader {
         }
         if (isDate(column.type())) {
             conditions.add("CAST(%s AS DATE) NOT BETWEEN '0001-01-01' AND '9999-12-31'".formatted(source));
+        }
+        if (column.timePrecision() != null) {
+            conditions.add("epoch_us(%s) %% %d <> 0"
+                    .formatted(getValueSql(field), ValueParser.getUnitMicros(column.timePrecision())));
         }
         if (field.sourceType().equals("VARCHAR")) {
             conditions.add("contains(%s, chr(0))".formatted(source));

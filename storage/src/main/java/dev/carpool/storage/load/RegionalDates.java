@@ -87,15 +87,12 @@ final class RegionalDates {
         if (isMonthName(date.group(3)) || Integer.parseInt(date.group(1)) == Integer.parseInt(date.group(3))) {
             return DateOrder.DMY;
         }
-        return convention.findValue().orElseGet(() -> {
-            if (isDotted(date)) {
-                return DateOrder.DMY;
-            }
-            throw createAmbiguityError(
-                    date,
-                    "it may start with the day or the month, and no other date in the file decides that",
-                    "dmy or mdy");
-        });
+        return convention
+                .findValue()
+                .orElseThrow(() -> createAmbiguityError(
+                        date,
+                        "it may start with the day or the month, and no other date in the file decides that",
+                        "dmy or mdy"));
     }
 
     /** As in PostgreSQL, a two-digit year lies from 1970 to 2069. */

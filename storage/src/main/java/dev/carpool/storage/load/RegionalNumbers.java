@@ -11,9 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts the decimal commas and thousands separators of one CSV file to PostgreSQL's text format. */
 final class RegionalNumbers {
-    /** Groups of two digits before the last group are the Indian form. */
-    private static final String FORMAT =
-            "[+\\-−]?(?:\\d*+|[1-9]\\d{0,2}([%s\\h'’])(?:(?:\\d{3}\\1)*|(?:\\d{2}\\1)+)\\d{3})(?:[%s]\\d*+)?(?:[eE][+-]?\\d++)?";
+    /** Groups of two digits before the last group are the Indian form. A number with an exponent has no groups. */
+    private static final String FORMAT = "[+\\-−]?(?:\\d*+(?:[%2$s]\\d*+)?(?:[eE][+-]?\\d++)?"
+            + "|[1-9]\\d{0,2}([%1$s\\h'’])(?:(?:\\d{3}\\1)*|(?:\\d{2}\\1)+)\\d{3}(?:[%2$s]\\d*+)?)";
 
     private static final Pattern WITH_POINT = Pattern.compile(FORMAT.formatted(",", "."));
     private static final Pattern WITH_COMMA = Pattern.compile(FORMAT.formatted(".", ","));

@@ -1,5 +1,6 @@
 package dev.carpool.storage.schema;
 
+import dev.carpool.core.CarpoolException;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.syntax.Token;
@@ -14,6 +15,10 @@ final class ColumnDefinition {
     @Nullable
     SqlType type;
 
+    /** Null unless the type keeps fewer fractional digits than microseconds. */
+    @Nullable
+    Integer timePrecision;
+
     boolean isNotNull;
     boolean isPrimaryKey;
 
@@ -25,18 +30,24 @@ final class ColumnDefinition {
     @Nullable
     String unsupportedItem;
 
+    /** Why the constant default cannot be applied; null if it can. */
+    @Nullable
+    String defaultError;
+
     /** Returns the start of a column of this domain. */
     ColumnDefinition copy() {
         ColumnDefinition copy = new ColumnDefinition();
         copy.type = type;
+        copy.timePrecision = timePrecision;
         copy.isNotNull = isNotNull;
         copy.defaultValue = defaultValue;
+        copy.defaultError = defaultError;
         copy.unsupportedItem = unsupportedItem;
         return copy;
     }
 
     /** Reads everything that follows the type. */
-    void readConstraints(DdlCursor tokens) {
+    void readConstraints(DdlCursor tokens, ColumnTypes types) {
         while (!tokens.isAtEnd() && !tokens.isAtAny(",", ")", ";")) {
             if (tokens.accept("not", "null") || tokens.accept("as", "identity")) {
                 isNotNull = true;
@@ -52,7 +63,7 @@ final class ColumnDefinition {
                             : "collation \"%s\" (text is always in the C collation)".formatted(collation);
                 }
             } else if (!tokens.peek(-1).isAnyOf("set", "by") && tokens.accept("default")) {
-                readDefault(tokens);
+                readDefault(tokens, types);
             } else {
                 tokens.skipGroup();
             }
@@ -60,8 +71,20 @@ final class ColumnDefinition {
     }
 
     /** Keeps the expression at the cursor if it is a constant of the column's type. The cursor does not move. */
-    void readDefault(DdlCursor tokens) {
-        defaultValue = type == null ? null : ConstantDefaults.find(tokens, type).orElse(null);
+    void readDefault(DdlCursor tokens, ColumnTypes types) {
+        dropDefault();
+        try {
+            defaultValue = type == null
+                    ? null
+                    : ConstantDefaults.find(tokens, types, this).orElse(null);
+        } catch (CarpoolException e) {
+            defaultError = e.getMessage();
+        }
+    }
+
+    void dropDefault() {
+        defaultValue = null;
+        defaultError = null;
     }
 
     /** Returns whether the token may follow a column's type or default. */

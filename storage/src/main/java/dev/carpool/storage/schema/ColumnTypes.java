@@ -22,7 +22,7 @@ final class ColumnTypes {
         QualifiedName name = tokens.readQualifiedName();
         tokens.accept("as");
         ColumnDefinition domain = readType(tokens);
-        domain.readConstraints(tokens);
+        domain.readConstraints(tokens, this);
         domains.put(name, domain);
     }
 
@@ -67,6 +67,10 @@ final class ColumnTypes {
             } else if (hasValidModifiers) {
                 column.type = findType(name.name(), typeName.modifiers());
                 column.isNotNull = name.name().contains("serial");
+                column.timePrecision = typeName.modifiers().stream()
+                        .filter(digitCount -> name.name().matches("time.*|interval") && digitCount < MICROSECOND_DIGITS)
+                        .findFirst()
+                        .orElse(null);
             }
         }
         if (isArray) {

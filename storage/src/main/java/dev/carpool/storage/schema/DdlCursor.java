@@ -13,8 +13,26 @@ final class DdlCursor extends TokenCursor {
     private final String script;
 
     DdlCursor(String script) {
-        super(script, tokenize(script));
+        this(script, tokenize(script));
+    }
+
+    private DdlCursor(String script, List<Token> tokens) {
+        super(script, tokens);
         this.script = script;
+    }
+
+    /** Returns a cursor over the rest of the current item of a list or statement. This cursor does not move. */
+    DdlCursor copyListItem() {
+        List<Token> item = new ArrayList<>();
+        int depth = 0;
+        for (Token token = peek(); token.type() != Token.Type.END && !token.is(";"); token = peek(item.size())) {
+            depth += token.isAnyOf("(", "[") ? 1 : token.isAnyOf(")", "]") ? -1 : 0;
+            if (depth < 0 || (depth == 0 && token.is(","))) {
+                break;
+            }
+            item.add(token);
+        }
+        return new DdlCursor(script, item);
     }
 
     boolean isAtAny(String... alternatives) {

@@ -81,7 +81,8 @@ final class TableDefinition {
                         columnName,
                         Objects.requireNonNull(column.type),
                         !column.isNotNull && !primaryKey.contains(columnName))
-                .withDefault(column.defaultValue)));
+                .withDefault(column.defaultValue)
+                .withTimePrecision(column.timePrecision)));
         return new TableSchema(name.name(), schemas, primaryKey, null).withNamespace(name.namespace());
     }
 
@@ -93,7 +94,8 @@ final class TableDefinition {
 
     private void readAlterColumn() {
         tokens.accept("column");
-        ColumnDefinition column = columns.get(tokens.expectLabel());
+        String columnName = tokens.expectLabel();
+        ColumnDefinition column = columns.get(columnName);
         if (column == null) {
             return;
         }
@@ -102,9 +104,10 @@ final class TableDefinition {
         } else if (tokens.accept("drop", "not", "null")) {
             column.isNotNull = false;
         } else if (tokens.accept("set", "default")) {
-            column.readDefault(tokens);
+            column.readDefault(tokens, types);
+            checkDefault(columnName, column);
         } else if (tokens.accept("drop", "default")) {
-            column.defaultValue = null;
+            column.dropDefault();
         } else if (tokens.accept("type") || tokens.accept("set", "data", "type")) {
             addAlterProblem();
         }
@@ -150,7 +153,7 @@ final class TableDefinition {
         if (!ColumnDefinition.isConstraintStartOrEnd(tokens.peek())) {
             throw tokens.createSyntaxError("a constraint or \",\" after column \"%s\"".formatted(columnName));
         }
-        column.readConstraints(tokens);
+        column.readConstraints(tokens, types);
         if (column.isPrimaryKey) {
             setPrimaryKey(List.of(columnName));
         }
@@ -158,9 +161,18 @@ final class TableDefinition {
         if (!isExcluded.test(fullName)) {
             columns.put(columnName, column);
             checkName("column", columnName);
+            checkDefault(columnName, column);
             if (column.unsupportedItem != null) {
                 addProblem("column \"%s\" has the unsupported %s".formatted(fullName, column.unsupportedItem));
             }
+        }
+    }
+
+    private void checkDefault(String columnName, ColumnDefinition column) {
+        if (column.defaultError != null) {
+            addProblem(
+                    "column \"%s.%s\" has an unsupported default: %s; write its value as a literal, or remove the default"
+                            .formatted(name.name(), columnName, column.defaultError));
         }
     }
 

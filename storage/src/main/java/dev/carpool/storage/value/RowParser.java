@@ -34,7 +34,7 @@ public final class RowParser {
             values.add(
                     omittedIndexes.contains(index)
                             ? getOmittedValue(table.columns().get(index))
-                            : parseValue(table.columns().get(index), texts.get(index)));
+                            : parseNewValue(table.columns().get(index), texts.get(index)));
         }
         return values;
     }
@@ -67,6 +67,22 @@ public final class RowParser {
     public static CarpoolException addColumnName(CarpoolException error, ColumnSchema column) {
         return new CarpoolException(
                 error.getCode(), "column \"%s\": %s".formatted(column.declaredName(), error.getMessage()), error);
+    }
+
+    /** A key that identifies a stored row is exempt from the precision, which may have been declared after that row. */
+    private @Nullable String parseNewValue(ColumnSchema column, @Nullable String text) {
+        String value = parseValue(column, text);
+        if (text != null
+                && value != null
+                && column.timePrecision() != null
+                && !ValueParser.fitsTimePrecision(value, column.timePrecision())) {
+            throw addColumnName(
+                    ValueParser.createLossError(
+                            text,
+                            "%s with precision %d".formatted(column.type().getPostgresName(), column.timePrecision())),
+                    column);
+        }
+        return value;
     }
 
     private @Nullable String parseValue(ColumnSchema column, @Nullable String text) {

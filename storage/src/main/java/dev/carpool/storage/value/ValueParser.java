@@ -23,7 +23,22 @@ public final class ValueParser {
     private static final Pattern NON_FINITE = Pattern.compile("(?i)nan|[+-]?inf(inity)?");
     private static final Pattern UUID = Pattern.compile("(?:[0-9a-f]{4}-?){7}[0-9a-f]{4}");
 
+    private static final Pattern CANONICAL_MICROS = Pattern.compile("(?<=\\.)\\d{6}|\\d++(?= microseconds)");
+
     private ValueParser() {}
+
+    /** Returns the step between two times with {@code digitCount} fractional digits. */
+    public static long getUnitMicros(int digitCount) {
+        return (long) Math.pow(10, 6 - digitCount);
+    }
+
+    /** Returns whether the canonical text of a time, timestamp, interval or their array needs at most {@code digitCount} fractional digits. */
+    public static boolean fitsTimePrecision(String value, int digitCount) {
+        return CANONICAL_MICROS
+                .matcher(value)
+                .results()
+                .allMatch(micros -> Long.parseLong(micros.group()) % getUnitMicros(digitCount) == 0);
+    }
 
     /** Returns the canonical text of a value. It throws PostgreSQL's error, or refuses what PostgreSQL would round. */
     public static String parse(String text, SqlType type) {

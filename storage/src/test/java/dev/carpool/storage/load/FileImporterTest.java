@@ -60,7 +60,7 @@ class FileImporterTest {
     @ValueSource(
             strings = {
                 HEADER + "7,1,2024-03-02,1.5,café",
-                "\uFEFFSITE_ID;Item ID;Day;Price;Name\r\n7;1;02.03.2024;1,50;café\r\n;;;;\r\n\r\n",
+                "\uFEFFSITE_ID;Item ID;Day;Price;Name\r\n7;1;2 Mar 2024;1,50;café\r\n;;;;\r\n\r\n",
                 "name\tprice\tday\titem_id\tsite_id\textra\rcafé  \t 1.500 \t2024/3/2\t1.0\t7\tx\r",
                 "sep=|\nItems \"report\n\nsite_id|item_id|day|price|name|\n\"7\"|\"1\"|\"2024-03-02 00:00:00\"|\"1.50\"|\"café\"|\n"
             })
@@ -147,7 +147,7 @@ class FileImporterTest {
             ; | 2 Mar 2026;1.234,5          | 25-Mar-2026;2,5     |                                | 1234.50
             ; | March 2nd, 2026;1 234,5     | 25. 3. 2026;2,5     |                                | 1234.50
             ; | Mon, 2 March 2026;−1'234.5  | Mar. 25, 2026;2.5   |                                | -1234.50
-            , | 02.03.2026,"1,234.50"       | 2026-03-25,2.5      |                                | 1234.50
+            , | 02.03.2026,"1,234.50"       | 25.03.2026,2.5      |                                | 1234.50
             ; | 02/03/26;1                  | 25-Mar-26;2.5       | import.date_order=dmy          | 1.00
             ; | 03/02/2026;1                | 2026-03-25;2.5      | import.date_order=mdy          | 1.00
             ; | 02.03.2026;2.000            | 25.03.2026;25e-1    | import.decimal_separator=comma | 2000.00
@@ -169,6 +169,7 @@ class FileImporterTest {
             ;   | 2026-03-02;1.5      | 2026-03-25;2,5     |                       | BAD_COPY_FILE_FORMAT        | "2,5" contradicts "1.5" in line 2
             ;   | 2026-03-02;1,2,3    | 2026-03-25;2.5     |                       | INVALID_TEXT_REPRESENTATION | "1,2,3"
             ;   | 02/03/2026;1        | 04/03/2026;2       |                       | INVALID_DATETIME_FORMAT     | set import.date_order
+            ;   | 02.03.2026;1        | 04.03.2026;2       |                       | INVALID_DATETIME_FORMAT     | set import.date_order
             ;   | 25/03/26;1          | 26/03/26;2         |                       | INVALID_DATETIME_FORMAT     | its year has two digits
             ;   | 25/03/2026;1        | 03/26/2026;2       |                       | BAD_COPY_FILE_FORMAT        | contradicts "25/03/2026"
             ;   | 25/03/2026;1        | 26/03/2026;2       | import.date_order=mdy | BAD_COPY_FILE_FORMAT        | contradicts the setting

@@ -10,12 +10,19 @@ import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.config.Settings;
+import dev.carpool.core.testing.TestingPostgres;
+import dev.carpool.storage.Database;
+import dev.carpool.storage.value.RowParser;
+import dev.carpool.storage.value.ValueParser;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SchemaParserTest {
     @Test
@@ -109,7 +116,80 @@ class SchemaParserTest {
                 .map(column -> column.defaultValue() == null
                         ? "none"
                         : column.defaultValue().text())
-                .containsExactly("-1", "0", null, "true", "none", "none", "none", "none", "none");
+                .containsExactly("-1", "0", null, "true", "3", "none", "none", "ab", "none");
+    }
+
+    @Test
+    void evaluatesConstantDefaultsAsPostgresDoes() throws SQLException {
+        List<String> definitions = List.of(
+                "date DEFAULT DATE '9999-12-31'",
+                "interval DEFAULT interval '30 days'",
+                "interval DEFAULT INTERVAL '2' day",
+                "text[] DEFAULT ARRAY[]::text[]",
+                "numeric(4,1)[] DEFAULT ARRAY[1.25, NULL]",
+                "text[] DEFAULT ARRAY['a b'::text, 'c']",
+                "numeric(10,2) DEFAULT (0)::numeric(10,2) NOT NULL",
+                "numeric(10,2) DEFAULT CAST(1.5 AS numeric)",
+                "numeric(10,2) DEFAULT 0.075",
+                "numeric DEFAULT 1::numeric(4,2)",
+                "varchar(3) DEFAULT 'EURO'::character varying(3)",
+                "bigint DEFAULT ('-1'::integer)::bigint",
+                "real DEFAULT 0.123456789",
+                "float8 DEFAULT 0.1::real",
+                "text DEFAULT 1.50::int",
+                "int DEFAULT 2 + 24 * -60",
+                "int DEFAULT 1e3",
+                "int DEFAULT 2.5::float8",
+                "char(2) DEFAULT 'a'::bpchar",
+                "timestamp DEFAULT timestamp without time zone '2026-01-01 10:00'",
+                "jsonb DEFAULT '{\"a\":1}'::jsonb");
+        try (TestingPostgres server = TestingPostgres.start();
+                Connection connection = server.connect()) {
+            for (String definition : definitions) {
+                String ddl = "CREATE TABLE t (c %s)".formatted(definition);
+                Database.execute(connection, "DROP TABLE IF EXISTS t; " + ddl);
+                String expected = Database.query(
+                                connection, "INSERT INTO t DEFAULT VALUES RETURNING c::text", row -> row.getString(1))
+                        .getFirst();
+                TableSchema table =
+                        SchemaParser.parseTables(ddl, Settings.EMPTY).getFirst();
+
+                assertThat(new RowParser(table, 7).getOmittedValue(table.getColumn("c")))
+                        .as(definition)
+                        .isEqualTo(
+                                ValueParser.parse(expected, table.getColumn("c").type()));
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"date DEFAULT 'infinity'", "int DEFAULT 7 / 2", "time(0) DEFAULT '10:00:00.5'"})
+    void refusesConstantDefaultThatItCannotApply(String definition) {
+        assertThatThrownBy(
+                        () -> SchemaParser.parseTables("CREATE TABLE t (c %s)".formatted(definition), Settings.EMPTY))
+                .hasMessageContaining("\"t.c\" has an unsupported default");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "nextval('s'::regclass)",
+                "(now() AT TIME ZONE 'utc')",
+                "CURRENT_TIMESTAMP(0)",
+                "CURRENT_DATE - 1",
+                "('now'::text)::date",
+                "1 / random()",
+                "CAST(now() AS date)",
+                "pg_catalog.now()",
+                "CASE WHEN true THEN 1 END"
+            })
+    void skipsDefaultThatIsNoConstant(String expression) {
+        assertThat(SchemaParser.parseTables(
+                                "CREATE TABLE t (c date DEFAULT %s, d int)".formatted(expression), Settings.EMPTY)
+                        .getFirst()
+                        .columns())
+                .map(ColumnSchema::defaultValue)
+                .containsExactly(null, null);
     }
 
     @Test

@@ -1,0 +1,202 @@
+package dev.carpool.storage.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.carpool.core.SqlText;
+import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.core.config.Settings;
+import dev.carpool.storage.Database;
+import dev.carpool.storage.schema.SchemaParser;
+import dev.carpool.storage.value.RowParser;
+import dev.carpool.storage.version.StoreOptions;
+import dev.carpool.storage.version.StoreReader;
+import dev.carpool.storage.version.VersionedStore;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.apache.parquet.format.DecimalType;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.LogicalType;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Type;
+import org.apache.parquet.format.Util;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Files whose values a reader could change without an error. */
+class ExactImportTest {
+    @TempDir
+    Path directory;
+
+    private Path importDirectory;
+    private Database database;
+
+    @BeforeEach
+    void openDatabase() throws IOException {
+        importDirectory = Files.createDirectory(directory.resolve("import"));
+        database = Database.openInMemory();
+    }
+
+    @AfterEach
+    void closeDatabase() {
+        database.close();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            id int, v float8                    | id;v/1;1,234E+03/2;5,000E-02            | [1234.0, 0.05]
+            id text, v text                     | "id","v"/"a","x"/"b",""/"c",            | [x, , null]
+            id text, v text                     | "id","v"/"a","x"/"b",""/c,y             | [x, , y]
+            id int, v text                      | "id","v"/"1","a/b"/"2",""//             | [a/b, null]
+            id text NOT NULL, v text NOT NULL   | id,v/"",""/"!"," "/,/c,x                | [,  , x]
+            id int, v int                       | id,v/1,2/,//                            | [2, null]
+            """)
+    void readsCsvExactly(String columnsSql, String content, String expectedValues) throws IOException {
+        Files.writeString(importDirectory.resolve("t.csv"), content.replace('/', '\n'));
+
+        assertThat(importValues(columnsSql).toString().replace('\n', '/')).isEqualTo(expectedValues);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            numeric(38,18) | 4.35::DOUBLE         | 4.350000000000000000
+            numeric(38,18) | 123456789.12::DOUBLE | 123456789.120000000000000000
+            numeric(19,4)  | 54321::FLOAT         | 54321.0000
+            numeric(4,2)   | 0.07::DOUBLE         | 0.07
+            """)
+    void readsFloatAsItsShortestDecimal(String type, String valueSql, String expected) {
+        writeParquet("SELECT 1 AS id, %s AS v".formatted(valueSql));
+
+        assertThat(importValues("id int, v " + type)).containsExactly(expected);
+    }
+
+    @Test
+    void readsDecimalsOfOver38Digits() throws IOException {
+        writeParquet(
+                "FROM (VALUES (1, 19.99::DECIMAL(38,2)), (2, -1.5), (3, 12345678901234567.89), (4, NULL)) t(id, v)");
+        alterLastLeaf(element -> element.setPrecision(39).setLogicalType(LogicalType.DECIMAL(new DecimalType(2, 39))));
+
+        assertThat(importValues("id int, v numeric(20,2)"))
+                .containsExactly("19.99", "-1.50", "12345678901234567.89", null);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesOnlyNanosecondsThatAreNotZero(boolean isInt96) throws IOException {
+        writeNanoseconds(123_456_789, isInt96);
+        assertThatThrownBy(() -> importValues("id int, v timestamptz")).hasMessageContainingAll("row 1", "exactly");
+
+        writeNanoseconds(123_456_000, isInt96);
+        assertThat(importValues("id int, v timestamptz")).containsExactly("1970-01-02 00:00:00.123456");
+    }
+
+    @Test
+    void ignoresColumnNamedLikeTheRowNumber() {
+        writeParquet("SELECT i AS id, 100000 * i AS file_row_number, i AS v FROM range(3) t(i)");
+
+        assertThat(importValues("id int, v numeric")).containsExactly("0", "1", "2");
+    }
+
+    @Test
+    void readsZonedTimestampInTheGregorianCalendar() {
+        writeParquet("SELECT 1 AS id, TIMESTAMPTZ '2026-03-01 00:00:00+00' AS v");
+        database.execute("SET GLOBAL Calendar = 'persian'");
+
+        assertThat(importValues("id numeric, v timestamptz")).containsExactly("2026-03-01 00:00:00");
+    }
+
+    @Test
+    void splitsLongValuesIntoBatchesOfBoundedSize() throws IOException, SQLException {
+        writeParquet("SELECT i AS id, '\"' || repeat('x', 1000000) || '\"' AS v FROM range(40) t(i)");
+        TableSchema table = SchemaParser.parseTables("CREATE TABLE t (id int, v json)", Settings.EMPTY)
+                .getFirst();
+        try (ParquetFile file = new ParquetFile(importDirectory.resolve("t.parquet"), directory.resolve("copy"));
+                Connection connection = database.openConnection()) {
+            assertThat(new ParquetReader(connection, file, new RowParser(table, 7), 7).findBatchEnds(0, 40))
+                    .containsExactly(16L, 33L, 40L);
+        }
+        assertThat(importValues("id int, v json")).hasSize(40);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            timestamp(0)   | TIMESTAMP '2026-03-31 23:59:59.7'     | TIMESTAMP '2026-03-31 23:59:59'
+            timestamptz(3) | '2026-03-31 12:00:00.7777+00'         | '2026-03-31 12:00:00.777+00'
+            time(0)        | TIME '08:00:00.5'                     | TIME '08:00:00'
+            interval(1)    | '-00:00:01.25'                        | '-00:00:01.2'
+            time(0)[]      | [TIME '08:00', TIME '08:00:00.5']     | [TIME '08:00']
+            """)
+    void refusesMoreFractionalDigitsThanTheColumnDeclares(String type, String invalidSql, String validSql) {
+        writeParquet("SELECT 1 AS id, %s AS v".formatted(invalidSql));
+        assertThatThrownBy(() -> importValues("id int, v " + type)).hasMessageContaining("with precision");
+
+        writeParquet("SELECT 1 AS id, %s AS v".formatted(validSql));
+        assertThat(importValues("id int, v " + type)).hasSize(1);
+    }
+
+    /** DuckDB writes neither type, but its 12-byte intervals and its nanoseconds without a zone have the same encodings. */
+    private void writeNanoseconds(int nanosOfDay, boolean isInt96) throws IOException {
+        if (isInt96) {
+            writeParquet("SELECT 1 AS id, to_months(%d) + to_milliseconds(2440589) AS v".formatted(nanosOfDay));
+            alterLastLeaf(element -> element.setType(Type.INT96).unsetConverted_type());
+        } else {
+            writeParquet("SELECT 1 AS id, TIMESTAMP_NS '1970-01-02 00:00:00.%d' AS v".formatted(nanosOfDay));
+            alterLastLeaf(element -> element.getLogicalType().getTIMESTAMP().setIsAdjustedToUTC(true));
+        }
+    }
+
+    private void alterLastLeaf(Consumer<SchemaElement> alteration) throws IOException {
+        Path file = importDirectory.resolve("t.parquet");
+        byte[] bytes = Files.readAllBytes(file);
+        int offset = bytes.length
+                - 8
+                - ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getInt(bytes.length - 8);
+        FileMetaData footer = Util.readFileMetaData(new ByteArrayInputStream(bytes, offset, bytes.length - offset));
+        alteration.accept(footer.getSchema().getLast());
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        output.write(bytes, 0, offset);
+        Util.writeFileMetaData(footer, output);
+        output.write(ByteBuffer.allocate(8)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .putInt(output.size() - offset)
+                .put(bytes, bytes.length - 4, 4)
+                .array());
+        Files.write(file, output.toByteArray());
+    }
+
+    private void writeParquet(String selectSql) {
+        database.execute("COPY (%s) TO %s (USE_TMP_FILE false)"
+                .formatted(
+                        selectSql,
+                        SqlText.quoteLiteral(
+                                importDirectory.resolve("t.parquet").toString())));
+    }
+
+    private List<String> importValues(String columnsSql) {
+        StoreOptions options = StoreOptions.of(
+                directory,
+                7,
+                SchemaParser.parse("CREATE TABLE t (%s)".formatted(columnsSql), Set.of(), Settings.EMPTY));
+        try (VersionedStore store = VersionedStore.open(database, options, new FileImporter(importDirectory, options));
+                StoreReader reader = store.openReader(1)) {
+            return database.query(
+                    "SELECT CAST(v AS VARCHAR) FROM %s ORDER BY id".formatted(reader.getSnapshotSql("t", 1)),
+                    row -> row.getString(1));
+        }
+    }
+}
