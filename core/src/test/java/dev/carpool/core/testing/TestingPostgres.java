@@ -41,10 +41,19 @@ public final class TestingPostgres implements AutoCloseable {
     /** Starts an empty server. Each setting is a line of postgresql.conf, such as {@code wal_level=logical}. */
     public static TestingPostgres start(String... settings) {
         try {
+            return startVersion(findBinaryDirectory(), settings);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    /** Like {@link #start}, with the programs of {@code binaryDirectory}. */
+    public static TestingPostgres startVersion(Path binaryDirectory, String... settings) {
+        try {
             Path directory = Files.createTempDirectory("carpool-postgres");
             // PostgreSQL refuses to run as root, so the directory must be writable by the user "nobody".
             Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxrwxrwx"));
-            TestingPostgres server = new TestingPostgres(findBinaryDirectory(), directory, findFreePort());
+            TestingPostgres server = new TestingPostgres(binaryDirectory, directory, findFreePort());
             server.runProgram("initdb", "-U", USER, "-A", "trust", "-E", "UTF8", "--locale=C", "--no-sync");
             List<String> configuration = new ArrayList<>(List.of(
                     "port=" + server.port,

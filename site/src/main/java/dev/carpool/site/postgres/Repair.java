@@ -79,6 +79,26 @@ record Repair(TransactionSnapshot snapshot, List<TableRepair> tables) {
         return new Repair(snapshot, repairs);
     }
 
+    /**
+     * Verifies the catalog through {@code other}, and then releases the locks of {@code source}. If the store's DDL waits
+     * for those locks and blocks the verification, it releases them first.
+     */
+    static SourceCatalog end(Connection source, Connection other, SourceCatalog catalog, String publication)
+            throws SQLException {
+        try {
+            Database.execute(other, "SET lock_timeout = " + LOCK_TIMEOUT_MS);
+            return catalog.readUnchanged(other, publication);
+        } catch (SQLException e) {
+            if (!ControlConnection.isLockTimeout(e)) {
+                throw e;
+            }
+            source.setAutoCommit(true);
+            return catalog.readUnchanged(source, publication);
+        } finally {
+            source.setAutoCommit(true);
+        }
+    }
+
     void readRows(TableReader reader, TransactionBuffer buffer) throws SQLException {
         for (TableRepair repair : tables) {
             String name = repair.table().schema().name();

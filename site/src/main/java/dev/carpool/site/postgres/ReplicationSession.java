@@ -91,7 +91,7 @@ final class ReplicationSession {
             state.setCatalog(catalog, schemas);
             Connection replication = register(address.connectForReplication());
             Connection heartbeat = register(address.connect());
-            Database.execute(heartbeat, "SET lock_timeout = " + Repair.LOCK_TIMEOUT_MS);
+
             new BackendMonitor(heartbeat, List.of(control, replication)).start(aborted, this::fail);
             isCopying = true;
             if (isFenced) {
@@ -247,7 +247,7 @@ final class ReplicationSession {
         repair.readRows(new TableReader(source.control, options.siteId(), this::reportProgress), buffer);
         // The repair's locks are held until its end is verified, so frequent truncations cannot starve it.
         long heartbeatNanos = heartbeats.writeHeartbeat(source.heartbeat);
-        SourceCatalog verified = endRepair(source, catalog);
+        SourceCatalog verified = Repair.end(source.control, source.heartbeat, catalog, slot.name());
         isCopying = false;
         state.copyError = null;
 
@@ -304,21 +304,6 @@ final class ReplicationSession {
             writer.interrupt();
             writer.join();
             additions.join();
-        }
-    }
-
-    /** Verifies the catalog and releases the repair's locks: in that order, unless the store's DDL waits for them. */
-    private SourceCatalog endRepair(Connections source, SourceCatalog catalog) throws SQLException {
-        try {
-            return catalog.readUnchanged(source.heartbeat, slot.name());
-        } catch (SQLException e) {
-            if (!ControlConnection.isLockTimeout(e)) {
-                throw e;
-            }
-            source.control.setAutoCommit(true);
-            return catalog.readUnchanged(source.control, slot.name());
-        } finally {
-            source.control.setAutoCommit(true);
         }
     }
 

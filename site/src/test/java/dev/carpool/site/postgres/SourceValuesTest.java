@@ -3,7 +3,10 @@ package dev.carpool.site.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.carpool.core.Json;
 import java.io.IOException;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Values that differ from the text in the stream: converted types and generated columns. */
@@ -137,5 +141,30 @@ class SourceValuesTest extends TestingSourceBase {
 
         site.awaitUnavailableReason("carpool.min_version=" + minVersion);
         assertThat(site.source.getStore().hasCommits("t")).isFalse();
+    }
+
+    /** This runs without PostgreSQL 18, on the catalog that it would report. */
+    @ParameterizedTest
+    @CsvSource({"s, publish_generated_columns = stored", "v, virtual generated column"})
+    void refusesToPublishTableWhoseUpdatesWouldFail(String kind, String expectedDefect) throws SQLException {
+        createSite("CREATE TABLE t (id int PRIMARY KEY)");
+        site.startAndAwait();
+        try (Connection connection = server.connect(site.name)) {
+            SourceTable table = SourceCatalog.read(
+                            connection, site.source.getStore().getCatalog().tables(), site.name)
+                    .tables()
+                    .getFirst();
+            ObjectNode relation = Json.MAPPER.valueToTree(table.relation());
+            relation.put("omits_generated_columns", true);
+            relation.findParent("generated_identity_kinds")
+                    .withArray("generated_identity_kinds")
+                    .add(kind);
+
+            assertThat(new SourceTable(table.schema(), Json.MAPPER.convertValue(relation, SourceTable.Relation.class))
+                            .findDefects())
+                    .singleElement()
+                    .asString()
+                    .contains(expectedDefect);
+        }
     }
 }

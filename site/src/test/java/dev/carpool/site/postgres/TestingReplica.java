@@ -38,6 +38,7 @@ final class TestingReplica implements AutoCloseable {
     final Path dataDirectory;
     PostgresSource source;
     String urlOptions = "";
+    int port;
 
     private final TestingPostgres server;
     private final StoreOptions options;
@@ -57,6 +58,7 @@ final class TestingReplica implements AutoCloseable {
             String schemaSql)
             throws SQLException {
         this.server = server;
+        this.port = server.getPort();
         this.name = name;
         this.dataDirectory = directory.resolve("data");
         Catalog catalog = SchemaParser.parse(schemaSql, Set.of(), Settings.EMPTY);
@@ -85,7 +87,7 @@ final class TestingReplica implements AutoCloseable {
                     options,
                     dataDirectory,
                     database,
-                    "postgresql://%s@127.0.0.1:%d/%s?slot=%3$s&%s".formatted(user, server.getPort(), name, urlOptions));
+                    "postgresql://%s@127.0.0.1:%d/%s?slot=%3$s&%s".formatted(user, port, name, urlOptions));
         } catch (RuntimeException e) {
             database.close();
             throw e;

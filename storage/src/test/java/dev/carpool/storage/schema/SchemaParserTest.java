@@ -52,7 +52,8 @@ class SchemaParserTest {
                                         new ColumnSchema("code", SqlType.character(3), false),
                                         new ColumnSchema("price", SqlType.numeric(0, SqlType.VARIABLE_SCALE), true)
                                                 .withDefault(new ColumnSchema.DefaultValue("1.5")),
-                                        new ColumnSchema("at", SqlType.of(SqlType.Kind.TIMESTAMPTZ), true),
+                                        new ColumnSchema("at", SqlType.of(SqlType.Kind.TIMESTAMPTZ), true)
+                                                .withTimePrecision(3),
                                         new ColumnSchema("ratio", SqlType.DOUBLE, true)),
                                 List.of("store", "id"),
                                 "store")
