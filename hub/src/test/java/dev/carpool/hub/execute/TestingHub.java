@@ -65,6 +65,7 @@ final class TestingHub implements AggregateStore, ReferenceStore, SiteGateway, A
 
     final WorkerPool workers = new WorkerPool(1);
 
+    private final long startNanos = System.nanoTime();
     private final Database database = Database.openInMemory();
     private final HubExecutor executor;
     private final RpcServer server;
@@ -74,13 +75,18 @@ final class TestingHub implements AggregateStore, ReferenceStore, SiteGateway, A
                 config,
                 new LiveTopology(config),
                 new HubExecutor.Resources(
-                        database, database, workers, memory, () -> System.nanoTime() + clockOffsetNanos),
+                        database, database, workers, memory, this::getNanoTime),
                 new HubExecutor.Sources(new ObservedSiteGateway(this), this, this),
                 peers);
         RpcHandlers handlers = new RpcHandlers();
         executor.registerMethods(handlers);
         server = RpcServer.start("127.0.0.1", 0, RpcOptions.of(config), handlers);
         port = server.getPort();
+    }
+
+    /** Only a test advances this clock. Its coordinator sends no heartbeats, so real time would expire the leader. */
+    private long getNanoTime() {
+        return startNanos + clockOffsetNanos;
     }
 
     @Override
@@ -128,7 +134,7 @@ final class TestingHub implements AggregateStore, ReferenceStore, SiteGateway, A
 
             @Override
             public Freshness getFreshness() {
-                return new Freshness(System.nanoTime(), version, IntRanges.EMPTY);
+                return new Freshness(getNanoTime(), version, IntRanges.EMPTY);
             }
         });
     }
@@ -195,7 +201,7 @@ final class TestingHub implements AggregateStore, ReferenceStore, SiteGateway, A
                     ? "SELECT (hash(n) >> 1)::BIGINT FROM range(1000000) AS t(n)"
                     : "SELECT unnest(" + fragment.sites().stream().boxed().toList() + ")";
             List<byte[]> chunks = database.call(connection -> ChunkIo.export(connection, sql, List.of(SqlType.BIGINT)));
-            long completeAtNanos = System.nanoTime()
+            long completeAtNanos = getNanoTime()
                     - TimeUnit.MINUTES.toNanos(fragment.sites().getStart(0));
             return readGate.thenApply(_ -> new FragmentCells(
                     chunks, fragment.sites().getSize(), new Freshness(completeAtNanos, 77, unreachableSites)));
