@@ -5,12 +5,8 @@ const assert = require("node:assert/strict");
 const { chromium } = require("playwright-core");
 const clusterChecks = require("./cluster-checks.js");
 const queryChecks = require("./query-checks.js");
-const { getFigure, openPage, runQuery } = require("./pages.js");
-
-async function signIn(page, token) {
-  await page.getByLabel("Token").fill(token);
-  await page.getByRole("button", { name: "Sign in" }).click();
-}
+const { getFigure, openPage, runQuery, signIn } = require("./pages.js");
+const { SECOND_HOST, signOutChecks } = require("./sign-out-checks.js");
 
 async function checkSignIn(page) {
   const response = await page.goto(process.env.CARPOOL_URL);
@@ -42,18 +38,43 @@ async function checkAnalystGetsOnlyWhatItMayOpen(page) {
   assert.deepEqual(await page.getByLabel("Sites").locator("td:first-child").allInnerTexts(), ["0", "2"]);
 }
 
-async function main() {
-  const browser = await chromium.launch({
+function launchBrowser(hasBackForwardCache) {
+  return chromium.launch({
     executablePath: process.env.CHROMIUM,
-    args: ["--disable-quic", `--ignore-certificate-errors-spki-list=${process.env.SERVER_KEY_SHA256}`],
+    args: [
+      "--disable-quic",
+      `--ignore-certificate-errors-spki-list=${process.env.SERVER_KEY_SHA256}`,
+      `--host-resolver-rules=MAP ${SECOND_HOST} ${new URL(process.env.CARPOOL_URL).hostname}`,
+    ],
+    ignoreDefaultArgs: hasBackForwardCache ? ["--disable-back-forward-cache"] : [],
   });
+}
+
+async function openTab(browser) {
+  const page = await browser.newPage({ viewport: { width: 1440, height: 900 }, timezoneId: "UTC" });
+  page.setDefaultTimeout(120_000);
+  return page;
+}
+
+async function runSignOutChecks(hasBackForwardCache) {
+  const browser = await launchBrowser(hasBackForwardCache);
   try {
-    const page = await browser.newPage({ viewport: { width: 1440, height: 900 }, timezoneId: "UTC" });
-    page.setDefaultTimeout(120_000);
+    for (const check of signOutChecks) {
+      await check(await openTab(browser));
+    }
+  } finally {
+    await browser.close();
+  }
+}
+
+async function runPageChecks() {
+  const browser = await launchBrowser(false);
+  try {
+    const page = await openTab(browser);
     const pageErrors = [];
     page.on("pageerror", (error) => pageErrors.push(error.message));
     page.on("console", (message) => {
-      // The invalid token and the invalid SQL are the only requests that may fail.
+      // The invalid token, the invalid SQL and the download that a check refuses are the only requests that may fail.
       if (message.type() === "error" && !/status of 40[01]/.test(message.text())) {
         pageErrors.push(message.text());
       }
@@ -69,6 +90,12 @@ async function main() {
   } finally {
     await browser.close();
   }
+}
+
+async function main() {
+  await runPageChecks();
+  await runSignOutChecks(true);
+  await runSignOutChecks(false);
 }
 
 main();

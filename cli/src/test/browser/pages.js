@@ -8,6 +8,11 @@ function clickButton(scope, name) {
   return scope.locator(`button:text-is("${name}"):visible`).first().click();
 }
 
+async function signIn(page, token) {
+  await page.getByLabel("Token").fill(token);
+  await page.getByRole("button", { name: "Sign in" }).click();
+}
+
 async function openPage(page, name) {
   await page.getByRole("link", { name, exact: true }).click();
   await page.locator(`a[aria-current]:text-is("${name}")`).waitFor();
@@ -33,4 +38,4 @@ function modifyResponses(page, pattern, change) {
   });
 }
 
-module.exports = { clickButton, getFigure, modifyResponses, openPage, runQuery, submitStatement };
+module.exports = { clickButton, getFigure, modifyResponses, openPage, runQuery, signIn, submitStatement };

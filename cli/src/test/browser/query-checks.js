@@ -63,12 +63,58 @@ async function checkPagingAndExport(page) {
   await page.getByText("Rows 201–400 of 49,000").waitFor();
   assert.equal(await page.locator("td").first().innerText(), "-48800");
 
-  const [download] = await Promise.all([page.waitForEvent("download"), clickButton(page, "Download all rows as CSV")]);
   const expectedLines = Array.from({ length: 49_000 }, (_, index) => `${index - 49_000},"'=1,""ü",\r\n`);
-  assert.equal(
-    await readFile(await download.path(), "utf8"),
-    `\uFEFF"n","text","missing"\r\n${expectedLines.join("")}`,
-  );
+  assert.equal(await downloadCsv(page), `\uFEFF"n","text","missing"\r\n${expectedLines.join("")}`);
+}
+
+async function downloadCsv(page) {
+  const [download] = await Promise.all([page.waitForEvent("download"), clickButton(page, "Download all rows as CSV")]);
+  return readFile(await download.path(), "utf8");
+}
+
+async function checkExportOfNegativeValues(page) {
+  await runQuery(page, "SELECT interval '-3 days' AS a, '-5'::jsonb AS b, '-5' AS c, '-5+A1' AS d");
+  assert.equal(await downloadCsv(page), `\uFEFF"a","b","c","d"\r\n"-3 days","-5","-5","'-5+A1"\r\n`);
+}
+
+async function checkFailedDownloadIsReported(page) {
+  const startRefusedDownload = async () => {
+    await runQuery(page, "SELECT n FROM generate_series(1, 49000) s(n)");
+    const route = new Promise((resolve) => page.route(/[?]page=/, (next) => resolve(next), { times: 1 }));
+    await clickButton(page, "Download all rows as CSV");
+    return route;
+  };
+  const refusal = { status: 400, json: { error: { code: "22023", message: "Refused" } } };
+  const route = await startRefusedDownload();
+  await runQuery(page, "SELECT 'next'");
+  await route.fulfill(refusal);
+  await page.getByText(/^The download of query \d+ failed. Refused/).waitFor();
+  await downloadCsv(page);
+  assert.equal(await page.getByRole("alert").count(), 0);
+}
+
+async function checkViewStatementsAndKeywords(page) {
+  const pendingRoute = new Promise((resolve) => page.route("**/v1/views", (route) => resolve(route), { times: 1 }));
+  await submitStatement(page, `/* a /* nested */ comment */ CREATE/**/VIEW days AS SELECT 1 AS "current_date"`);
+  const route = await pendingRoute;
+  assert.ok(await page.getByRole("button", { name: "Run" }).isDisabled());
+  await route.continue();
+  await page.getByText("CREATE VIEW succeeded").waitFor();
+
+  await page.getByLabel("SQL").fill("");
+  await page.getByLabel("Find a table or column").fill("current_date");
+  await clickButton(page, "current_date");
+  assert.equal(await page.getByLabel("SQL").inputValue(), '"current_date"');
+  await submitStatement(page, "-- a comment\nDROP VIEW days");
+  await page.getByText("DROP VIEW succeeded").waitFor();
+}
+
+async function checkAnswerAgeAfterClockIsSetBack(page) {
+  await page.clock.setSystemTime(Date.now() - 60 * 60_000);
+  await modifyResponses(page, "**/v1/queries/*", (answer) => (answer.completed_at_ms -= 16 * 60_000));
+  await runQuery(page, "SELECT 1");
+  assert.match(await getFigure(page, "Age of the data"), /^1[6-9] min, stale$/);
+  await page.clock.setSystemTime(Date.now());
 }
 
 async function checkAnswerAges(page) {
@@ -111,5 +157,9 @@ module.exports = [
   checkReloadDuringQuery,
   checkAudit,
   checkHistory,
+  checkExportOfNegativeValues,
+  checkFailedDownloadIsReported,
+  checkViewStatementsAndKeywords,
   checkAnswerAges,
+  checkAnswerAgeAfterClockIsSetBack,
 ];

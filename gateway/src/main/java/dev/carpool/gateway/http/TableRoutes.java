@@ -13,6 +13,7 @@ import dev.carpool.gateway.session.SessionStatement.ViewStatement;
 import dev.carpool.gateway.session.StatementAudit;
 import dev.carpool.gateway.session.StatementParser;
 import dev.carpool.gateway.session.ViewCommands;
+import dev.carpool.sql.parser.Keywords;
 import dev.carpool.transport.http.Access;
 import dev.carpool.transport.http.HttpRequest;
 import dev.carpool.transport.http.HttpResponse;
@@ -38,7 +39,8 @@ public final class TableRoutes {
             @Nullable String owner,
             @Nullable String definition) {}
 
-    record Column(String name, String type) {}
+    /** {@code identifier} is the name as a query must spell it. */
+    record Column(String name, String identifier, String type) {}
 
     record ViewRequest(@Nullable String sql) {}
 
@@ -102,7 +104,10 @@ public final class TableRoutes {
 
     private static List<Column> describeColumns(List<ColumnSchema> columns) {
         return columns.stream()
-                .map(column -> new Column(column.name(), column.type().getPostgresName()))
+                .map(column -> new Column(
+                        column.name(),
+                        Keywords.quoteIfNeeded(column.name()),
+                        column.type().getPostgresName()))
                 .toList();
     }
 }

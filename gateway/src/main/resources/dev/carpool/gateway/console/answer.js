@@ -1,6 +1,7 @@
 // A query's answer: its age, one page of its rows, and the export of all rows.
 
-import { getServerTimeMs, isOperator, sendWithRetries } from "./api.js";
+import { isOperator, sendWithRetries } from "./api.js";
+import { getServerTimeMs } from "./clock.js";
 import { createAlert, createButton, createElement, createErrorAlert, createFigures } from "./dom.js";
 import { formatDuration, formatNumber, formatSites, formatTime } from "./format.js";
 import { Pager, createRowElements, createTableElement } from "./table.js";
@@ -10,6 +11,12 @@ import { Pager, createRowElements, createTableElement } from "./table.js";
 const PAGE_SIZE = 200;
 const MAX_FRESH_AGE_MS = 60_000;
 const NUMERIC_TYPE = /^(smallint|integer|bigint|numeric|real|double precision)$/;
+/** The types whose values may start with a sign, and cannot hold a formula. */
+const SIGNED_TYPE = /^(interval|jsonb?|date|timestamp.*)$/;
+const FORMULA = /^(?![+-]\d+(\.\d+)?$)[=+\-@\t\r]/;
+
+/** A download outlives its answer's display, so the query page shows this element apart from the answer. */
+export const downloadFailure = createElement("div");
 
 /**
  * Returns a query's id, as a link to its plan if the user may open that.
@@ -96,13 +103,19 @@ function createRows(answer) {
   const showFailure = (error) => failure.replaceChildren(createErrorAlert(error));
   const showPage = async (start) => {
     const rows = await loadRows(start + PAGE_SIZE);
+    failure.replaceChildren();
     pager.setPage(start, answer.row_count);
     body.replaceChildren(...createRowElements(columns, rows.slice(start, start + PAGE_SIZE)));
   };
   const pager = new Pager(PAGE_SIZE, (start) => showPage(start).catch(showFailure));
   const exportButton = createButton("Download all rows as CSV", async () => {
     exportButton.disabled = true;
-    await loadRows(Infinity).then((rows) => downloadCsv(answer, rows), showFailure);
+    downloadFailure.replaceChildren();
+    try {
+      downloadCsv(answer, await loadRows(Infinity));
+    } catch (error) {
+      downloadFailure.append(createErrorAlert(error, `The download of query ${answer.query_id} failed. `));
+    }
     exportButton.disabled = false;
   });
   showPage(0).catch(showFailure);
@@ -115,16 +128,17 @@ function createRows(answer) {
 
 /**
  * Quotes a text. An apostrophe keeps a spreadsheet from running one that looks like a formula.
- * @type {(text: string) => string}
+ * @type {(text: string, type?: string) => string}
  */
-function quoteCsvText(text) {
-  return `"${/^[=+\-@\t\r]/.test(text) ? "'" : ""}${text.replaceAll('"', '""')}"`;
+function quoteCsvText(text, type = "text") {
+  return `"${FORMULA.test(text) && !SIGNED_TYPE.test(type) ? "'" : ""}${text.replaceAll('"', '""')}"`;
 }
 
 /** @type {(answer: Answer, rows: Row[]) => void} */
 function downloadCsv(answer, rows) {
   const isNumeric = answer.columns.map((column) => NUMERIC_TYPE.test(column.type));
-  const formatValue = (value, index) => (value === null || isNumeric[index] ? value : quoteCsvText(value));
+  const formatValue = (value, index) =>
+    value === null || isNumeric[index] ? value : quoteCsvText(value, answer.columns[index].type);
   const lines = [answer.columns.map((column) => quoteCsvText(column.name)), ...rows.map((row) => row.map(formatValue))];
   // Without a byte order mark, Excel does not read the file as UTF-8.
   const file = new Blob(["\uFEFF", ...lines.map((values) => values.join(",") + "\r\n")], { type: "text/csv" });

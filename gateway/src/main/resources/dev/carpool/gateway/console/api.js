@@ -1,8 +1,9 @@
 // The coordinator's HTTP API. The token stays in this tab's session storage and travels only in a header.
 
-/** @import { User } from "./types.js" */
+import { isServerTimeKnown, setServerTime } from "./clock.js";
+import { getSession, signOut, startSession } from "./session.js";
 
-const SESSION_KEY = "carpool.session";
+const STATUS_PATH = "/v1/status";
 const DEFAULT_TIMEOUT_MS = 40_000;
 const RETRY_DELAY_MS = 500;
 const RETRY_PERIOD_MS = 15_000;
@@ -31,19 +32,9 @@ export class ApiError extends Error {
   }
 }
 
-/** @returns {{token: string, user: User, clockOffsetMs: number} | null} */
-export function getSession() {
-  return JSON.parse(sessionStorage.getItem(SESSION_KEY));
-}
-
 /** @returns {boolean} */
 export function isOperator() {
   return getSession()?.user.role === "OPERATOR";
-}
-
-/** @returns {number} the coordinator's Unix time, against which the API's times are compared */
-export function getServerTimeMs() {
-  return Date.now() + getSession().clockOffsetMs;
 }
 
 /**
@@ -52,15 +43,7 @@ export function getServerTimeMs() {
  * @returns {Promise<void>}
  */
 export async function signIn(token) {
-  const user = await sendRequest("GET", "/v1/users/me", { token });
-  const status = await sendRequest("GET", "/v1/status", { token });
-  sessionStorage.setItem(SESSION_KEY, JSON.stringify({ token, user, clockOffsetMs: status.time_ms - Date.now() }));
-}
-
-/** @returns {void} */
-export function signOut() {
-  sessionStorage.clear();
-  location.replace("/");
+  startSession(token, await sendRequest("GET", "/v1/users/me", { token }));
 }
 
 /**
@@ -103,6 +86,11 @@ export async function sendRequest(
   if (!response.ok) {
     // A refused statement, unlike a refused page, has a message that the user needs.
     throw new ApiError(response.status === 403 && body ? 400 : response.status, json.error);
+  }
+  if (path === STATUS_PATH) {
+    setServerTime(json.time_ms);
+  } else if (!isServerTimeKnown()) {
+    await sendRequest("GET", STATUS_PATH, { token, timeoutMs });
   }
   return json;
 }

@@ -23,10 +23,12 @@ function fillElement(element, attributes, children) {
 
 /**
  * An attribute whose value is a function is a listener for the event of that name. Null children are omitted.
+ * The browser does not remember a field's text, which it would otherwise restore for the tab's next user.
  * @type {(tag: string, attributes?: Attributes, ...children: Content[]) => HTMLElement}
  */
 export function createElement(tag, attributes = {}, ...children) {
-  return fillElement(document.createElement(tag), attributes, children);
+  const defaults = tag === "input" || tag === "textarea" ? { autocomplete: "off" } : {};
+  return fillElement(document.createElement(tag), { ...defaults, ...attributes }, children);
 }
 
 /** @type {(tag: string, attributes?: Attributes, ...children: Content[]) => SVGElement} */

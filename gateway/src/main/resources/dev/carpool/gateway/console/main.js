@@ -1,10 +1,11 @@
 // Sign-in, and the choice of a page from the URL's fragment, such as #windows/123.
 
-import { getSession, isOperator, signIn, signOut } from "./api.js";
+import { isOperator, signIn } from "./api.js";
 import { createElement, createErrorAlert, createNote } from "./dom.js";
 import { showAudit, showHistory } from "./history.js";
 import { showQuery } from "./query.js";
 import { showSavings } from "./savings.js";
+import { getSession, signOut } from "./session.js";
 import { showSites } from "./sites.js";
 import { showPlanOfQuery, showWindows } from "./windows.js";
 

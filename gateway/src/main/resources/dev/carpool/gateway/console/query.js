@@ -1,22 +1,23 @@
 // The query page. Its elements outlive navigation. The SQL and the latest request are in the tab's session storage, so
 // after a reload the page follows the same query again.
 
-import { createAnswer } from "./answer.js";
-import { ApiError, getServerTimeMs, isOutcomeUnknown, sendRequest, sendWithRetries } from "./api.js";
+import { createAnswer, downloadFailure } from "./answer.js";
+import { ApiError, isOutcomeUnknown, sendRequest, sendWithRetries } from "./api.js";
+import { getServerTimeMs } from "./clock.js";
 import { createButton, createElement, createErrorAlert, createNote } from "./dom.js";
 import { formatDuration, formatSites } from "./format.js";
 import { createSchemaBrowser } from "./schema.js";
+import { createRandomId } from "./session.js";
 
 /**
  * @import { Answer } from "./types.js"
- * @typedef {{sql: string, idempotencyKey: string, submittedAtMs: number, queryId?: string}} QueryRequest
+ * @typedef {{sql: string, idempotencyKey: string, submittedAtMs?: number, queryId?: string}} QueryRequest
  */
 
 const SQL_KEY = "carpool.sql";
 const REQUEST_KEY = "carpool.request";
 const POLL_WAIT_MS = 1000;
 const POLL_TIMEOUT_MS = 12_000;
-const VIEW_STATEMENT = /^(\s|--.*\n)*(create|drop)\s/i;
 
 const editor = createElement(
   "textarea",
@@ -51,7 +52,7 @@ cancelButton.disabled = true;
 export function showQuery(container) {
   container.append(
     createElement("h1", {}, "Query"),
-    createElement("div", { class: "workspace" }, createElement("div", {}, form, output), schema),
+    createElement("div", { class: "workspace" }, createElement("div", {}, form, downloadFailure, output), schema),
   );
   editor.focus();
   loadSchema();
@@ -84,21 +85,42 @@ async function loadSchema() {
   }
 }
 
+/** @type {(sql: string) => boolean} */
+function isViewStatement(sql) {
+  let commentDepth = 0;
+  let isLineComment = false;
+  for (const [token] of sql.matchAll(/\/\*|\*\/|--|\w+|[\r\n]|\S/g)) {
+    if (isLineComment) {
+      isLineComment = token !== "\n" && token !== "\r";
+    } else if (token === "/*" || commentDepth > 0) {
+      commentDepth += Number(token === "/*") - Number(token === "*/");
+    } else if (token === "--") {
+      isLineComment = true;
+    } else if (token.trim() !== "") {
+      return /^(create|drop)$/i.test(token);
+    }
+  }
+  return false;
+}
+
 /** @param {SubmitEvent} event */
 async function submitStatement(event) {
   event.preventDefault();
   const sql = editor.value;
-  if (!VIEW_STATEMENT.test(sql)) {
-    const idempotencyKey = crypto.getRandomValues(new Uint32Array(4)).join("-");
-    return followQuery({ sql, idempotencyKey, submittedAtMs: getServerTimeMs() });
+  if (!isViewStatement(sql)) {
+    return followQuery({ sql, idempotencyKey: createRandomId() });
   }
   storeRequest(null);
+  runButton.disabled = true;
+  output.replaceChildren(createNote("Submitting…"));
   try {
     const { command } = await sendRequest("POST", "/v1/views", { body: { sql } });
     await loadSchema();
     output.replaceChildren(createNote(`${command} succeeded.`));
   } catch (error) {
     showError(error, sql);
+  } finally {
+    runButton.disabled = false;
   }
 }
 
@@ -112,7 +134,9 @@ async function followQuery(request) {
   try {
     storeRequest(request);
     const body = { sql: request.sql, idempotency_key: request.idempotencyKey };
+    const startMs = performance.now();
     request.queryId ??= (await sendWithRetries("POST", "/v1/queries", { body })).query_id;
+    request.submittedAtMs ??= getServerTimeMs() - (performance.now() - startMs);
     storeRequest(request);
     cancelButton.disabled = false;
     const query = await awaitOutcome(request);

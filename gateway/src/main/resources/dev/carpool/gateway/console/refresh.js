@@ -1,6 +1,7 @@
 // Pages that follow the cluster. Such a page always states how old it is, and loses its colours when it is outdated.
 
-import { getServerTimeMs, sendRequest, sleep } from "./api.js";
+import { sendRequest, sleep } from "./api.js";
+import { getServerTimeMs } from "./clock.js";
 import { createElement, createErrorAlert } from "./dom.js";
 import { formatTime } from "./format.js";
 

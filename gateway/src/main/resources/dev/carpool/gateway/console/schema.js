@@ -4,13 +4,6 @@ import { createButton, createElement } from "./dom.js";
 
 /** @import { SqlTable } from "./types.js" */
 
-/** @type {(name: string, insertText: (text: string) => void) => HTMLElement} */
-function createNameButton(name, insertText) {
-  return createButton(name, () =>
-    insertText(/^[a-z_][a-z0-9_]*$/.test(name) ? name : `"${name.replaceAll('"', '""')}"`),
-  );
-}
-
 /** @type {(table: SqlTable, isOpen: boolean, insertText: (text: string) => void) => HTMLElement} */
 function createTableEntry(table, isOpen, insertText) {
   return createElement(
@@ -26,7 +19,7 @@ function createTableEntry(table, isOpen, insertText) {
       createElement(
         "div",
         {},
-        createNameButton(column.name, insertText),
+        createButton(column.name, () => insertText(column.identifier)),
         createElement("small", {}, column.type + (table.primary_key.includes(column.name) ? ", key" : "")),
       ),
     ),

@@ -1,6 +1,7 @@
 // The sites page: the leader's view of every site and hub, and the coordinators.
 
-import { ApiError, getServerTimeMs } from "./api.js";
+import { ApiError } from "./api.js";
+import { getServerTimeMs } from "./clock.js";
 import { createBadge, createElement, createFigures, createNote, updateChildren } from "./dom.js";
 import { formatBytes, formatDuration, formatNumber, formatTime } from "./format.js";
 import { showLivePage } from "./refresh.js";

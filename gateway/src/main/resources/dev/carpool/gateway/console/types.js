@@ -3,8 +3,8 @@
 /**
  * @typedef {{name: string, role: "ANALYST" | "OPERATOR", sites: number[] | null}} User
  * @typedef {{name: string, type: string}} SqlColumn
- * @typedef {{name: string, kind: string, columns: SqlColumn[], primary_key: string[], owner: string | null,
- *   definition: string | null}} SqlTable
+ * @typedef {{name: string, kind: string, columns: (SqlColumn & {identifier: string})[], primary_key: string[],
+ *   owner: string | null, definition: string | null}} SqlTable
  * @typedef {(string | null)[]} Row
  * @typedef {{query_id: string, state: string, snapshot_version: number, completed_at_ms: number, staleness_ms: number,
  *   stale: boolean, lagging_sites: number[], columns: SqlColumn[], rows: Row[],

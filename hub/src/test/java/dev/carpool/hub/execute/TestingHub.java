@@ -74,8 +74,7 @@ final class TestingHub implements AggregateStore, ReferenceStore, SiteGateway, A
         executor = new HubExecutor(
                 config,
                 new LiveTopology(config),
-                new HubExecutor.Resources(
-                        database, database, workers, memory, this::getNanoTime),
+                new HubExecutor.Resources(database, database, workers, memory, this::getNanoTime),
                 new HubExecutor.Sources(new ObservedSiteGateway(this), this, this),
                 peers);
         RpcHandlers handlers = new RpcHandlers();
@@ -201,8 +200,8 @@ final class TestingHub implements AggregateStore, ReferenceStore, SiteGateway, A
                     ? "SELECT (hash(n) >> 1)::BIGINT FROM range(1000000) AS t(n)"
                     : "SELECT unnest(" + fragment.sites().stream().boxed().toList() + ")";
             List<byte[]> chunks = database.call(connection -> ChunkIo.export(connection, sql, List.of(SqlType.BIGINT)));
-            long completeAtNanos = getNanoTime()
-                    - TimeUnit.MINUTES.toNanos(fragment.sites().getStart(0));
+            long completeAtNanos =
+                    getNanoTime() - TimeUnit.MINUTES.toNanos(fragment.sites().getStart(0));
             return readGate.thenApply(_ -> new FragmentCells(
                     chunks, fragment.sites().getSize(), new Freshness(completeAtNanos, 77, unreachableSites)));
         }

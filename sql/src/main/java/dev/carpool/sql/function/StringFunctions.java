@@ -92,7 +92,7 @@ final class StringFunctions {
                 .neverFails();
         registry.define("format(any...) text", call -> call.isNull(0) ? null : format(call))
                 .acceptsNulls();
-        registry.define("quote_ident(text) text", call -> quoteIdentifier(call.getText(0)))
+        registry.define("quote_ident(text) text", call -> Keywords.quoteIfNeeded(call.getText(0)))
                 .neverFails();
         registry.define("quote_literal(any) text", call -> quoteLiteral(call.getOutput(0)))
                 .neverFails();
@@ -325,14 +325,10 @@ final class StringFunctions {
                 if (call.isNull(index)) {
                     throw fail(NULL_VALUE_NOT_ALLOWED, "null values cannot be formatted as an SQL identifier");
                 }
-                yield quoteIdentifier(call.getOutput(index));
+                yield Keywords.quoteIfNeeded(call.getOutput(index));
             }
             default -> throw fail(INVALID_PARAMETER_VALUE, "unrecognized format() type specifier \"%s\"", conversion);
         };
-    }
-
-    private static String quoteIdentifier(String name) {
-        return name.matches("[a-z_][a-z0-9_]*") && !Keywords.needsQuotes(name) ? name : SqlText.quoteIdentifier(name);
     }
 
     private static String quoteLiteral(String text) {

@@ -1,5 +1,6 @@
 package dev.carpool.sql.parser;
 
+import dev.carpool.core.SqlText;
 import java.util.Set;
 
 /** The classes of PostgreSQL's keywords that restrict the use of a word as a name. */
@@ -42,8 +43,10 @@ public final class Keywords {
         return !LABELS_THAT_NEED_AS.contains(word);
     }
 
-    /** Returns whether {@code quote_ident} quotes the word. */
-    public static boolean needsQuotes(String word) {
-        return !isColumnName(word) || COLUMN_ONLY.contains(word);
+    /** Returns the name as {@code quote_ident} does. */
+    public static String quoteIfNeeded(String name) {
+        return name.matches("[a-z_][a-z0-9_]*") && isColumnName(name) && !COLUMN_ONLY.contains(name)
+                ? name
+                : SqlText.quoteIdentifier(name);
     }
 }

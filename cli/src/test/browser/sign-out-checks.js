@@ -1,0 +1,92 @@
+// Nothing of a user's is left in a tab after Sign out. Each check gets a new tab.
+const assert = require("node:assert/strict");
+const { clickButton, openPage, runQuery, signIn } = require("./pages.js");
+
+const SECRET = "operator_secret";
+const FIRST_URL = process.env.CARPOOL_URL;
+/** The browser resolves this name to the same coordinator, and treats it as another one. */
+const SECOND_HOST = "second-coordinator";
+const SECOND_URL = FIRST_URL.replace(new URL(FIRST_URL).hostname, SECOND_HOST);
+
+async function runOperatorQuery(page) {
+  await page.goto(FIRST_URL);
+  await signIn(page, process.env.OPERATOR_TOKEN);
+  await runQuery(page, `SELECT '${SECRET}'`);
+}
+
+async function switchToAnalyst(page) {
+  await clickButton(page, "Sign out");
+  await signIn(page, process.env.ANALYST_TOKEN);
+  await page.getByLabel("SQL").waitFor();
+}
+
+/** Playwright does not follow a page into the back/forward cache, so this reads the tab through the browser. */
+async function evaluateInTab(session, expression) {
+  for (let attempt = 0; attempt < 2400; attempt++) {
+    const response = await session.send("Runtime.evaluate", { expression }).catch(() => null);
+    if (response?.result.value) {
+      return response.result.value;
+    }
+    await new Promise((resolve) => setTimeout(resolve, 50));
+  }
+  throw new Error(`The expression has no value: ${expression}`);
+}
+
+/** Goes back by entryCount entries to the first coordinator, and checks what the tab then holds. */
+async function checkEarlierEntry(page, entryCount) {
+  const session = await page.context().newCDPSession(page);
+  await page.evaluate(`document.title = "Left"; history.go(${-entryCount})`);
+  const content = await evaluateInTab(
+    session,
+    `document.title === "Carpool" && document.querySelector("main h1") && JSON.stringify([document.body.innerText,
+       [...document.querySelectorAll("textarea, input")].map((field) => field.value), { ...sessionStorage }])`,
+  );
+  assert.ok(!content.includes(SECRET) && !content.includes(process.env.OPERATOR_TOKEN), content);
+  return content;
+}
+
+async function signOutAtSecondCoordinator(page) {
+  await runOperatorQuery(page);
+  await page.goto(SECOND_URL);
+  await signIn(page, process.env.OPERATOR_TOKEN);
+  await switchToAnalyst(page);
+}
+
+async function checkBackToOtherCoordinator(page) {
+  await signOutAtSecondCoordinator(page);
+  assert.match(await checkEarlierEntry(page, 1), /Sign in/);
+}
+
+async function checkAddressOfOtherCoordinator(page) {
+  await signOutAtSecondCoordinator(page);
+  await page.goto(FIRST_URL);
+  assert.equal(await page.locator("h1").innerText(), "Sign in");
+  assert.equal(await page.evaluate(() => sessionStorage.length), 0);
+}
+
+async function checkBackToSignedOutPage(page) {
+  await runOperatorQuery(page);
+  await openPage(page, "History");
+  await page.getByText(SECRET).first().waitFor();
+  await page.goto(`${SECOND_URL}/health`);
+  await page.goto(FIRST_URL);
+  await switchToAnalyst(page);
+  await checkEarlierEntry(page, 2);
+}
+
+async function checkBackToEditor(page) {
+  await runOperatorQuery(page);
+  await page.goto(FIRST_URL);
+  await switchToAnalyst(page);
+  assert.match(await checkEarlierEntry(page, 1), /north/);
+}
+
+module.exports = {
+  SECOND_HOST,
+  signOutChecks: [
+    checkBackToOtherCoordinator,
+    checkAddressOfOtherCoordinator,
+    checkBackToSignedOutPage,
+    checkBackToEditor,
+  ],
+};
